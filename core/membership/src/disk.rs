@@ -1,0 +1,48 @@
+use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    pub id: DiskId,
+    pub name: String,
+    pub size: u64,
+    pub lineage: Lineage,
+    /// The layer that takes writes.
+    pub top: LayerId,
+    /// The latest generation, attached or not. Replicas refuse every earlier one.
+    pub generation: Generation,
+    pub attachment: Option<Attachment>,
+    /// An attachment ended without draining, and no sweep has finished since (R8).
+    pub unswept: bool,
+    /// How often another gateway has asked for the disk while it was attached.
+    pub knocks: u64,
+    /// How many of those knocks the holder has answered by keeping the disk.
+    pub kept: u64,
+}
+
+/// What was written to a disk between two snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layer {
+    pub lineage: Lineage,
+    /// The sealed layer that shows through where this one is unwritten. A clone's is of another lineage.
+    pub parent: Option<LayerId>,
+}
+
+/// The one gateway that may write a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    pub gateway: GatewayId,
+    pub session: Session,
+}
+
+/// Drawn at random at each start of a process, so that it never mistakes a predecessor's work for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Session(pub u64);
+
+/// A gateway, as the cluster knows it. Its coming and going makes no epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayMember {
+    pub name: String,
+    /// While it is live, no other gateway may attach its disks. Losing that fences nothing by itself.
+    pub live: bool,
+}

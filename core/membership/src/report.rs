@@ -1,0 +1,29 @@
+use paddock_types::Mark;
+use serde::{Deserialize, Serialize};
+
+/// What a process says of itself in each heartbeat. It is no part of the replicated state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// `None` from a gateway that runs alone.
+    pub store: Option<StoreReport>,
+    pub gateway: GatewayReport,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreReport {
+    pub mark: Mark,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+    /// Slots in which the node knows that it lacks writes, moves aside.
+    pub slots_behind: u32,
+    /// All that merges have received since the process started.
+    pub merged_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayReport {
+    /// Slots in which a present holder missed a write and has not been told yet.
+    pub hints_owed: u32,
+    /// Guest operations completed since the process started.
+    pub operations: u64,
+}

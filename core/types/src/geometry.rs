@@ -1,0 +1,75 @@
+//! Disks are cut into objects, and objects into blocks.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LayerId, SlotId};
+
+/// The unit of stamps and checksums.
+pub const BLOCK_BYTES: usize = 4096;
+pub const OBJECT_BLOCKS: u16 = 1024;
+pub const OBJECT_BYTES: u64 = BLOCK_BYTES as u64 * OBJECT_BLOCKS as u64;
+
+/// Which 4 MiB of a disk an object is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectIndex(pub u32);
+
+impl ObjectIndex {
+    /// # Panics
+    /// Beyond 16 PiB, which no disk may reach.
+    pub fn containing(offset: u64) -> Self {
+        Self((offset / OBJECT_BYTES).try_into().expect("offsets are checked against the disk's size"))
+    }
+
+    /// Where the object begins on its disk.
+    pub fn offset(self) -> u64 {
+        u64::from(self.0) * OBJECT_BYTES
+    }
+}
+
+/// One layer's part of one object. The slot follows from the rest; it leads so that a slot's objects sort together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    pub slot: SlotId,
+    pub layer: LayerId,
+    pub index: ObjectIndex,
+}
+
+/// Consecutive blocks of one object, `end` excluded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockRange {
+    pub start: u16,
+    pub end: u16,
+}
+
+impl BlockRange {
+    pub const OBJECT: Self = Self { start: 0, end: OBJECT_BLOCKS };
+
+    pub fn new(start: u16, end: u16) -> Self {
+        let range = Self { start, end };
+        assert!(range.is_valid(), "{range:?} is not part of an object");
+        range
+    }
+
+    /// Whether the range is a non-empty part of an object. One from the network need not be.
+    pub fn is_valid(self) -> bool {
+        self.start < self.end && self.end <= OBJECT_BLOCKS
+    }
+
+    pub fn count(self) -> u16 {
+        self.end - self.start
+    }
+
+    pub fn bytes(self) -> usize {
+        usize::from(self.count()) * BLOCK_BYTES
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    pub fn iter(self) -> Range<u16> {
+        self.start..self.end
+    }
+}

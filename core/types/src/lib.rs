@@ -1,0 +1,15 @@
+//! The words that every part of Paddock shares. This crate knows no protocol.
+
+mod blocks;
+mod digest;
+mod geometry;
+mod ids;
+mod time;
+
+pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
+pub use digest::Digest;
+pub use geometry::{BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex};
+pub use ids::{
+    DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Mark, NodeId, Peer, Position, SlotId, StoreId,
+};
+pub use time::Time;
