@@ -1,0 +1,3 @@
+//! The `paddock` command.
+
+fn main() {}

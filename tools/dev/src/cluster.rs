@@ -1,0 +1,273 @@
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+
+use crate::error::cannot;
+use crate::process::{Census, Run};
+use crate::subnet::Subnet;
+use crate::{Error, Manifest, Options, Process, provision};
+
+/// After this long, a process that was asked to stop is killed.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const KILL_PATIENCE: Duration = Duration::from_secs(60);
+/// How long `start` waits for a running process, in case someone has just told it to stop.
+const LEAVE_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A handle on the cluster in one folder.
+#[derive(Debug)]
+pub struct Cluster {
+    dir: PathBuf,
+    lifetime: Lifetime,
+}
+
+/// How long a cluster's processes live.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// They share the caller's process group, so Ctrl-C reaches them, and are killed when the handle is dropped.
+    Handle,
+    /// They have sessions of their own, and run until they are stopped.
+    Detached,
+}
+
+impl Cluster {
+    /// Makes a cluster in `dir` whose processes run `program`, the `paddock` binary. If there is one
+    /// already, it ignores `options` and starts that one again. Returns once I/O works.
+    pub fn up(
+        dir: impl AsRef<Path>,
+        program: impl AsRef<Path>,
+        options: &Options,
+        lifetime: Lifetime,
+    ) -> Result<Self, Error> {
+        let cluster = Self::launch(dir, program, options, lifetime)?;
+        cluster.await_service()?;
+        Ok(cluster)
+    }
+
+    /// As [`up`](Self::up), but returns once the processes are launched.
+    pub fn launch(
+        dir: impl AsRef<Path>,
+        program: impl AsRef<Path>,
+        options: &Options,
+        lifetime: Lifetime,
+    ) -> Result<Self, Error> {
+        let (dir, program) = (dir.as_ref(), program.as_ref());
+        fs::create_dir_all(dir).map_err(cannot("create", dir))?;
+        let program = program.canonicalize().map_err(cannot("find", program))?;
+        let cluster = Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime };
+
+        let lock = cluster.lock()?;
+        let mut claim = None;
+        let mut manifest = match cluster.manifest() {
+            Err(Error::NoCluster(_)) => {
+                let subnet = claim.insert(Subnet::claim_unused()?).subnet;
+                provision::cluster(&cluster.dir, &program, subnet, options)?
+            }
+            existing => existing?,
+        };
+        for process in manifest.processes_mut() {
+            process.command[0] = program.to_string_lossy().into_owned();
+        }
+        manifest.save(&cluster.dir)?;
+        drop(lock);
+
+        cluster.start(&manifest.names())?;
+        Ok(cluster)
+    }
+
+    /// A handle on a cluster that [`up`](Self::up) has made. What it starts is detached.
+    pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = dir.as_ref();
+        Manifest::load(dir)?;
+        Ok(Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime: Lifetime::Detached })
+    }
+
+    /// Absolute, and without symbolic links.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The value for `PADDOCK_CONFIG`.
+    pub fn admin_config(&self) -> PathBuf {
+        self.dir.join("admin.toml")
+    }
+
+    pub fn manifest(&self) -> Result<Manifest, Error> {
+        Manifest::load(&self.dir)
+    }
+
+    /// Waits until I/O works.
+    pub fn await_service(&self) -> Result<(), Error> {
+        todo!()
+    }
+
+    /// Launches `count` new nodes at once, spread over the zones, and returns their names.
+    pub fn add(&self, count: usize) -> Result<Vec<String>, Error> {
+        let names = self.update(|manifest| provision::nodes(&self.dir, manifest, count))?;
+        self.start(&names)?;
+        Ok(names)
+    }
+
+    /// Returns once the processes are launched. One that is running already is left to run, or resumed.
+    pub fn start(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let launch = |manifest: &mut Manifest| {
+            let running = self.runs(manifest, names)?;
+            let is_named = |process: &Process| names.iter().any(|name| name.as_ref() == process.name);
+            for process in
+                manifest.processes_mut().filter(|process| process.pid.is_none() && is_named(process))
+            {
+                provision::socket_folder(process)?;
+                record(process, Run::launch(process, self.lifetime)?.as_ref());
+            }
+            Ok(running)
+        };
+        let running = self.update(launch)?;
+        if !running.is_empty() {
+            signal(&running, Signal::CONT)?;
+            survivors(running, LEAVE_PATIENCE);
+            self.update(launch)?;
+        }
+        Ok(())
+    }
+
+    /// Sends SIGTERM, and returns when the processes are gone.
+    pub fn stop(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let runs = self.update(|manifest| self.runs(manifest, names))?;
+        signal(&runs, Signal::TERM)?;
+        // A paused process can say goodbye only once it runs.
+        signal(&runs, Signal::CONT)?;
+        self.kill_runs(survivors(runs, STOP_PATIENCE))
+    }
+
+    /// Sends SIGKILL, and returns when the processes are gone.
+    pub fn kill(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.kill_runs(self.update(|manifest| self.runs(manifest, names))?)
+    }
+
+    fn kill_runs(&self, runs: Vec<Run>) -> Result<(), Error> {
+        signal(&runs, Signal::KILL)?;
+        let stuck = survivors(runs, KILL_PATIENCE).pop();
+        self.update(|_| stuck.map_or(Ok(()), |run| Err(Error::Unkillable(run.name))))
+    }
+
+    /// Sends SIGSTOP, and returns when the processes stand still.
+    pub fn pause(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let runs = self.all_running(names)?;
+        signal(&runs, Signal::STOP)?;
+        runs.iter().for_each(Run::await_pause);
+        Ok(())
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        signal(&self.all_running(names)?, Signal::CONT)
+    }
+
+    /// Empties the nodes' data folders, as if their disks were replaced. A running node is killed
+    /// first. Its name, address and credential stay.
+    pub fn wipe(&self, names: &[impl AsRef<str>]) -> Result<(), Error> {
+        let manifest = self.manifest()?;
+        let node = |name: &str| manifest.node(name).ok_or_else(|| self.unknown("node", name));
+        let nodes = names.iter().map(|name| node(name.as_ref())).collect::<Result<Vec<_>, _>>()?;
+        self.kill(names)?;
+        nodes.into_iter().try_for_each(|node| empty_folder(&node.data).map_err(cannot("empty", &node.data)))
+    }
+
+    /// Stops every process, and keeps the data.
+    pub fn down(&self) -> Result<(), Error> {
+        let manifest = self.manifest()?;
+        let mut nodes = manifest.names();
+        let gateways = nodes.split_off(manifest.nodes.len());
+        // Gateways go first, and need the nodes awake to finish their writes.
+        signal(&self.update(|manifest| self.runs(manifest, &nodes))?, Signal::CONT)?;
+        self.stop(&gateways)?;
+        self.stop(&nodes)?;
+        provision::remove_sockets(&self.dir, &manifest);
+        Ok(())
+    }
+
+    /// Changes the manifest under the folder's lock, having first noted which processes run.
+    fn update<T>(&self, change: impl FnOnce(&mut Manifest) -> Result<T, Error>) -> Result<T, Error> {
+        let _lock = self.lock()?;
+        let saved = self.manifest()?;
+        let mut manifest = saved.clone();
+        let census = Census::take();
+        for process in manifest.processes_mut() {
+            record(process, census.find(process).as_ref());
+        }
+        // Saved even if the change fails part way: whatever it launched must be on record.
+        let outcome = change(&mut manifest);
+        if manifest != saved {
+            manifest.save(&self.dir)?;
+        }
+        outcome
+    }
+
+    fn lock(&self) -> Result<File, Error> {
+        let folder = File::open(&self.dir).map_err(cannot("open", &self.dir))?;
+        folder.lock().map_err(cannot("lock", &self.dir))?;
+        Ok(folder)
+    }
+
+    /// Those of the named processes that are running.
+    fn runs(&self, manifest: &Manifest, names: &[impl AsRef<str>]) -> Result<Vec<Run>, Error> {
+        let process =
+            |name: &str| manifest.process(name).ok_or_else(|| self.unknown("node or gateway", name));
+        names.iter().filter_map(|name| process(name.as_ref()).map(Run::recorded).transpose()).collect()
+    }
+
+    fn all_running(&self, names: &[impl AsRef<str>]) -> Result<Vec<Run>, Error> {
+        let runs = self.update(|manifest| self.runs(manifest, names))?;
+        match names.iter().map(AsRef::as_ref).find(|&name| runs.iter().all(|run| run.name != name)) {
+            Some(name) => Err(Error::NotRunning(name.to_owned())),
+            None => Ok(runs),
+        }
+    }
+
+    fn unknown(&self, kind: &'static str, name: &str) -> Error {
+        Error::Unknown { kind, name: name.to_owned(), manifest: Manifest::path(&self.dir) }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if self.lifetime == Lifetime::Handle
+            && let Ok(manifest) = self.manifest()
+        {
+            // Nobody is left to hear of a failure.
+            let _ = self.kill(&manifest.names());
+            provision::remove_sockets(&self.dir, &manifest);
+        }
+    }
+}
+
+fn record(process: &mut Process, run: Option<&Run>) {
+    (process.pid, process.started) = run.map(|run| (run.pid, run.started)).unzip();
+}
+
+fn signal(runs: &[Run], signal: Signal) -> Result<(), Error> {
+    runs.iter().try_for_each(|run| run.signal(signal))
+}
+
+/// Waits for the runs to end, and returns those that have not.
+fn survivors(mut runs: Vec<Run>, patience: Duration) -> Vec<Run> {
+    let deadline = Instant::now() + patience;
+    runs.retain(|run| !run.ends_by(deadline));
+    runs
+}
+
+/// The folder itself stays: it may be a mount point.
+fn empty_folder(folder: &Path) -> std::io::Result<()> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries?,
+    };
+    for entry in entries {
+        let entry = entry?;
+        let remove = if entry.file_type()?.is_dir() { fs::remove_dir_all } else { fs::remove_file };
+        remove(entry.path())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! A real cluster on one machine: every node and gateway is its own process, with its own loopback
+//! address and sparse files. `paddock dev`, the tests and the benchmarks all drive it through here.
+//!
+//! The folder is the only state, so any number of handles, in any number of programs, may share a cluster.
+//!
+//! ```no_run
+//! # fn main() -> Result<(), paddock_dev::Error> {
+//! use paddock_dev::{Cluster, Lifetime, Options};
+//!
+//! let options = Options { nodes: 9, ..Options::default() };
+//! let cluster = Cluster::up("/tmp/demo", "target/release/paddock", &options, Lifetime::Handle)?;
+//! cluster.kill(&cluster.manifest()?.zone("z1"))?;
+//! # Ok(()) }
+//! ```
+
+mod cluster;
+mod error;
+mod manifest;
+mod process;
+mod provision;
+mod subnet;
+
+pub use cluster::{Cluster, Lifetime};
+pub use error::Error;
+pub use manifest::{Gateway, Manifest, Node, Process};
+pub use provision::Options;

@@ -1,0 +1,108 @@
+//! `cluster.json`: what a cluster consists of. It is only ever replaced whole, so it can be read at any time.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+
+use crate::error::cannot;
+use crate::{Error, Options};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub nodes: Vec<Node>,
+    pub gateways: Vec<Gateway>,
+    /// What the cluster was made with.
+    pub options: Options,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    #[serde(flatten)]
+    pub process: Process,
+    pub zone: String,
+    /// The folder with all of the node's state.
+    pub data: PathBuf,
+}
+
+/// A gateway that runs alone is a process and nothing more.
+pub type Gateway = Process;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    pub name: String,
+    /// `None` if it was not running when the manifest was last written.
+    pub pid: Option<i32>,
+    /// When that process started, in clock ticks since boot. It tells it from a later one with the same id.
+    pub(crate) started: Option<u64>,
+    /// It listens on this address, and connects from it.
+    pub address: Ipv4Addr,
+    /// Where it serves NBD.
+    pub socket: PathBuf,
+    /// The URL of its metrics.
+    pub metrics: String,
+    /// The argument list that starts it.
+    pub command: Vec<String>,
+    pub log: PathBuf,
+}
+
+impl Manifest {
+    pub fn node(&self, name: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.process.name == name)
+    }
+
+    pub fn process(&self, name: &str) -> Option<&Process> {
+        self.processes().find(|process| process.name == name)
+    }
+
+    /// The nodes, then the gateways.
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
+        self.nodes.iter().map(|node| &node.process).chain(&self.gateways)
+    }
+
+    pub(crate) fn processes_mut(&mut self) -> impl Iterator<Item = &mut Process> {
+        self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.gateways)
+    }
+
+    /// The names of the nodes, then of the gateways.
+    pub fn names(&self) -> Vec<String> {
+        self.processes().map(|process| process.name.clone()).collect()
+    }
+
+    /// The names of a zone's nodes.
+    pub fn zone(&self, zone: &str) -> Vec<String> {
+        self.nodes.iter().filter(|node| node.zone == zone).map(|node| node.process.name.clone()).collect()
+    }
+
+    pub(crate) fn path(dir: &Path) -> PathBuf {
+        dir.join("cluster.json")
+    }
+
+    pub(crate) fn load(dir: &Path) -> Result<Self, Error> {
+        let path = Self::path(dir);
+        match fs::read(&path) {
+            Ok(json) => serde_json::from_slice(&json).map_err(cannot("understand", &path)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::NoCluster(dir.to_owned())),
+            Err(error) => Err(cannot("read", &path)(error)),
+        }
+    }
+
+    /// The caller holds the folder's lock.
+    pub(crate) fn save(&self, dir: &Path) -> Result<(), Error> {
+        let (draft, path) = (dir.join("cluster.json.new"), Self::path(dir));
+        let json = serde_json::to_string_pretty(self).map_err(cannot("write", &path))?;
+        fs::write(&draft, json + "\n").map_err(cannot("write", &draft))?;
+        fs::rename(&draft, &path).map_err(cannot("replace", &path))
+    }
+}
+
+impl Process {
+    /// Where an NBD client opens a disk through this process.
+    pub fn uri(&self, disk: &str) -> String {
+        const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+        format!("nbd+unix:///{disk}?socket={}", utf8_percent_encode(&self.socket.to_string_lossy(), ESCAPED))
+    }
+}

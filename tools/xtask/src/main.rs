@@ -1,0 +1,57 @@
+//! The project's own chores. `cargo xtask ci` is all that continuous integration runs.
+
+mod tools;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use xshell::{Shell, cmd};
+
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask")]
+enum Task {
+    /// Install what is missing, lint, and run every test
+    Ci,
+    /// Install the Debian packages and Rust components that are missing
+    Install,
+    /// Check formatting, and run clippy with warnings as errors
+    Lint,
+    /// Run every test
+    Test,
+}
+
+fn main() -> ExitCode {
+    match run(&Task::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(task: &Task) -> xshell::Result<()> {
+    let shell = Shell::new()?;
+    shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
+    match task {
+        Task::Ci => {
+            tools::install_missing(&shell)?;
+            // A failed lint must not hide what the tests have to say.
+            let linted = lint(&shell);
+            test(&shell).and(linted)
+        }
+        Task::Install => tools::install_missing(&shell),
+        Task::Lint => lint(&shell),
+        Task::Test => test(&shell),
+    }
+}
+
+fn lint(shell: &Shell) -> xshell::Result<()> {
+    cmd!(shell, "cargo fmt --all --check").run()?;
+    cmd!(shell, "cargo clippy --workspace --all-targets --locked -- -D warnings").run()
+}
+
+/// Cargo runs one test on each core. Tests of real clusters take turns on top of that, by themselves.
+fn test(shell: &Shell) -> xshell::Result<()> {
+    cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()
+}
