@@ -1,0 +1,260 @@
+//! The fixed newstyle handshake. Where TLS is required, nothing is revealed before it has started.
+
+use bytes::{Buf, BufMut, BytesMut};
+
+use crate::numbers::{allocation, export_flag, handshake_flag, info, magic, opt, rep};
+use crate::option::{ClientOption, MAX_STRING_BYTES};
+use crate::{Export, MAX_PAYLOAD_BYTES, Terms, Transmission, Violation};
+
+const OPTION_HEADER_BYTES: usize = 16;
+const MAX_OPTION_BYTES: u32 = 16 << 10;
+const PREFERRED_BLOCK_BYTES: u32 = 4096;
+/// What follows the answer to `EXPORT_NAME`, unless the client opted out.
+const OLD_PADDING_BYTES: usize = 124;
+
+/// One connection, from the greeting until it has opened an export.
+///
+/// Send [`unsent`](Self::unsent), pass what arrives to [`receive`](Self::receive), and call
+/// [`poll`](Self::poll). Each [`Question`] must be answered before the next poll.
+#[derive(Debug)]
+pub struct Handshake {
+    security: Security,
+    input: BytesMut,
+    output: BytesMut,
+    client_flags: Option<u16>,
+    /// The code of the option being answered.
+    option: u32,
+    structured_replies: bool,
+    /// The export for which the client chose `base:allocation`.
+    block_status_of: Option<String>,
+}
+
+/// Where a connection stands with TLS.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Security {
+    Plain,
+    TlsRequired,
+    TlsStarted,
+}
+
+/// What the handshake cannot settle by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Question {
+    /// Answer with [`Handshake::list`].
+    List,
+    /// Answer with [`Handshake::describe`] or [`Handshake::refuse`], and attach nothing.
+    Describe(String),
+    /// Answer with [`Handshake::open`] or [`Handshake::refuse`].
+    Open(String),
+    /// Send what is unsent in plain text, and everything after it over TLS.
+    StartTls,
+    /// Send what is unsent, and hang up.
+    Abort,
+}
+
+/// Why a client cannot have an export. It is shown the message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Denied(String),
+}
+
+impl Handshake {
+    pub fn new(security: Security) -> Self {
+        let mut output = BytesMut::new();
+        output.put_u64(magic::GREETING);
+        output.put_u64(magic::OPTION);
+        output.put_u16(handshake_flag::FIXED_NEWSTYLE | handshake_flag::NO_ZEROES);
+        Self {
+            security,
+            input: BytesMut::new(),
+            output,
+            client_flags: None,
+            option: 0,
+            structured_replies: false,
+            block_status_of: None,
+        }
+    }
+
+    pub fn receive(&mut self, bytes: &[u8]) {
+        self.input.put_slice(bytes);
+    }
+
+    pub fn unsent(&self) -> &[u8] {
+        &self.output
+    }
+
+    pub fn sent(&mut self, bytes: usize) {
+        self.output.advance(bytes);
+    }
+
+    /// Answers the options that have arrived, up to the first that raises a question.
+    pub fn poll(&mut self) -> Result<Option<Question>, Violation> {
+        while let Some(body) = self.next_option()? {
+            if let Some(question) = self.consider(ClientOption::decode(self.option, &body))? {
+                return Ok(Some(question));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn list<'a>(&mut self, names: impl IntoIterator<Item = &'a str>) {
+        for name in names {
+            self.reply(rep::SERVER, &[&length_of(&[name.as_bytes()]).to_be_bytes(), name.as_bytes()]);
+        }
+        self.reply(rep::ACK, &[]);
+    }
+
+    pub fn describe(&mut self, export: Export) {
+        let (size, flags) = (export.size.to_be_bytes(), self.flags_of(export).to_be_bytes());
+        self.reply(rep::INFO, &[&info::EXPORT.to_be_bytes(), &size, &flags]);
+        let block_sizes = [1, PREFERRED_BLOCK_BYTES, MAX_PAYLOAD_BYTES].map(u32::to_be_bytes);
+        self.reply(rep::INFO, &[&info::BLOCK_SIZE.to_be_bytes(), block_sizes.as_flattened()]);
+        self.reply(rep::ACK, &[]);
+    }
+
+    /// The handshake goes on, so that the client may try another name.
+    pub fn refuse(&mut self, refusal: Refusal) -> Result<(), Violation> {
+        match refusal {
+            _ if self.option == opt::EXPORT_NAME => return Err(Violation::Refused(refusal)),
+            Refusal::NotFound(message) => self.reject(rep::ERR_UNKNOWN, &message),
+            Refusal::Denied(message) => self.reject(rep::ERR_POLICY, &message),
+        }
+        Ok(())
+    }
+
+    /// Ends the handshake. Also returns whatever the client sent ahead, which is the transmission's.
+    pub fn open(mut self, name: &str, export: Export) -> (Transmission, Vec<u8>) {
+        if self.option == opt::EXPORT_NAME {
+            self.output.put_u64(export.size);
+            self.output.put_u16(self.flags_of(export));
+            if self.client_flags.is_some_and(|flags| flags & handshake_flag::NO_ZEROES == 0) {
+                self.output.put_bytes(0, OLD_PADDING_BYTES);
+            }
+        } else {
+            self.describe(export);
+        }
+        let block_status = self.block_status_of.as_deref() == Some(name);
+        let terms = Terms { export, structured_replies: self.structured_replies, block_status };
+        (Transmission::after(&self.output, terms), self.input.to_vec())
+    }
+
+    fn next_option(&mut self) -> Result<Option<BytesMut>, Violation> {
+        if self.client_flags.is_none() {
+            let Ok(flags) = self.input.try_get_u32() else { return Ok(None) };
+            let known = |flags: &u16| flags & !handshake_flag::NO_ZEROES <= handshake_flag::FIXED_NEWSTYLE;
+            self.client_flags =
+                Some(u16::try_from(flags).ok().filter(known).ok_or(Violation::ClientFlags(flags))?);
+        }
+        let Some(mut header) = self.input.get(..OPTION_HEADER_BYTES) else { return Ok(None) };
+        if header.get_u64() != magic::OPTION {
+            return Err(Violation::Magic);
+        }
+        let (option, length) = (header.get_u32(), header.get_u32());
+        if length > MAX_OPTION_BYTES {
+            return Err(Violation::OptionTooLong(length));
+        }
+        if self.input.len() < OPTION_HEADER_BYTES + length as usize {
+            return Ok(None);
+        }
+        self.option = option;
+        self.input.advance(OPTION_HEADER_BYTES);
+        Ok(Some(self.input.split_to(length as usize)))
+    }
+
+    fn consider(&mut self, option: Option<ClientOption>) -> Result<Option<Question>, Violation> {
+        const USE_TLS: &str = "this address needs TLS with a client certificate: use an nbds:// URI";
+        if self.option == opt::SET_META_CONTEXT {
+            // Even a failed choice replaces the one before.
+            self.block_status_of = None;
+        }
+        match option {
+            Some(ClientOption::StartTls) => return self.start_tls(),
+            Some(ClientOption::Abort) => {
+                self.reply(rep::ACK, &[]);
+                return Ok(Some(Question::Abort));
+            }
+            _ if self.security == Security::TlsRequired && self.option != opt::STARTTLS => {
+                self.reject_or_hang_up(rep::ERR_TLS_REQD, USE_TLS)?;
+            }
+            None => self.reject_or_hang_up(rep::ERR_INVALID, "the option is malformed")?,
+            Some(ClientOption::Unknown) => self.reject(rep::ERR_UNSUP, "the option is not supported"),
+            Some(ClientOption::List) => return Ok(Some(Question::List)),
+            Some(ClientOption::Info(name)) => return Ok(Some(Question::Describe(name))),
+            Some(ClientOption::Go(name) | ClientOption::ExportName(name)) => {
+                return Ok(Some(Question::Open(name)));
+            }
+            Some(ClientOption::StructuredReply) => {
+                self.structured_replies = true;
+                self.reply(rep::ACK, &[]);
+            }
+            Some(ClientOption::ListContexts { matches }) => self.offer_context(0, matches),
+            Some(ClientOption::SetContexts { .. }) if !self.structured_replies => {
+                self.reject(rep::ERR_INVALID, "ask for structured replies first");
+            }
+            Some(ClientOption::SetContexts { name, matches }) => {
+                self.block_status_of = matches.then_some(name);
+                self.offer_context(allocation::ID, matches);
+            }
+        }
+        Ok(None)
+    }
+
+    fn start_tls(&mut self) -> Result<Option<Question>, Violation> {
+        match self.security {
+            Security::Plain => self.reject(rep::ERR_POLICY, "TLS is not set up on this address"),
+            Security::TlsStarted => self.reject(rep::ERR_INVALID, "TLS has started already"),
+            // Anyone on the path could have added these bytes, and they would pass as the client's.
+            Security::TlsRequired if !self.input.is_empty() => return Err(Violation::TextAfterStartTls),
+            Security::TlsRequired => {
+                self.security = Security::TlsStarted;
+                self.reply(rep::ACK, &[]);
+                return Ok(Some(Question::StartTls));
+            }
+        }
+        Ok(None)
+    }
+
+    fn offer_context(&mut self, id: u32, matches: bool) {
+        if matches {
+            self.reply(rep::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+        }
+        self.reply(rep::ACK, &[]);
+    }
+
+    /// Every write is durable when it is answered, so a flush holds across all connections.
+    fn flags_of(&self, export: Export) -> u16 {
+        use export_flag::*;
+        let writing = SEND_FUA | SEND_TRIM | SEND_WRITE_ZEROES | SEND_FAST_ZERO;
+        let access = if export.read_only { READ_ONLY } else { writing };
+        let whole_reads = if self.structured_replies { SEND_DF } else { 0 };
+        HAS_FLAGS | SEND_FLUSH | CAN_MULTI_CONN | access | whole_reads
+    }
+
+    fn reject_or_hang_up(&mut self, error: u32, message: &str) -> Result<(), Violation> {
+        if self.option == opt::EXPORT_NAME {
+            return Err(Violation::Refused(Refusal::Denied(message.to_owned())));
+        }
+        self.reject(error, message);
+        Ok(())
+    }
+
+    fn reject(&mut self, error: u32, message: &str) {
+        let end = (0..=MAX_STRING_BYTES).rfind(|&end| message.is_char_boundary(end)).unwrap_or(0);
+        self.reply(error, &[&message.as_bytes()[..end]]);
+    }
+
+    fn reply(&mut self, kind: u32, parts: &[&[u8]]) {
+        self.output.put_u64(magic::OPTION_REPLY);
+        self.output.put_u32(self.option);
+        self.output.put_u32(kind);
+        self.output.put_u32(length_of(parts));
+        parts.iter().for_each(|part| self.output.put_slice(part));
+    }
+}
+
+fn length_of(parts: &[&[u8]]) -> u32 {
+    parts.iter().map(|part| part.len()).sum::<usize>().try_into().expect("names and messages are short")
+}

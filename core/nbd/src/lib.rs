@@ -1,0 +1,54 @@
+//! The server side of the Network Block Device protocol, without I/O.
+//!
+//! A connection starts as a [`Handshake`], which ends when the client has opened an export, and goes
+//! on as a [`Transmission`]. Both take the bytes that arrived and queue the bytes to send. No input
+//! makes either panic, or hold memory that the caller has not agreed to.
+
+mod handshake;
+mod numbers;
+mod option;
+mod outbox;
+mod reply;
+mod request;
+mod transmission;
+
+pub use handshake::{Handshake, Question, Refusal, Security};
+pub use reply::{Answer, Extent, Failure};
+pub use request::{Command, Demand};
+pub use transmission::{Step, Tag, Transmission};
+
+/// The most that one request may read or write.
+pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
+
+/// What a client learns of a disk before it sends any request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Export {
+    pub size: u64,
+    pub read_only: bool,
+}
+
+/// What a handshake settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub export: Export,
+    pub structured_replies: bool,
+    /// The client chose `base:allocation`, so it may ask for block status.
+    pub block_status: bool,
+}
+
+/// A mistake after which the stream cannot be followed or answered, so the server hangs up.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("the client's flags {0:#x} are not those of the fixed newstyle handshake")]
+    ClientFlags(u32),
+    #[error("a message does not start with NBD's magic number")]
+    Magic,
+    #[error("an option of {0} bytes is longer than any that NBD defines")]
+    OptionTooLong(u32),
+    #[error("a write of {0} bytes is over the limit of {MAX_PAYLOAD_BYTES}")]
+    WriteTooLong(u32),
+    #[error("the client sent plain text after asking for TLS")]
+    TextAfterStartTls,
+    #[error("the client named its export in the old way, which cannot carry a refusal: {0}")]
+    Refused(Refusal),
+}

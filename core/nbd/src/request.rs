@@ -1,0 +1,138 @@
+//! Requests: their headers, which of them are valid, and what each costs.
+
+use bytes::{Buf, Bytes};
+
+use crate::numbers::{cmd, cmd_flag, magic};
+use crate::{Failure, MAX_PAYLOAD_BYTES, Terms, Violation};
+
+pub(crate) const HEADER_BYTES: usize = 28;
+/// A zeroing that may leave no hole is written out in pieces of this size, one after another.
+pub(crate) const FILL_BYTES: u32 = 4 << 20;
+/// Charged for every request, so that a flood of empty ones is bounded too.
+const BOOKKEEPING_BYTES: usize = 1024;
+/// Disk bytes for each byte that their stamps take in memory, roughly.
+const BYTES_PER_STAMP_BYTE: usize = 256;
+/// The protocol lets a block status cover less than was asked. A client that wants one extent asks
+/// about the whole disk again and again, so looking far ahead for it would take quadratic time.
+const ONE_EXTENT_HORIZON_BYTES: u32 = 32 << 20;
+const STATUS_HORIZON_BYTES: u32 = 256 << 20;
+
+/// What a disk is asked to do. The range is not empty and lies inside the export.
+///
+/// There is no flush, and no FUA: a command may be completed only once it is durable.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Read { offset: u64, length: u32 },
+    Write { offset: u64, data: Bytes },
+    Zero { offset: u64, length: u32 },
+    Status { offset: u64, length: u32 },
+}
+
+/// What a request would take, were it admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// Held until the reply has been sent.
+    pub memory_bytes: usize,
+    /// Data read or written. `None` if the request never reaches the disk.
+    pub disk_bytes: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    flags: u16,
+    kind: u16,
+    pub(crate) cookie: u64,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+}
+
+/// How a request is to be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Plan {
+    Read,
+    Write,
+    Zero,
+    Fill,
+    Status { length: u32, one_extent: bool },
+    Flush,
+    Fail(Failure),
+}
+
+impl Header {
+    /// `None` for the client's goodbye.
+    pub(crate) fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Option<Self>, Violation> {
+        let mut bytes = &bytes[..];
+        if bytes.get_u32() != magic::REQUEST {
+            return Err(Violation::Magic);
+        }
+        let header = Self {
+            flags: bytes.get_u16(),
+            kind: bytes.get_u16(),
+            cookie: bytes.get_u64(),
+            offset: bytes.get_u64(),
+            length: bytes.get_u32(),
+        };
+        if header.payload_bytes() > MAX_PAYLOAD_BYTES as usize {
+            return Err(Violation::WriteTooLong(header.length));
+        }
+        Ok((header.kind != cmd::DISC).then_some(header))
+    }
+
+    /// How many bytes follow the header, whether or not the request is valid.
+    pub(crate) fn payload_bytes(&self) -> usize {
+        if self.kind == cmd::WRITE { self.length as usize } else { 0 }
+    }
+
+    pub(crate) fn plan(&self, terms: Terms) -> Plan {
+        self.interpret(terms).and_then(|plan| self.check_range(plan, terms)).unwrap_or_else(Plan::Fail)
+    }
+
+    pub(crate) fn demand(&self, plan: Plan) -> Demand {
+        let (memory_bytes, disk_bytes) = match plan {
+            Plan::Read | Plan::Write => (self.length as usize, Some(self.length)),
+            Plan::Fill => (self.length.min(FILL_BYTES) as usize, Some(self.length)),
+            Plan::Zero => (self.length as usize / BYTES_PER_STAMP_BYTE, Some(0)),
+            Plan::Status { length, .. } => (length as usize / BYTES_PER_STAMP_BYTE, Some(0)),
+            Plan::Flush | Plan::Fail(_) => (0, None),
+        };
+        Demand { memory_bytes: memory_bytes + BOOKKEEPING_BYTES, disk_bytes }
+    }
+
+    fn interpret(&self, terms: Terms) -> Result<Plan, Failure> {
+        use cmd_flag::*;
+        let (plan, known_flags) = match self.kind {
+            cmd::READ => (Plan::Read, if terms.structured_replies { DF } else { 0 }),
+            cmd::WRITE => (Plan::Write, 0),
+            cmd::FLUSH => (Plan::Flush, 0),
+            cmd::TRIM => (Plan::Zero, 0),
+            cmd::WRITE_ZEROES if self.has(NO_HOLE) => (Plan::Fill, NO_HOLE | FAST_ZERO),
+            cmd::WRITE_ZEROES => (Plan::Zero, FAST_ZERO),
+            cmd::BLOCK_STATUS if terms.block_status => {
+                let one_extent = self.has(REQ_ONE);
+                let horizon = if one_extent { ONE_EXTENT_HORIZON_BYTES } else { STATUS_HORIZON_BYTES };
+                (Plan::Status { length: self.length.min(horizon), one_extent }, REQ_ONE)
+            }
+            _ => return Err(Failure::UnknownCommand),
+        };
+        if self.has(!(known_flags | FUA)) { Err(Failure::UnknownFlag) } else { Ok(plan) }
+    }
+
+    fn check_range(&self, plan: Plan, terms: Terms) -> Result<Plan, Failure> {
+        let stores = matches!(self.kind, cmd::WRITE | cmd::WRITE_ZEROES);
+        let past_end = self.offset.checked_add(self.length.into()).is_none_or(|end| end > terms.export.size);
+        match plan {
+            Plan::Flush => Ok(plan),
+            Plan::Write | Plan::Zero | Plan::Fill if terms.export.read_only => Err(Failure::ReadOnly),
+            _ if past_end && stores => Err(Failure::WritePastEnd),
+            _ if past_end => Err(Failure::PastEnd),
+            _ if self.length == 0 => Err(Failure::BadLength),
+            Plan::Read if self.length > MAX_PAYLOAD_BYTES => Err(Failure::BadLength),
+            Plan::Fill if self.has(cmd_flag::FAST_ZERO) => Err(Failure::NotFast),
+            _ => Ok(plan),
+        }
+    }
+
+    fn has(&self, flags: u16) -> bool {
+        self.flags & flags != 0
+    }
+}
