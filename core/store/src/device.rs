@@ -1,0 +1,58 @@
+//! What a store asks of its device, and all that it assumes about it.
+//!
+//! Operations in flight may finish in any order. A sync makes durable the writes that had finished
+//! when it was handed out. When the power fails, each 512-byte sector of every other write may or
+//! may not have been stored.
+
+use std::io;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+/// One operation for the device. Offsets and lengths are multiples of 4 KiB.
+#[derive(Clone, Debug)]
+pub struct Io {
+    pub id: IoId,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IoId(pub(crate) usize);
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// What lies beyond the end of a file reads as zeroes.
+    Read {
+        offset: u64,
+        length: usize,
+    },
+    /// The parts go end to end.
+    Write {
+        offset: u64,
+        parts: SmallVec<[Bytes; 1]>,
+    },
+    /// The range is not needed any more, and may read as anything afterwards.
+    Discard {
+        offset: u64,
+        length: u64,
+    },
+    Sync,
+}
+
+/// How an operation ended. A failed write or sync has no outcome: nobody can know what the device
+/// holds after one, so the driver must give up the store.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Done,
+    Read(Bytes),
+    /// The medium is bad. The store treats this as it does a failed checksum.
+    Unreadable,
+}
+
+/// A device that is waited for, as it is while a store is opened or inspected.
+pub trait Device {
+    fn perform(&mut self, action: &Action) -> io::Result<Outcome>;
+
+    /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
+    fn fixed_bytes(&self) -> Option<u64>;
+}

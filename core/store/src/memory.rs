@@ -1,0 +1,248 @@
+//! A device in memory that does the worst that [`crate::Device`] allows, as chosen by a seed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use fastrand::Rng;
+use paddock_types::Time;
+
+use crate::layout::{PAGE, PAGE_BYTES, SECTOR_BYTES};
+use crate::{Action, Device, Io, Outcome, Store};
+
+static ZEROES: [u8; 1 << 18] = [0; 1 << 18];
+
+/// A clone shares its pages with the original, so it is a cheap way to roll a disk back.
+#[derive(Clone, Debug)]
+pub struct MemoryDevice {
+    random: Rng,
+    fixed_bytes: Option<u64>,
+    longest_delay: Duration,
+    fail_next_sync: bool,
+    /// What reads see.
+    current: Pages,
+    /// What is sure to outlast the power.
+    durable: Pages,
+    unsynced: VecDeque<Action>,
+    /// How many writes and discards have left `unsynced`.
+    synced: usize,
+    in_flight: Vec<InFlight>,
+}
+
+#[derive(Clone, Debug)]
+struct InFlight {
+    io: Io,
+    due: Time,
+    /// How many writes and discards had finished when it was handed out: all that a sync covers.
+    covers: usize,
+}
+
+impl MemoryDevice {
+    /// A blank, sparse device without delays.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            random: Rng::with_seed(seed),
+            fixed_bytes: None,
+            longest_delay: Duration::ZERO,
+            fail_next_sync: false,
+            current: Pages::default(),
+            durable: Pages::default(),
+            unsynced: VecDeque::new(),
+            synced: 0,
+            in_flight: Vec::new(),
+        }
+    }
+
+    /// One that behaves as a block device of this size.
+    pub fn fixed(seed: u64, bytes: u64) -> Self {
+        Self { fixed_bytes: Some(bytes), ..Self::new(seed) }
+    }
+
+    /// From now on, each operation given to [`Self::run`] takes a random time up to this.
+    pub fn set_delay(&mut self, longest: Duration) {
+        self.longest_delay = longest;
+    }
+
+    /// Takes the store's operations and finishes those that are due. Call it after every submission,
+    /// and at [`Self::deadline`]. After an error the store must be dropped.
+    pub fn run(&mut self, now: Time, store: &mut Store) -> io::Result<()> {
+        while self.step(now, store)? {}
+        Ok(())
+    }
+
+    /// Like [`Self::run`], but finishes at most one operation, and says whether it did.
+    pub fn step(&mut self, now: Time, store: &mut Store) -> io::Result<bool> {
+        while let Some(io) = store.poll_io().or_else(|| store.poll_background_io()) {
+            let due = now + self.longest_delay.mul_f64(self.random.f64());
+            self.in_flight.push(InFlight { io, due, covers: self.finished() });
+        }
+        let due: Vec<_> = (0..self.in_flight.len()).filter(|&at| self.in_flight[at].due <= now).collect();
+        let Some(at) = self.random.choice(due) else { return Ok(false) };
+        let InFlight { io, covers, .. } = self.in_flight.swap_remove(at);
+        store.complete(io.id, self.finish(&io.action, covers)?);
+        Ok(true)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.in_flight.iter().map(|flight| flight.due).min().unwrap_or(Time::NEVER)
+    }
+
+    /// The process dies but the machine stays up: what it had written is kept, though not yet durable.
+    pub fn kill(&mut self) {
+        for InFlight { io, .. } in std::mem::take(&mut self.in_flight) {
+            if matches!(io.action, Action::Write { .. } | Action::Discard { .. }) && self.random.bool() {
+                self.change(&io.action);
+            }
+        }
+    }
+
+    /// Each unsynced write is kept, dropped or torn.
+    pub fn lose_power(&mut self) {
+        self.kill();
+        for action in std::mem::take(&mut self.unsynced) {
+            match self.random.u8(..3) {
+                0 => self.durable.apply(&action),
+                1 => self.durable.tear(&action, &mut self.random),
+                _ => {}
+            }
+        }
+        self.current = self.durable.clone();
+    }
+
+    /// The next sync fails, and the writes that it should have saved fare as in a loss of power.
+    pub fn fail_next_sync(&mut self) {
+        self.fail_next_sync = true;
+    }
+
+    /// Flips a random bit among all that is stored, and says in which byte.
+    pub fn rot(&mut self) -> Option<u64> {
+        let offset = self.random.choice(self.pages())? + self.random.u64(..PAGE);
+        let bit = 1 << self.random.u8(..8);
+        self.damage(offset, &[bit]);
+        Some(offset)
+    }
+
+    /// Flips the bits of the mask, which must lie within one page, behind the store's back.
+    pub fn damage(&mut self, offset: u64, mask: &[u8]) {
+        for pages in [&mut self.current, &mut self.durable] {
+            pages.edit(offset / PAGE, |page| {
+                let bytes = page.iter_mut().skip((offset % PAGE) as usize);
+                bytes.zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+            });
+        }
+    }
+
+    /// The offsets of the 4 KiB pages that take space.
+    pub fn pages(&self) -> Vec<u64> {
+        self.current.0.keys().map(|page| page * PAGE).collect()
+    }
+
+    fn finished(&self) -> usize {
+        self.synced + self.unsynced.len()
+    }
+
+    fn finish(&mut self, action: &Action, covers: usize) -> io::Result<Outcome> {
+        match *action {
+            Action::Read { offset, length } => return Ok(Outcome::Read(self.current.read(offset, length))),
+            Action::Sync if std::mem::take(&mut self.fail_next_sync) => {
+                self.lose_power();
+                return Err(io::Error::other("the device failed to sync"));
+            }
+            Action::Sync => {
+                for action in self.unsynced.drain(..covers.saturating_sub(self.synced)) {
+                    self.durable.apply(&action);
+                    self.synced += 1;
+                }
+            }
+            Action::Write { .. } | Action::Discard { .. } => self.change(action),
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn change(&mut self, action: &Action) {
+        if let Action::Write { offset, parts } = action {
+            let end = offset + parts.iter().map(|part| part.len() as u64).sum::<u64>();
+            assert!(offset % PAGE == 0 && end % PAGE == 0, "a write is not aligned");
+            assert!(self.fixed_bytes.is_none_or(|size| end <= size), "a write passes the device's end");
+        }
+        self.current.apply(action);
+        self.unsynced.push_back(action.clone());
+    }
+}
+
+impl Device for MemoryDevice {
+    fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
+        self.finish(action, self.finished())
+    }
+
+    fn fixed_bytes(&self) -> Option<u64> {
+        self.fixed_bytes
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Pages(BTreeMap<u64, Bytes>);
+
+impl Pages {
+    fn read(&self, offset: u64, length: usize) -> Bytes {
+        let range = offset / PAGE..(offset + length as u64) / PAGE;
+        match self.0.range(range.clone()).next() {
+            None if length <= ZEROES.len() => return Bytes::from_static(&ZEROES[..length]),
+            Some((_, page)) if length == PAGE_BYTES => return page.clone(),
+            _ => {}
+        }
+        let mut bytes = BytesMut::with_capacity(length);
+        for number in range {
+            bytes.extend_from_slice(self.0.get(&number).map_or(&ZEROES[..PAGE_BYTES], |page| page));
+        }
+        bytes.freeze()
+    }
+
+    fn apply(&mut self, action: &Action) {
+        for (number, page) in self.effects(action) {
+            match page {
+                Some(page) => self.0.insert(number, page),
+                None => self.0.remove(&number),
+            };
+        }
+    }
+
+    fn tear(&mut self, action: &Action, random: &mut Rng) {
+        // Nearly whole writes are the hardest to notice, and mostly missing ones do the most harm.
+        let lose_one_in = 2 << random.u8(..5);
+        for (number, new) in self.effects(action) {
+            let new = new.as_deref().unwrap_or(&ZEROES[..PAGE_BYTES]);
+            self.edit(number, |page| {
+                for (old, new) in page.chunks_mut(SECTOR_BYTES).zip(new.chunks(SECTOR_BYTES)) {
+                    if random.u32(..lose_one_in) != 0 {
+                        old.copy_from_slice(new);
+                    }
+                }
+            });
+        }
+    }
+
+    /// The pages that an action replaces or removes.
+    fn effects(&self, action: &Action) -> Vec<(u64, Option<Bytes>)> {
+        match action {
+            Action::Write { offset, parts } => {
+                let pages =
+                    parts.iter().flat_map(|part| part.chunks(PAGE_BYTES).map(|page| part.slice_ref(page)));
+                (offset / PAGE..).zip(pages.map(Some)).collect()
+            }
+            Action::Discard { offset, length } => self
+                .0
+                .range(offset / PAGE..(offset + length) / PAGE)
+                .map(|(&number, _)| (number, None))
+                .collect(),
+            Action::Read { .. } | Action::Sync => Vec::new(),
+        }
+    }
+
+    fn edit(&mut self, number: u64, edit: impl FnOnce(&mut [u8])) {
+        let mut page = self.read(number * PAGE, PAGE_BYTES).to_vec();
+        edit(&mut page);
+        self.0.insert(number, page.into());
+    }
+}

@@ -1,0 +1,72 @@
+//! What a store can be asked to do.
+
+use paddock_types::{BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, SlotId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The operations on one slot take effect in the order of their submission.
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Keeps the higher version of each block, and is done once that is durable.
+    /// The blocks must be valid and complete.
+    Write {
+        object: ObjectId,
+        blocks: Blocks,
+        may_use_reserve: bool,
+    },
+    /// Finds each block's highest version among the layers, and is done once that is durable.
+    /// A block that fails its checksum is recorded and returned as damaged.
+    Read {
+        slot: SlotId,
+        layers: SmallVec<[LayerId; 2]>,
+        index: ObjectIndex,
+        range: BlockRange,
+        with_data: bool,
+    },
+    /// Done once everything submitted before it is durable and shows in the digests.
+    Barrier,
+    /// Empties the slot and records the tenure.
+    BeginTenure {
+        slot: SlotId,
+        tenure: Epoch,
+    },
+    /// Empties and forgets the slot, if this is still its tenure.
+    DropSlot {
+        slot: SlotId,
+        tenure: Epoch,
+    },
+    DropLayer {
+        slot: SlotId,
+        layer: LayerId,
+    },
+    /// Records a return epoch in the mark, and forgets the losses that were listed at its submission.
+    Boot {
+        epoch: Epoch,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Done {
+    Ok,
+    Blocks(Blocks),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpError {
+    /// Nothing was written.
+    #[error("the store is full")]
+    Full,
+    /// Reads of a slot fail for as long as it is listed as lost, and so does the write that finds the loss.
+    #[error("the store has lost stamps of this slot")]
+    LostStamps,
+}
+
+/// The slots in which a block may have a lower stamp than the store once reported.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Losses {
+    #[default]
+    None,
+    /// In ascending order.
+    Slots(Vec<SlotId>),
+    All,
+}

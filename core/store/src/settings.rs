@@ -1,0 +1,58 @@
+//! Whose store it is, and how much it may use.
+
+use paddock_types::{NodeId, StoreId};
+use serde::{Deserialize, Serialize};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub owner: Owner,
+    /// The id to take if the device has to be formatted. Draw it at random for every start.
+    pub fresh_id: StoreId,
+    /// The most data to hold. In a file, the journal and the stamp tables come on top.
+    pub capacity_bytes: u64,
+    /// A checkpoint starts once this much waits for one.
+    pub checkpoint_bytes: u64,
+    /// Writes wait once this much has piled up behind a running checkpoint.
+    pub backlog_bytes: u64,
+    /// Memory for the stamp tables that were used last.
+    pub cache_bytes: u64,
+    /// Writes of this size skip the journal where they replace no data.
+    pub large_write_bytes: u64,
+}
+
+/// A store opens only for the owner that formatted it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// Any number that tells this cluster from others.
+    pub cluster: u64,
+    pub node: NodeId,
+}
+
+impl Settings {
+    pub fn new(owner: Owner, fresh_id: StoreId, capacity_bytes: u64) -> Self {
+        Self {
+            owner,
+            fresh_id,
+            capacity_bytes,
+            checkpoint_bytes: 4 * MIB,
+            backlog_bytes: 24 * MIB,
+            cache_bytes: 32 * MIB,
+            large_write_bytes: 64 * KIB,
+        }
+    }
+
+    /// Shrinks every bound, so that a few operations reach checkpoints, evictions and waits.
+    #[must_use]
+    pub fn tiny(self) -> Self {
+        Self {
+            checkpoint_bytes: 64 * KIB,
+            backlog_bytes: 128 * KIB,
+            cache_bytes: 16 * KIB,
+            large_write_bytes: 12 * KIB,
+            ..self
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! Carries out a store's device operations on a file or block device, from its owner's event loop.
+//!
+//! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
+//! [`Driver::tend`] just before it sleeps.
+
+mod driver;
+mod file;
+mod progress;
+
+pub use driver::Driver;
+pub use file::{FileError, StoreFile};
+pub use progress::Progress;

@@ -1,0 +1,35 @@
+//! Lets another thread see that the device hangs, so that heartbeats can stop (R2).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+const IDLE: u64 = u64::MAX;
+
+#[derive(Clone, Debug)]
+pub struct Progress {
+    origin: Instant,
+    /// Microseconds from the origin to the start of the present wait, or `IDLE`.
+    waiting_since: Arc<AtomicU64>,
+}
+
+impl Progress {
+    pub(crate) fn new() -> Self {
+        Self { origin: Instant::now(), waiting_since: Arc::new(AtomicU64::new(IDLE)) }
+    }
+
+    /// How long operations have been pending with none finishing. Zero if none is pending.
+    pub fn stalled_for(&self) -> Duration {
+        let since = self.waiting_since.load(Ordering::Relaxed);
+        self.origin.elapsed().saturating_sub(Duration::from_micros(since))
+    }
+
+    pub(crate) fn wait_from_now(&self) {
+        let now = self.origin.elapsed().as_micros().try_into().unwrap_or(IDLE);
+        self.waiting_since.store(now, Ordering::Relaxed);
+    }
+
+    pub(crate) fn rest(&self) {
+        self.waiting_since.store(IDLE, Ordering::Relaxed);
+    }
+}
