@@ -1,0 +1,131 @@
+//! The one key that signs a cluster's credentials and tokens.
+
+use std::fmt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, SerialNumber, SubjectPublicKeyInfo,
+};
+use ring::{digest, hmac};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+
+use crate::identity::check_name;
+use crate::{Application, Credential, CredentialError, Grant, NODE_HOST_NAME, Role, Serial, secret};
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(30 * 365);
+/// Long, because an expiry that nobody noticed stops disks, and a leak is met by revoking.
+const CREDENTIAL_LIFETIME: Duration = DAY.saturating_mul(5 * 365);
+/// Certificates are dated back, so that a host whose clock is behind accepts them.
+const CLOCK_SLACK: Duration = DAY;
+
+/// Needed to enrol and renew, and for nothing else: a cluster serves without it.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    certificate: CertificateDer<'static>,
+}
+
+/// The SHA-256 of an authority's certificate. It tells clusters apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 32]);
+
+impl Authority {
+    pub fn generate() -> Result<Self, CredentialError> {
+        let key = KeyPair::generate()?;
+        let mut params = params_for(&format!("Paddock cluster {:x}", Serial::now().0), AUTHORITY_LIFETIME);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = params.self_signed(&key)?.der().clone();
+        Ok(Self { issuer: Issuer::new(params, key), certificate })
+    }
+
+    pub fn load(path: &Path) -> Result<Self, CredentialError> {
+        let pem = secret::read(path)?;
+        let parse = || {
+            let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+            let issuer = Issuer::from_ca_cert_der(&certificate, KeyPair::from_pem(&pem).ok()?).ok()?;
+            issuer
+                .key_usages()
+                .contains(&KeyUsagePurpose::KeyCertSign)
+                .then_some(Self { issuer, certificate })
+        };
+        parse().ok_or_else(|| CredentialError::Malformed { path: path.to_owned(), expected: "authority" })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), CredentialError> {
+        secret::write(path, &secret::to_pem(self.issuer.key().serialized_der(), &[&self.certificate]))
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint::of(&self.certificate)
+    }
+
+    /// Makes a credential on the spot, key and all.
+    pub fn issue(&self, role: Role, name: &str) -> Result<Credential, CredentialError> {
+        let application = Application::new()?;
+        let grant = self.grant(role, name, Serial::now(), &application.public_key())?;
+        application.complete(grant)
+    }
+
+    /// Certifies a key that was made elsewhere.
+    pub fn grant(
+        &self,
+        role: Role,
+        name: &str,
+        serial: Serial,
+        public_key: &[u8],
+    ) -> Result<Grant, CredentialError> {
+        check_name(name)?;
+        let mut params = params_for(name, CREDENTIAL_LIFETIME);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, role.name());
+        // X.509 wants each certificate to have its own number, so the time of issue goes in front.
+        let number = [Serial::now().0.to_be_bytes(), serial.0.to_be_bytes()].concat();
+        params.serial_number = Some(SerialNumber::from_slice(&number));
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if role == Role::Node {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+            params.subject_alt_names = vec![rcgen::SanType::DnsName(NODE_HOST_NAME.try_into()?)];
+        }
+        let certificate = params.signed_by(&SubjectPublicKeyInfo::from_der(public_key)?, &self.issuer)?;
+        Ok(Grant { certificate: certificate.der().to_vec(), authority: self.certificate.to_vec() })
+    }
+
+    /// Derived from the signing key, so that tokens need no secret and no record of their own.
+    pub(crate) fn token_key(&self) -> hmac::Key {
+        let master = hmac::Key::new(hmac::HMAC_SHA256, self.issuer.key().serialized_der());
+        hmac::Key::new(hmac::HMAC_SHA256, hmac::sign(&master, b"paddock token 1").as_ref())
+    }
+}
+
+impl fmt::Debug for Authority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Authority({})", self.fingerprint())
+    }
+}
+
+impl Fingerprint {
+    pub(crate) fn of(certificate: &[u8]) -> Self {
+        Self(digest::digest(&digest::SHA256, certificate).as_ref().try_into().expect("SHA-256 has 32 bytes"))
+    }
+}
+
+impl fmt::Display for Fingerprint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+fn params_for(common_name: &str, lifetime: Duration) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = (SystemTime::now() - CLOCK_SLACK).into();
+    params.not_after = (SystemTime::now() + lifetime).into();
+    params
+}

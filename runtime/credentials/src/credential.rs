@@ -1,0 +1,91 @@
+//! A private key, its certificate and the authority's, kept together in one file.
+
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::{KeyPair, PublicKeyData};
+use rustls::RootCertStore;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
+use rustls::sign::CertifiedKey;
+use serde::{Deserialize, Serialize};
+
+use crate::{CredentialError, Fingerprint, Identity, secret, tls};
+
+/// All that a process needs to prove who it is, and to recognise the rest of its cluster.
+pub struct Credential {
+    identity: Identity,
+    key: PrivatePkcs8KeyDer<'static>,
+    /// The holder's certificate, then the authority's.
+    pub(crate) chain: Arc<CertifiedKey>,
+    pub(crate) roots: Arc<RootCertStore>,
+}
+
+/// A new key that waits for its certificate. The private half never leaves the host that made it.
+pub struct Application(KeyPair);
+
+/// The authority's answer to an [`Application`]. It holds no secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub(crate) certificate: Vec<u8>,
+    pub(crate) authority: Vec<u8>,
+}
+
+impl Credential {
+    fn new(
+        key: PrivatePkcs8KeyDer<'static>,
+        certificate: CertificateDer<'static>,
+        authority: CertificateDer<'static>,
+    ) -> Result<Self, CredentialError> {
+        let identity = Identity::of(&certificate)?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority.clone())?;
+        let chain =
+            CertifiedKey::from_der(vec![certificate, authority], key.clone_key().into(), &tls::provider())?;
+        Ok(Self { identity, key, chain: Arc::new(chain), roots: Arc::new(roots) })
+    }
+
+    pub fn load(path: &Path) -> Result<Self, CredentialError> {
+        let pem = secret::read(path)?;
+        let mut certificates = CertificateDer::pem_slice_iter(pem.as_bytes());
+        match (PrivatePkcs8KeyDer::from_pem_slice(pem.as_bytes()), certificates.next(), certificates.next()) {
+            (Ok(key), Some(Ok(certificate)), Some(Ok(authority))) => Self::new(key, certificate, authority),
+            _ => Err(CredentialError::Malformed { path: path.to_owned(), expected: "credential" }),
+        }
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), CredentialError> {
+        let certificates: Vec<&[u8]> = self.chain.cert.iter().map(AsRef::as_ref).collect();
+        secret::write(path, &secret::to_pem(self.key.secret_pkcs8_der(), &certificates))
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The cluster that the credential belongs to.
+    pub fn authority(&self) -> Fingerprint {
+        Fingerprint::of(&self.chain.cert[1])
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Credential({})", self.identity)
+    }
+}
+
+impl Application {
+    pub fn new() -> Result<Self, CredentialError> {
+        Ok(Self(KeyPair::generate()?))
+    }
+
+    pub fn public_key(&self) -> Vec<u8> {
+        self.0.subject_public_key_info()
+    }
+
+    pub fn complete(self, grant: Grant) -> Result<Credential, CredentialError> {
+        Credential::new(self.0.serialize_der().into(), grant.certificate.into(), grant.authority.into())
+    }
+}

@@ -1,0 +1,107 @@
+//! What a certificate says about its holder.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use paddock_types::{GatewayId, NodeId, Peer};
+use serde::{Deserialize, Serialize};
+use x509_parser::prelude::{FromDer, X509Certificate};
+
+use crate::CredentialError;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    pub role: Role,
+    pub name: String,
+    pub serial: Serial,
+    pub expires: SystemTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Stores data, may hold a seat, and is a gateway too.
+    Node,
+    /// Attaches disks, reads and writes them, and nothing else.
+    Gateway,
+    /// Uses the admin API, and no other lane.
+    Admin,
+}
+
+/// When the holder enrolled, in microseconds since 1970.
+///
+/// Renewal keeps it, so revoking a serial also revokes every renewal that a thief has made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial(pub u64);
+
+impl Identity {
+    /// Reads a certificate without verifying it.
+    pub fn of(certificate: &[u8]) -> Result<Self, CredentialError> {
+        let read = || {
+            let (_, certificate) = X509Certificate::from_der(certificate).ok()?;
+            let subject = certificate.subject();
+            let expires = certificate.validity().not_after.timestamp().try_into().ok()?;
+            Some(Self {
+                role: Role::named(subject.iter_organizational_unit().next()?.as_str().ok()?)?,
+                name: subject.iter_common_name().next()?.as_str().ok()?.to_owned(),
+                serial: Serial(u64::from_be_bytes(*certificate.raw_serial().last_chunk()?)),
+                expires: SystemTime::UNIX_EPOCH + Duration::from_secs(expires),
+            })
+        };
+        read().ok_or(CredentialError::NoIdentity)
+    }
+
+    /// `None` for an admin, who follows no events.
+    pub fn peer(&self) -> Option<Peer> {
+        match self.role {
+            Role::Node => Some(Peer::Node(NodeId::of(&self.name))),
+            Role::Gateway => Some(Peer::Gateway(GatewayId::of(&self.name))),
+            Role::Admin => None,
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.role, self.name)
+    }
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Gateway => "gateway",
+            Self::Admin => "admin",
+        }
+    }
+
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Node, Self::Gateway, Self::Admin].into_iter().find(|role| role.name() == name)
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl Serial {
+    pub fn now() -> Self {
+        Self(since_1970(SystemTime::now()).as_micros().try_into().unwrap_or(u64::MAX))
+    }
+}
+
+pub(crate) fn since_1970(time: SystemTime) -> Duration {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+}
+
+pub(crate) fn check_name(name: &str) -> Result<(), CredentialError> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    if plain && (1..=63).contains(&name.len()) {
+        Ok(())
+    } else {
+        Err(CredentialError::BadName(name.to_owned()))
+    }
+}

@@ -1,0 +1,41 @@
+//! Who may do what: the cluster's [`Authority`], the [`Credential`]s that it issues, and the
+//! [`Token`]s with which a new host asks for one.
+//!
+//! A credential names one [`Identity`]. This crate proves identities; what each role may do is
+//! decided where the request arrives. Secrets touch the disk only through [`secret`].
+
+mod authority;
+mod credential;
+mod identity;
+pub mod secret;
+mod tls;
+mod token;
+
+use std::io;
+use std::path::PathBuf;
+
+pub use authority::{Authority, Fingerprint};
+pub use credential::{Application, Credential, Grant};
+pub use identity::{Identity, Role, Serial};
+pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config};
+pub use token::{Invitation, Token, TokenError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialError {
+    #[error("cannot read {path}: {source}")]
+    Read { path: PathBuf, source: io::Error },
+    #[error("cannot write {path}: {source}")]
+    Write { path: PathBuf, source: io::Error },
+    #[error("refusing to use {path}: it holds a secret, but others can open it\n  next:  chmod 600 {path}")]
+    Exposed { path: PathBuf },
+    #[error("{path} is not a Paddock {expected}")]
+    Malformed { path: PathBuf, expected: &'static str },
+    #[error("the certificate does not name a Paddock role and name")]
+    NoIdentity,
+    #[error("`{0}` is not a valid name: use 1 to 63 letters, digits, dots, hyphens or underscores")]
+    BadName(String),
+    #[error("cannot make a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+    #[error("the key and certificates do not belong together: {0}")]
+    Mismatched(#[from] rustls::Error),
+}

@@ -1,0 +1,46 @@
+//! Files that only their owner can open.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use tempfile::NamedTempFile;
+
+use crate::CredentialError;
+
+/// Refuses a file that the group or others can open.
+pub fn read(path: &Path) -> Result<String, CredentialError> {
+    let unreadable = |source| CredentialError::Read { path: path.to_owned(), source };
+    let mut file = File::open(path).map_err(unreadable)?;
+    if file.metadata().map_err(unreadable)?.permissions().mode() & 0o077 != 0 {
+        return Err(CredentialError::Exposed { path: path.to_owned() });
+    }
+    let mut text = String::new();
+    file.read_to_string(&mut text).map_err(unreadable)?;
+    Ok(text)
+}
+
+/// Replaces the file in one durable step. It has mode 0600 from its first byte.
+pub fn write(path: &Path, text: &str) -> Result<(), CredentialError> {
+    let replace = || -> io::Result<()> {
+        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let mut file = NamedTempFile::new_in(folder)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    replace().map_err(|source| CredentialError::Write { path: path.to_owned(), source })
+}
+
+/// A key followed by certificates, in the form that other TLS tools read too.
+pub(crate) fn to_pem(key: &[u8], certificates: &[&[u8]]) -> String {
+    let section = |label: &str, der: &[u8]| {
+        let lines: Vec<String> = der.chunks(48).map(|line| STANDARD.encode(line)).collect();
+        format!("-----BEGIN {label}-----\n{}\n-----END {label}-----\n", lines.join("\n"))
+    };
+    certificates.iter().fold(section("PRIVATE KEY", key), |text, der| text + &section("CERTIFICATE", der))
+}

@@ -1,0 +1,198 @@
+//! TLS 1.3 settings that trust the cluster's authority and nothing else.
+//!
+//! Sessions are never resumed, so every connection shows a certificate and meets the revocations.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{
+    Resumption, WantsClientCert, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
+use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::SingleCertAndKey;
+use rustls::{
+    CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, RootCertStore, ServerConfig, SignatureScheme,
+};
+
+use crate::{Credential, Fingerprint, Identity};
+
+/// The host name in every node's certificate, and in no other. Addresses may change; roles do not.
+pub const NODE_HOST_NAME: &str = "node.paddock";
+
+/// Why a genuine credential is turned away. The peer learns it from a TLS alert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denied {
+    Revoked,
+    WrongRole,
+}
+
+impl Credential {
+    /// Shows this credential, and accepts any node of the cluster, whatever host name was dialed.
+    pub fn client_config(&self) -> ClientConfig {
+        let resolver = Arc::new(SingleCertAndKey::from(Arc::clone(&self.chain)));
+        let mut config = client_builder(self.authority()).with_client_cert_resolver(resolver);
+        config.resumption = Resumption::disabled();
+        config
+    }
+
+    /// Accepts the cluster's credentials that `admit` lets in.
+    pub fn server_config(
+        &self,
+        admit: impl Fn(&Identity) -> Result<(), Denied> + Send + Sync + 'static,
+    ) -> ServerConfig {
+        let genuine = WebPkiClientVerifier::builder_with_provider(Arc::clone(&self.roots), provider())
+            .build()
+            .expect("a credential has an authority");
+        self.server_config_with(Arc::new(Gate { genuine, admit: Box::new(admit) }))
+    }
+
+    /// Accepts anybody: a host that enrols has no credential yet.
+    pub fn open_server_config(&self) -> ServerConfig {
+        self.server_config_with(WebPkiClientVerifier::no_client_auth())
+    }
+
+    fn server_config_with(&self, verifier: Arc<dyn ClientCertVerifier>) -> ServerConfig {
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider speaks TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(Arc::clone(&self.chain))));
+        config.send_tls13_tickets = 0;
+        config
+    }
+}
+
+/// Shows no credential, and accepts any node that the pinned authority has certified.
+pub fn pinned_client_config(authority: Fingerprint) -> ClientConfig {
+    client_builder(authority).with_no_client_auth()
+}
+
+#[allow(
+    deprecated,
+    reason = "rustls warns that ring has no post-quantum key exchange; docs/security.md says so"
+)]
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_AES_256_GCM_SHA384];
+    Arc::new(CryptoProvider { cipher_suites, ..rustls::crypto::ring::default_provider() })
+}
+
+fn client_builder(authority: Fingerprint) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let provider = provider();
+    let verifier = AnyNode { authority, algorithms: provider.signature_verification_algorithms };
+    ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider speaks TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+}
+
+/// The usual checks of a server, with the root picked from its chain by fingerprint.
+#[derive(Debug)]
+struct AnyNode {
+    authority: Fingerprint,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for AnyNode {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        chain: &[CertificateDer<'_>],
+        _dialed: &ServerName<'_>,
+        _ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let root = chain.iter().find(|candidate| Fingerprint::of(candidate) == self.authority);
+        let mut roots = RootCertStore::empty();
+        roots.add(root.ok_or(CertificateError::UnknownIssuer)?.clone())?;
+        let certificate = ParsedCertificate::try_from(certificate)?;
+        verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], now, self.algorithms.all)?;
+        verify_server_name(&certificate, &NODE_HOST_NAME.try_into().expect("a valid host name"))?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+type Admit = dyn Fn(&Identity) -> Result<(), Denied> + Send + Sync;
+
+/// The usual checks of a client, and then the lane's own.
+struct Gate {
+    genuine: Arc<dyn ClientCertVerifier>,
+    admit: Box<Admit>,
+}
+
+impl ClientCertVerifier for Gate {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.genuine.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer<'_>,
+        _chain: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let verified = self.genuine.verify_client_cert(certificate, &[], now)?;
+        let identity = Identity::of(certificate).map_err(|_| CertificateError::BadEncoding)?;
+        match (self.admit)(&identity) {
+            Ok(()) => Ok(verified),
+            Err(Denied::Revoked) => Err(CertificateError::Revoked.into()),
+            Err(Denied::WrongRole) => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.genuine.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.genuine.supported_verify_schemes()
+    }
+}
+
+impl fmt::Debug for Gate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Gate").finish_non_exhaustive()
+    }
+}

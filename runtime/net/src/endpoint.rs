@@ -1,0 +1,112 @@
+//! What all the links of one process share.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use paddock_credentials::{Credential, Denied, Identity, Role};
+use paddock_types::NodeId;
+use rustls::{ClientConfig, ServerConfig};
+
+use crate::{Lane, enrolment};
+
+/// A process's identity, its own address, and its knowledge of the others.
+pub struct Endpoint {
+    tls: ArcSwap<Tls>,
+    source: Option<IpAddr>,
+    directory: Arc<dyn Directory>,
+    revocations: AtomicU64,
+}
+
+/// What links need from the cluster's state. It is asked once for each connection.
+pub trait Directory: Send + Sync {
+    fn address(&self, node: NodeId) -> Option<SocketAddr>;
+    fn is_revoked(&self, identity: &Identity) -> bool;
+}
+
+/// One credential's settings for everything that it may dial or answer.
+pub(crate) struct Tls {
+    pub(crate) identity: Identity,
+    dialing: [Arc<ClientConfig>; Lane::ALL.len()],
+    answering: [Arc<ServerConfig>; Lane::ALL.len()],
+    pub(crate) admin: Arc<ServerConfig>,
+    pub(crate) enrolling: Arc<ServerConfig>,
+    pub(crate) renewing: Arc<ServerConfig>,
+}
+
+impl Endpoint {
+    /// Connections leave from `source`, if one is given, so that a packet filter can tell processes apart.
+    pub fn new(credential: &Credential, source: Option<IpAddr>, directory: Arc<dyn Directory>) -> Arc<Self> {
+        let tls = ArcSwap::from_pointee(Tls::new(credential, &directory));
+        Arc::new(Self { tls, source, directory, revocations: AtomicU64::new(0) })
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.tls.load().identity.clone()
+    }
+
+    /// New connections show this credential. Those that are open carry on.
+    pub fn renew(&self, credential: &Credential) {
+        self.tls.store(Arc::new(Tls::new(credential, &self.directory)));
+    }
+
+    /// Has every thread check its links against the directory, before it reads from any of them again.
+    pub fn revocations_changed(&self) {
+        self.revocations.fetch_add(1, Ordering::Release);
+    }
+
+    pub(crate) fn revocations(&self) -> u64 {
+        self.revocations.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn tls(&self) -> Arc<Tls> {
+        self.tls.load_full()
+    }
+
+    pub(crate) fn source(&self) -> Option<IpAddr> {
+        self.source
+    }
+
+    pub(crate) fn directory(&self) -> &dyn Directory {
+        self.directory.as_ref()
+    }
+}
+
+impl Tls {
+    fn new(credential: &Credential, directory: &Arc<dyn Directory>) -> Self {
+        let dialing = |lane: Lane| {
+            let mut config = credential.client_config();
+            config.alpn_protocols = vec![lane.protocol().to_vec()];
+            Arc::new(config)
+        };
+        let speaking = |protocol: &[u8], mut config: ServerConfig| {
+            config.alpn_protocols = vec![protocol.to_vec()];
+            Arc::new(config)
+        };
+        let only = |roles: &'static [Role]| {
+            let directory = Arc::clone(directory);
+            credential.server_config(move |identity| match identity {
+                _ if directory.is_revoked(identity) => Err(Denied::Revoked),
+                _ if !roles.contains(&identity.role) => Err(Denied::WrongRole),
+                _ => Ok(()),
+            })
+        };
+        Self {
+            identity: credential.identity().clone(),
+            dialing: Lane::ALL.map(dialing),
+            answering: Lane::ALL.map(|lane| speaking(lane.protocol(), only(&[Role::Node, Role::Gateway]))),
+            admin: speaking(b"http/1.1", only(&[Role::Admin])),
+            enrolling: speaking(enrolment::ENROL, credential.open_server_config()),
+            renewing: speaking(enrolment::RENEW, only(&[Role::Node, Role::Gateway, Role::Admin])),
+        }
+    }
+
+    pub(crate) fn dialing(&self, lane: Lane) -> Arc<ClientConfig> {
+        Arc::clone(&self.dialing[lane as usize])
+    }
+
+    pub(crate) fn answering(&self, lane: Lane) -> Arc<ServerConfig> {
+        Arc::clone(&self.answering[lane as usize])
+    }
+}

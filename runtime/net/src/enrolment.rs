@@ -1,0 +1,143 @@
+//! Getting a credential from a node that keeps the authority: with a token, or with the credential before.
+//!
+//! It is one question and one answer. The key is made by the host that asks, and never travels.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_credentials::{
+    Application, Credential, CredentialError, Grant, Identity, NODE_HOST_NAME, Token, TokenError,
+    pinned_client_config,
+};
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::session::identity_of;
+use crate::{AdminStream, Doors, LinkError};
+
+pub(crate) const ENROL: &[u8] = b"paddock/enrol/1";
+pub(crate) const RENEW: &[u8] = b"paddock/renew/1";
+const MAX_QUESTION_BYTES: u64 = 4 << 10;
+const MAX_ANSWER_BYTES: u64 = 64 << 10;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub struct Request {
+    pub proof: Proof,
+    pub public_key: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub enum Proof {
+    /// Not checked yet.
+    Token { token: Token, name: String },
+    /// Checked by TLS: it is genuine, current and not revoked.
+    Credential(Identity),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Enrolled {
+    pub grant: Grant,
+    /// Some nodes, by name, through which to join.
+    pub contacts: Vec<(String, SocketAddr)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error(
+        "this node does not keep the cluster's authority\n  next:  ask the node on which `paddock init` ran"
+    )]
+    NotAnIssuer,
+    #[error("this node has not learned the cluster's state yet\n  next:  try again shortly")]
+    NotReady,
+    #[error(transparent)]
+    Token(#[from] TokenError),
+    #[error("the token is for {0} only")]
+    OtherName(String),
+    #[error(
+        "the name {0} is taken\n  next:  pick another, or replace its credential with `paddock token create --name {0}`"
+    )]
+    NameTaken(String),
+    #[error(
+        "the name or the key is not valid: a name has 1 to 63 letters, digits, dots, hyphens or underscores"
+    )]
+    Invalid,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum EnrolError {
+    #[error("cannot ask {issuer} for a credential: {source}")]
+    Unreachable { issuer: SocketAddr, source: io::Error },
+    #[error("{issuer} refused: {refusal}")]
+    Refused { issuer: SocketAddr, refusal: Refusal },
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Question {
+    token: Option<(Token, String)>,
+    public_key: Vec<u8>,
+}
+
+/// Returns the credential, and nodes through which to join.
+pub fn enrol(token: &Token, name: &str) -> Result<(Credential, Vec<(String, SocketAddr)>), EnrolError> {
+    let config = pinned_client_config(token.authority);
+    ask(token.invitation.issuer, config, ENROL, Some((token.clone(), name.to_owned())))
+}
+
+/// Returns a credential for the same identity, with a new key and a new expiry.
+pub fn renew(credential: &Credential, issuer: SocketAddr) -> Result<Credential, EnrolError> {
+    ask(issuer, credential.client_config(), RENEW, None).map(|(credential, _)| credential)
+}
+
+fn ask(
+    issuer: SocketAddr,
+    mut config: ClientConfig,
+    protocol: &[u8],
+    token: Option<(Token, String)>,
+) -> Result<(Credential, Vec<(String, SocketAddr)>), EnrolError> {
+    config.alpn_protocols = vec![protocol.to_vec()];
+    let application = Application::new()?;
+    let question = Question { token, public_key: application.public_key() };
+    let answer =
+        exchange(issuer, config, &question).map_err(|source| EnrolError::Unreachable { issuer, source })?;
+    let Enrolled { grant, contacts } = answer.map_err(|refusal| EnrolError::Refused { issuer, refusal })?;
+    Ok((application.complete(grant)?, contacts))
+}
+
+/// Each side ends its message by closing its half of the connection.
+fn exchange(
+    issuer: SocketAddr,
+    config: ClientConfig,
+    question: &Question,
+) -> io::Result<Result<Enrolled, Refusal>> {
+    let socket = TcpStream::connect_timeout(&issuer, TIMEOUT)?;
+    socket.set_read_timeout(Some(TIMEOUT))?;
+    let name = NODE_HOST_NAME.try_into().expect("a valid host name");
+    let mut stream =
+        StreamOwned::new(ClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?, socket);
+    stream.write_all(&postcard::to_stdvec(question).map_err(io::Error::other)?)?;
+    stream.conn.send_close_notify();
+    // A node that refuses the credential may have hung up already. Its alert, read next, says why.
+    let _ = stream.flush();
+    let mut answer = Vec::new();
+    stream.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
+    postcard::from_bytes(&answer).map_err(io::Error::other)
+}
+
+pub(crate) async fn answer(mut stream: AdminStream, doors: &dyn Doors) -> Result<(), LinkError> {
+    let mut question = Vec::new();
+    (&mut stream).take(MAX_QUESTION_BYTES).read_to_end(&mut question).await?;
+    let Question { token, public_key } = postcard::from_bytes(&question).map_err(|_| LinkError::Garbled)?;
+    let proof = match token {
+        Some((token, name)) => Proof::Token { token, name },
+        None => Proof::Credential(identity_of(stream.get_ref().1)?),
+    };
+    let answer = doors.enrol(Request { proof, public_key });
+    stream.write_all(&postcard::to_stdvec(&answer).expect("an answer can be encoded")).await?;
+    Ok(stream.shutdown().await?)
+}

@@ -1,0 +1,24 @@
+//! Framed mutual-TLS links between Paddock's processes.
+//!
+//! A process has one [`Endpoint`], which says who it is and where its peers are. Each of its threads
+//! has its own [`Links`] on one [`Lane`], so no frame passes from thread to thread. A node also has one
+//! [`Listener`], which finishes every handshake before a thread that serves I/O sees the connection.
+//!
+//! Frames on one link arrive whole and in order, or the link is reported down. This crate does not
+//! know what they mean, and sends none twice.
+
+mod endpoint;
+pub mod enrolment;
+mod frames;
+mod lane;
+mod link;
+mod links;
+mod listener;
+mod session;
+mod socket;
+
+pub use endpoint::{Directory, Endpoint};
+pub use lane::Lane;
+pub use link::LinkError;
+pub use links::{LinkEvent, LinkId, Links};
+pub use listener::{Accepted, AdminStream, Doors, Listener};

@@ -1,0 +1,129 @@
+//! One connection: its socket, its TLS session, and the frames on their way in and out.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use paddock_credentials::Identity;
+
+use crate::frames::{Inbox, Outbox};
+use crate::session::{MAX_UNFINISHED_BYTES, Session, sealed_bytes};
+
+/// The most that one link reads in a turn, and the most that it writes in one system call.
+const BATCH_BYTES: usize = 256 << 10;
+
+pub(crate) struct Link {
+    pub(crate) socket: TcpStream,
+    pub(crate) session: Session,
+    inbox: Inbox,
+    /// The socket is full, until the next event says otherwise.
+    pub(crate) blocked: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Encrypt(#[from] rustls::unbuffered::EncryptError),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("the peer did not answer in time")]
+    Silent,
+    #[error("the node's address is not known")]
+    NoAddress,
+    #[error("the peer does not speak Paddock's protocol")]
+    Garbled,
+    #[error("the peer showed no Paddock credential")]
+    Anonymous,
+    #[error("{0} answered at another node's address")]
+    WrongNode(Identity),
+    #[error("the credential of {0} is revoked")]
+    Revoked(Identity),
+    #[error("the peer began a frame of {length} bytes, and the limit is {limit}")]
+    FrameTooLong { length: usize, limit: usize },
+    #[error("the peer does not read what is sent to it")]
+    Overflow,
+    #[error("the peer has too many connections open")]
+    Crowded,
+}
+
+impl LinkError {
+    /// Whether this is more than a process or a network going down, so that trying again will not mend it.
+    pub(crate) fn needs_an_operator(&self) -> bool {
+        !matches!(self, Self::Socket(_) | Self::Closed | Self::Silent | Self::NoAddress | Self::Overflow)
+    }
+}
+
+/// Room to work in, shared by all the links of a thread. Pages that are never touched cost no memory.
+pub(crate) struct Buffers {
+    incoming: Box<[u8]>,
+    sealed: Box<[u8]>,
+}
+
+impl Buffers {
+    pub(crate) fn new() -> Self {
+        Self {
+            incoming: vec![0; MAX_UNFINISHED_BYTES + BATCH_BYTES].into(),
+            sealed: vec![0; BATCH_BYTES + sealed_bytes(BATCH_BYTES)].into(),
+        }
+    }
+}
+
+impl Link {
+    pub(crate) fn new(socket: TcpStream, session: Session, inbox: Inbox) -> Self {
+        Self { socket, session, inbox, blocked: false }
+    }
+
+    /// Reads once. Returns whether the socket may have more.
+    pub(crate) fn read(
+        &mut self,
+        buffers: &mut Buffers,
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<bool, LinkError> {
+        self.session
+            .receive(&self.socket, &mut buffers.incoming, |plain| self.inbox.push(plain, &mut deliver))
+    }
+
+    /// Writes until `outbox` is empty or the socket is full.
+    pub(crate) fn write(&mut self, outbox: &mut Outbox, buffers: &mut Buffers) -> Result<(), LinkError> {
+        self.write_unsent()?;
+        while !self.blocked && outbox.len() > 0 {
+            let mut filled = 0;
+            while filled < BATCH_BYTES && outbox.len() > 0 {
+                let count = outbox.front().len().min(BATCH_BYTES);
+                filled += self.session.encrypt(&outbox.front()[..count], &mut buffers.sealed[filled..])?;
+                outbox.advance(count);
+            }
+            let written = write_some(&self.socket, &buffers.sealed[..filled])?;
+            self.session.unsent.extend_from_slice(&buffers.sealed[written..filled]);
+            self.blocked = written < filled;
+        }
+        Ok(())
+    }
+
+    /// Writes what is already encrypted: the handshake, or what a full socket did not take.
+    pub(crate) fn write_unsent(&mut self) -> io::Result<()> {
+        if !self.blocked && !self.session.unsent.is_empty() {
+            let written = write_some(&self.socket, &self.session.unsent)?;
+            self.session.unsent.drain(..written);
+            self.blocked = !self.session.unsent.is_empty();
+        }
+        Ok(())
+    }
+}
+
+/// Writes until the socket says that it is full, since only then does it promise another event.
+fn write_some(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut written = 0;
+    while written < bytes.len() {
+        match socket.write(&bytes[written..]) {
+            Ok(count) => written += count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(written)
+}

@@ -1,0 +1,191 @@
+//! A node's one port. Whoever connects stays here until TLS has proved who they are.
+//!
+//! Strangers can cost this thread time, but no other thread, and only a bounded amount of memory.
+//! When too many handshakes are open, the address with the most loses its oldest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use paddock_credentials::Identity;
+use paddock_types::Peer;
+use rustls::server::Acceptor;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::StartHandshake;
+use tracing::{debug, warn};
+
+use crate::enrolment::{self, Enrolled, Refusal, Request};
+use crate::frames::Inbox;
+use crate::link::Link;
+use crate::session::{MAX_UNFINISHED_BYTES, Session, identity_of};
+use crate::{Endpoint, Lane, LinkError, socket};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_HANDSHAKES: usize = 512;
+const MAX_HELLO_BYTES: usize = 8 << 10;
+const READ_BYTES: usize = 2 << 10;
+
+pub struct Listener {
+    socket: std::net::TcpListener,
+}
+
+/// Where connections go once they have proved who they are. No method may block.
+pub trait Doors: Send + Sync + 'static {
+    /// For the [`Links`](crate::Links) of that lane.
+    fn link(&self, lane: Lane, accepted: Accepted);
+    fn admin(&self, stream: AdminStream, admin: Identity);
+    fn enrol(&self, request: Request) -> Result<Enrolled, Refusal>;
+}
+
+/// An admin's connection, ready for HTTP/1.1.
+pub type AdminStream = tokio_rustls::server::TlsStream<TcpStream>;
+
+/// A node's or a gateway's connection, on its way to the thread that serves its lane.
+pub struct Accepted {
+    pub(crate) link: Link,
+    pub(crate) identity: Identity,
+    pub(crate) peer: Peer,
+    /// Frames that came with the end of the handshake.
+    pub(crate) early: Vec<Bytes>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        Ok(Self { socket: socket::listen(address)? })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Serves until it is dropped. It returns only if the socket cannot join the runtime.
+    pub async fn serve(self, endpoint: Arc<Endpoint>, doors: Arc<dyn Doors>) -> io::Error {
+        let listener = match TcpListener::from_std(self.socket) {
+            Ok(listener) => listener,
+            Err(error) => return error,
+        };
+        let mut handshakes = Handshakes::default();
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    let greeting = timeout(HANDSHAKE_TIMEOUT, greet(stream, endpoint.clone(), doors.clone()));
+                    let task = tokio::spawn(async move {
+                        if let Err(error) = greeting.await.unwrap_or(Err(LinkError::Silent)) {
+                            debug!(%from, "turned a connection away: {error}");
+                        }
+                    });
+                    handshakes.add(from.ip(), task.abort_handle());
+                    // Handshakes under way go before new ones, or a burst would push them out unheard.
+                    tokio::task::yield_now().await;
+                }
+                Err(error) => {
+                    warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+/// Oldest first.
+#[derive(Default)]
+struct Handshakes(VecDeque<(IpAddr, AbortHandle)>);
+
+impl Handshakes {
+    fn add(&mut self, from: IpAddr, task: AbortHandle) {
+        self.0.retain(|(_, task)| !task.is_finished());
+        self.0.push_back((from, task));
+        if self.0.len() > MAX_HANDSHAKES {
+            let mut counts = BTreeMap::<IpAddr, usize>::new();
+            self.0.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+            let most = counts.values().max();
+            let oldest = self.0.iter().position(|(address, _)| counts.get(address) == most);
+            if let Some((_, task)) = oldest.and_then(|oldest| self.0.remove(oldest)) {
+                task.abort();
+            }
+        }
+    }
+}
+
+async fn greet(
+    mut stream: TcpStream,
+    endpoint: Arc<Endpoint>,
+    doors: Arc<dyn Doors>,
+) -> Result<(), LinkError> {
+    stream.set_nodelay(true)?;
+    let (hello, bytes) = read_hello(&mut stream).await?;
+    let offers = |protocol| hello.client_hello().alpn().is_some_and(|mut all| all.any(|one| one == protocol));
+    let tls = endpoint.tls();
+    if let Some(lane) = Lane::ALL.into_iter().find(|lane| offers(lane.protocol())) {
+        let session = Session::accepted(tls.answering(lane))?;
+        doors.link(lane, shake_hands(stream, session, bytes, lane).await?);
+    } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
+        let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
+        let stream = StartHandshake::from_parts(hello, stream).into_stream(config.clone()).await?;
+        enrolment::answer(stream, doors.as_ref()).await?;
+    } else {
+        // Also where a lane of another version ends up, to be told that there is no protocol in common.
+        let stream = StartHandshake::from_parts(hello, stream).into_stream(tls.admin.clone()).await?;
+        let admin = identity_of(stream.get_ref().1)?;
+        doors.admin(stream, admin);
+    }
+    Ok(())
+}
+
+/// Reads the client's first message, and returns it both parsed and as it came.
+async fn read_hello(stream: &mut TcpStream) -> Result<(rustls::server::Accepted, Vec<u8>), LinkError> {
+    let (mut acceptor, mut bytes) = (Acceptor::default(), Vec::new());
+    while bytes.len() < MAX_HELLO_BYTES {
+        let part = read_some(stream).await?;
+        acceptor.read_tls(&mut part.as_slice())?;
+        bytes.extend(part);
+        if let Some(hello) = acceptor.accept().map_err(|(error, _)| error)? {
+            return Ok((hello, bytes));
+        }
+    }
+    Err(LinkError::Garbled)
+}
+
+async fn shake_hands(
+    mut stream: TcpStream,
+    mut session: Session,
+    mut incoming: Vec<u8>,
+    lane: Lane,
+) -> Result<Accepted, LinkError> {
+    let mut plain = Vec::new();
+    loop {
+        let mut buffer = vec![0; MAX_UNFINISHED_BYTES + incoming.len()];
+        let outcome = session.receive(incoming.as_slice(), &mut buffer, |bytes| {
+            plain.extend_from_slice(bytes);
+            Ok(())
+        });
+        drop(buffer);
+        stream.write_all(&std::mem::take(&mut session.unsent)).await?;
+        outcome?;
+        if !session.is_handshaking() {
+            break;
+        }
+        incoming = read_some(&mut stream).await?;
+    }
+    let identity = session.peer()?;
+    let peer = identity.peer().ok_or(LinkError::Anonymous)?;
+    let (mut inbox, mut early) = (Inbox::new(lane.max_frame_bytes(peer)), Vec::new());
+    inbox.push(&plain, |frame| early.push(frame))?;
+    socket::tune(&(&stream).into(), lane)?;
+    let link = Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, inbox);
+    Ok(Accepted { link, identity, peer, early })
+}
+
+async fn read_some(stream: &mut TcpStream) -> Result<Vec<u8>, LinkError> {
+    let mut bytes = Vec::with_capacity(READ_BYTES);
+    match stream.read_buf(&mut bytes).await? {
+        0 => Err(LinkError::Closed),
+        _ => Ok(bytes),
+    }
+}

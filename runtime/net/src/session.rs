@@ -1,0 +1,193 @@
+//! One TLS session, without a socket.
+//!
+//! It uses rustls's unbuffered interface, so records are decrypted in the buffer that the socket was read
+//! into, and all the links of a thread share that buffer. A session keeps only an unfinished record.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use paddock_credentials::{Identity, NODE_HOST_NAME};
+use rustls::client::UnbufferedClientConnection;
+use rustls::server::UnbufferedServerConnection;
+use rustls::unbuffered::{ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus};
+use rustls::{ClientConfig, CommonState, ServerConfig};
+
+use crate::LinkError;
+
+/// More than any record, and than any handshake of ours. A peer that leaves more unfinished is cut off.
+pub(crate) const MAX_UNFINISHED_BYTES: usize = 32 << 10;
+
+pub(crate) struct Session {
+    connection: Connection,
+    unfinished: Vec<u8>,
+    /// Encrypted bytes that must reach the socket before any others.
+    pub(crate) unsent: Vec<u8>,
+}
+
+enum Connection {
+    Dialed(UnbufferedClientConnection),
+    Accepted(UnbufferedServerConnection),
+}
+
+/// The two kinds of connection have the same methods, but no trait in common.
+macro_rules! either {
+    ($connection:expr, $name:ident => $body:expr) => {
+        match $connection {
+            Connection::Dialed($name) => $body,
+            Connection::Accepted($name) => $body,
+        }
+    };
+}
+
+impl Session {
+    pub(crate) fn dialed(config: Arc<ClientConfig>) -> Result<Self, LinkError> {
+        let name = NODE_HOST_NAME.try_into().expect("a valid host name");
+        let mut session = Self::new(Connection::Dialed(UnbufferedClientConnection::new(config, name)?));
+        session.process(&mut [], |_| Ok(()))?;
+        Ok(session)
+    }
+
+    pub(crate) fn accepted(config: Arc<ServerConfig>) -> Result<Self, LinkError> {
+        Ok(Self::new(Connection::Accepted(UnbufferedServerConnection::new(config)?)))
+    }
+
+    fn new(connection: Connection) -> Self {
+        Self { connection, unfinished: Vec::new(), unsent: Vec::new() }
+    }
+
+    fn state(&self) -> &CommonState {
+        either!(&self.connection, connection => connection)
+    }
+
+    pub(crate) fn is_handshaking(&self) -> bool {
+        self.state().is_handshaking()
+    }
+
+    /// Who the peer has proved to be. Only for a session whose handshake is over.
+    pub(crate) fn peer(&self) -> Result<Identity, LinkError> {
+        assert!(!self.is_handshaking(), "a certificate proves nothing before the handshake ends");
+        identity_of(self.state())
+    }
+
+    /// Reads once, and passes on the plain text. Returns whether `source` may have more.
+    pub(crate) fn receive(
+        &mut self,
+        mut source: impl Read,
+        buffer: &mut [u8],
+        deliver: impl FnMut(&[u8]) -> Result<(), LinkError>,
+    ) -> Result<bool, LinkError> {
+        let kept = self.unfinished.len();
+        let filled = match source.read(&mut buffer[kept..]) {
+            Ok(0) => return Err(LinkError::Closed),
+            Ok(count) => kept + count,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) => return Err(error.into()),
+        };
+        buffer[..kept].copy_from_slice(&self.unfinished);
+        self.process(&mut buffer[..filled], deliver)?;
+        Ok(filled == buffer.len())
+    }
+
+    fn process(
+        &mut self,
+        mut incoming: &mut [u8],
+        mut deliver: impl FnMut(&[u8]) -> Result<(), LinkError>,
+    ) -> Result<(), LinkError> {
+        loop {
+            let (used, outcome) = either!(&mut self.connection, connection => {
+                step(connection.process_tls_records(incoming), &mut self.unsent, &mut deliver)
+            });
+            incoming = &mut incoming[used..];
+            match outcome {
+                Ok(Step::Again) => {}
+                Ok(Step::NeedsInput) if incoming.len() > MAX_UNFINISHED_BYTES => {
+                    return Err(LinkError::Garbled);
+                }
+                Ok(Step::NeedsInput) => {
+                    incoming.clone_into(&mut self.unfinished);
+                    return Ok(());
+                }
+                Err(error) => {
+                    self.encode_alert(incoming);
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    /// After an error, leaves in `unsent` the alert that tells the peer why.
+    fn encode_alert(&mut self, incoming: &mut [u8]) {
+        while self.state().wants_write() {
+            let (_, outcome) = either!(&mut self.connection, connection => {
+                step(connection.process_tls_records(incoming), &mut self.unsent, &mut |_| Ok(()))
+            });
+            if !matches!(outcome, Ok(Step::Again)) {
+                break;
+            }
+        }
+    }
+
+    /// Returns how much of `sealed` was filled. It must be [`sealed_bytes`] long.
+    pub(crate) fn encrypt(&mut self, plain: &[u8], sealed: &mut [u8]) -> Result<usize, LinkError> {
+        either!(&mut self.connection, connection => {
+            match connection.process_tls_records(&mut self.unfinished).state? {
+                ConnectionState::WriteTraffic(mut traffic) => Ok(traffic.encrypt(plain, sealed)?),
+                _ => Err(LinkError::Garbled),
+            }
+        })
+    }
+
+    pub(crate) fn shrink(&mut self) {
+        self.unfinished.shrink_to_fit();
+        self.unsent.shrink_to_fit();
+    }
+}
+
+/// At least the size of so much plain text once it is encrypted, a key update included.
+pub(crate) const fn sealed_bytes(plain_bytes: usize) -> usize {
+    plain_bytes + plain_bytes / 512 + 256
+}
+
+pub(crate) fn identity_of(connection: &CommonState) -> Result<Identity, LinkError> {
+    let certificate = connection.peer_certificates().and_then(<[_]>::first);
+    certificate.and_then(|certificate| Identity::of(certificate).ok()).ok_or(LinkError::Anonymous)
+}
+
+enum Step {
+    Again,
+    NeedsInput,
+}
+
+/// Does the one thing that rustls asks for, and says how much input it has used.
+fn step<Side>(
+    UnbufferedStatus { mut discard, state }: UnbufferedStatus<'_, '_, Side>,
+    unsent: &mut Vec<u8>,
+    deliver: &mut impl FnMut(&[u8]) -> Result<(), LinkError>,
+) -> (usize, Result<Step, LinkError>) {
+    let outcome = state.map_err(LinkError::from).and_then(|state| {
+        match state {
+            ConnectionState::ReadTraffic(mut traffic) => {
+                while let Some(record) = traffic.next_record().transpose()? {
+                    discard += record.discard;
+                    deliver(record.payload)?;
+                }
+            }
+            ConnectionState::EncodeTlsData(message) => encode(message, unsent),
+            ConnectionState::TransmitTlsData(message) => message.done(),
+            ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => {
+                return Ok(Step::NeedsInput);
+            }
+            _ => return Err(LinkError::Closed),
+        }
+        Ok(Step::Again)
+    });
+    (discard, outcome)
+}
+
+fn encode<Side>(mut message: EncodeTlsData<'_, Side>, unsent: &mut Vec<u8>) {
+    if let Err(EncodeError::InsufficientSize(needed)) = message.encode(&mut []) {
+        let start = unsent.len();
+        unsent.resize(start + needed.required_size, 0);
+        message.encode(&mut unsent[start..]).expect("the room is what rustls asked for");
+    }
+}
