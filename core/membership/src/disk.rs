@@ -1,4 +1,5 @@
-use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage};
+use paddock_placement as placement;
+use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +19,25 @@ pub struct Disk {
     pub knocks: u64,
     /// How many of those knocks the holder has answered by keeping the disk.
     pub kept: u64,
+}
+
+impl Disk {
+    /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
+    pub const MAX_BYTES: u64 = 64 << 40;
+    pub const SECTOR_BYTES: u64 = 512;
+
+    pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
+        placement::slot_of(self.lineage, index)
+    }
+
+    /// In order, each once.
+    pub fn slots(&self) -> Vec<SlotId> {
+        placement::slots_of(self.lineage, self.size)
+    }
+
+    pub fn objects_in(&self, slot: SlotId) -> impl Iterator<Item = ObjectIndex> + use<> {
+        placement::objects_in(self.lineage, self.size, slot)
+    }
 }
 
 /// What was written to a disk between two snapshots.
@@ -45,4 +65,6 @@ pub struct GatewayMember {
     pub name: String,
     /// While it is live, no other gateway may attach its disks. Losing that fences nothing by itself.
     pub live: bool,
+    /// The position of its latest hello, or of its node's return.
+    pub since: Position,
 }

@@ -1,13 +1,22 @@
-use paddock_types::{DiskId, Epoch, Generation, NodeId, Position, SlotId};
+use std::time::Duration;
+
+use paddock_types::{DiskId, Epoch, GatewayId, Generation, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::Attachment;
+use crate::{Attachment, Command, Session};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Position,
     pub proposals: Vec<Proposal>,
+}
+
+impl Entry {
+    /// An upper estimate of its size on the wire.
+    pub fn bytes(&self) -> usize {
+        self.proposals.iter().map(|proposal| proposal.event.bytes()).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,4 +49,131 @@ pub enum Event {
     Keep { disk: DiskId, generation: Generation, knocks: u64 },
     /// Every holder agreed on the whole disk under this generation (R8).
     Swept { disk: DiskId, generation: Generation },
+    /// A node joins, or returns (R10).
+    Arrive(Box<Arrival>),
+    /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it.
+    Leave { node: NodeId, return_epoch: Epoch, cause: Departure, mark: Option<Mark> },
+    /// Marks that heartbeats carried, logged so that they survive a cold start (R10).
+    Marks(Vec<(NodeId, Mark)>),
+    /// How much of their grace these nodes have used. One that has used it all goes `Out`.
+    GraceUsed(Vec<Used<Epoch>>),
+    /// How long these reservations have lasted. One that has had its time ends.
+    ReservationUsed(Vec<Used<Position>>),
+    /// Steps towards the slots' targets (R11). Each is checked by itself, and skipped if it is stale.
+    Rebalance(Rebalance),
+    /// A node that is being removed holds nothing any more, and goes `Out`.
+    Retire { node: NodeId },
+    /// A gateway that runs alone has started, or is heard again. A node's own is live with the node.
+    GatewayHello { name: String },
+    /// The gateway that said hello at `since` has stopped. Others may now take its disks.
+    GatewayGone { gateway: GatewayId, since: Position },
+    /// An operator's wish. Ordered twice, it takes effect once and has the same outcome both times.
+    Command(Command),
+    /// Changes nothing. Whoever sees it ordered has applied everything that was ordered before it was proposed.
+    Barrier,
+}
+
+impl Event {
+    /// Whether the peer's role allows it to propose this. A gateway may speak only of attachments.
+    pub fn is_allowed_from(&self, peer: Peer) -> bool {
+        let Peer::Gateway(proposer) = peer else { return true };
+        match self {
+            Self::Attach { to, .. } => to.gateway == proposer,
+            Self::GatewayHello { name } => GatewayId::of(name) == proposer,
+            Self::GatewayGone { gateway, .. } => *gateway == proposer,
+            Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
+            _ => false,
+        }
+    }
+
+    /// An upper estimate of its size on the wire.
+    pub fn bytes(&self) -> usize {
+        let listed = match self {
+            Self::Rebuilt { slots, .. } | Self::Command(Command::AcceptLoss { slots }) => slots.len() * 3,
+            Self::Filled { moves, .. } => moves.len() * 12,
+            Self::Arrive(arrival) => match &arrival.lost {
+                Lost::Slots(slots) => 512 + slots.len() * 3,
+                Lost::Nothing | Lost::Everything => 512,
+            },
+            Self::Marks(marks) => marks.len() * 32,
+            Self::GraceUsed(nodes) => nodes.len() * 24,
+            Self::ReservationUsed(nodes) => nodes.len() * 24,
+            Self::Rebalance(steps) => steps.len() * 13,
+            Self::Command(Command::BeginMaintenance { nodes, .. } | Command::EndMaintenance { nodes }) => {
+                nodes.len() * 5
+            }
+            _ => 0,
+        };
+        160 + listed
+    }
+}
+
+/// What a node says when it joins or returns. It is in once its member names this `session` and a
+/// return epoch later than `follows`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub name: String,
+    /// Counts only at the join, like `weight`: after that the operator sets both. Empty means a zone of its own.
+    pub zone: String,
+    pub weight: u32,
+    pub address: String,
+    pub session: Session,
+    /// The node's latest return epoch, or `None` if it has never joined. The arrival is void after another.
+    pub follows: Option<Epoch>,
+    /// The mark on its disk, before any write.
+    pub found: Mark,
+    /// The highest mark in the answers of a majority of seats.
+    pub heard: Option<Mark>,
+    pub lost: Lost,
+}
+
+/// The slots whose stamps a store knows that it has lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lost {
+    #[default]
+    Nothing,
+    Slots(Vec<SlotId>),
+    Everything,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Departure {
+    /// A majority of seats have not heard it for longer than its lease.
+    Gone,
+    Goodbye,
+}
+
+/// A reading of the steward's clock for one node. `since` keeps it from counting against a later wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Used<Since> {
+    pub node: NodeId,
+    pub since: Since,
+    pub used: Duration,
+}
+
+/// Applied in the order of its fields, so a slot can be handed over and move again in one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rebalance {
+    /// Moves, each named by its slot and epoch.
+    pub hand_over: Vec<(SlotId, Epoch)>,
+    pub call_off: Vec<(SlotId, Epoch)>,
+    pub open: Vec<Step>,
+}
+
+impl Rebalance {
+    pub fn len(&self) -> usize {
+        self.hand_over.len() + self.call_off.len() + self.open.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// A move to open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub slot: SlotId,
+    pub leaver: NodeId,
+    pub newcomer: NodeId,
 }

@@ -3,17 +3,29 @@
 //! Every process applies the same entries and so holds the same [`State`]. This crate does not know
 //! how entries get their order, nor how blocks are read, written or stored.
 
+mod apply;
+mod command;
 mod disk;
+mod epoch;
 mod event;
 mod member;
+mod refusal;
 mod report;
+mod safety;
 mod slot;
 mod state;
+mod tables;
 mod view;
+mod words;
 
+pub use apply::{Applied, Outcome};
+pub use command::{Command, Serial};
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Session};
-pub use event::{Entry, Event, Proposal, ProposalId};
-pub use member::{Member, MemberState};
+pub use epoch::EpochRecord;
+pub use event::{Arrival, Departure, Entry, Event, Lost, Proposal, ProposalId, Rebalance, Step, Used};
+pub use member::{Absence, Intent, Member, MemberState, Reservation};
+pub use paddock_placement::slot_of;
+pub use refusal::{Refusal, Unsafe};
 pub use report::{GatewayReport, Report, StoreReport};
 pub use slot::{Holder, Move, Slot};
 pub use state::{Recovery, Settings, State};

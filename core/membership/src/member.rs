@@ -1,5 +1,9 @@
-use paddock_types::{Epoch, Mark};
+use std::time::Duration;
+
+use paddock_types::{Epoch, Mark, Position};
 use serde::{Deserialize, Serialize};
+
+use crate::Session;
 
 /// A storage node, as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +18,47 @@ pub struct Member {
     pub return_epoch: Epoch,
     /// The highest mark of its store that the log has recorded.
     pub mark: Mark,
+    /// The process that made that join or return.
+    pub session: Session,
+    pub intent: Intent,
+    /// From leaving until it is next `Up`, however often it comes and goes meanwhile.
+    pub absence: Option<Absence>,
+    pub reservation: Option<Reservation>,
+}
+
+impl Member {
+    /// Whether placement may give it slots.
+    pub fn is_target(&self) -> bool {
+        self.state != MemberState::Out && self.intent == Intent::Serve
+    }
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Intent {
+    Serve,
+    /// Hand every slot over, and stay a member.
+    Drain,
+    /// Hand every slot over, then go `Out` for good.
+    Remove,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absence {
+    pub since: Epoch,
+    /// How much of its grace the log has recorded as used. The true figure is a little higher.
+    pub used: Duration,
+}
+
+/// Leave to stop a node for maintenance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    pub since: Position,
+    pub lasts: Duration,
+    /// How much of that the log has recorded as used.
+    pub used: Duration,
+    /// Replaces the cluster's grace, if longer, while the reservation lasts.
+    pub grace: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

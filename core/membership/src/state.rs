@@ -2,27 +2,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet};
+use paddock_placement::Placement;
 use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, GatewayMember, Holder, Layer, Member, Move, Slot};
+use crate::tables::{Disks, Members, Outcomes, Slots};
+use crate::{Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Serial, Slot};
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
-    position: Position,
-    epoch: Epoch,
-    settings: Settings,
-    members: OrdMap<NodeId, Arc<Member>>,
-    gateways: OrdMap<GatewayId, GatewayMember>,
-    /// Only slots that some disk uses.
-    holders: OrdMap<SlotId, [Holder; 3]>,
-    moves: OrdMap<SlotId, Move>,
-    distrusted: OrdSet<(NodeId, SlotId)>,
-    loss_accepted: OrdSet<SlotId>,
-    disks: OrdMap<DiskId, Arc<Disk>>,
-    disk_names: OrdMap<String, DiskId>,
-    layers: OrdMap<LayerId, Layer>,
+    pub(crate) position: Position,
+    pub(crate) record: Arc<EpochRecord>,
+    pub(crate) settings: Settings,
+    pub(crate) members: Members,
+    pub(crate) gateways: OrdMap<GatewayId, GatewayMember>,
+    pub(crate) slots: Slots,
+    /// Only old holders: a newcomer that returns loses its move instead.
+    pub(crate) distrusted: OrdSet<(NodeId, SlotId)>,
+    pub(crate) loss_accepted: OrdSet<SlotId>,
+    pub(crate) disks: Disks,
+    pub(crate) layers: OrdMap<LayerId, Layer>,
+    /// The last number given to a disk, a layer or a lineage.
+    pub(crate) last_id: u64,
+    pub(crate) revoked: OrdSet<Serial>,
+    pub(crate) outcomes: Outcomes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +34,12 @@ pub struct Settings {
     pub lease: Duration,
     pub grace: Duration,
     pub recovery: Recovery,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { lease: Duration::from_secs(5), grace: Duration::from_secs(600), recovery: Recovery::default() }
+    }
 }
 
 /// The operator's brakes on moves. Catch-up is never held back.
@@ -41,12 +51,35 @@ pub struct Recovery {
 }
 
 impl State {
+    /// A cluster at position 0 and epoch 0, with no members. Its founder arrives like any other node.
+    pub fn genesis(settings: Settings) -> Self {
+        Self {
+            position: Position(0),
+            record: Arc::new(EpochRecord { epoch: Epoch(0), cause: "founded".into(), digest: 0 }),
+            settings,
+            members: Members::default(),
+            gateways: OrdMap::new(),
+            slots: Slots::default(),
+            distrusted: OrdSet::new(),
+            loss_accepted: OrdSet::new(),
+            disks: Disks::default(),
+            layers: OrdMap::new(),
+            last_id: 0,
+            revoked: OrdSet::new(),
+            outcomes: Outcomes::default(),
+        }
+    }
+
     pub fn position(&self) -> Position {
         self.position
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.record.epoch
+    }
+
+    pub fn epoch_record(&self) -> &EpochRecord {
+        &self.record
     }
 
     pub fn settings(&self) -> &Settings {
@@ -54,11 +87,32 @@ impl State {
     }
 
     pub fn member(&self, node: NodeId) -> Option<&Member> {
-        self.members.get(&node).map(Arc::as_ref)
+        self.members.get(node)
     }
 
     pub fn members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        self.members.iter().map(|(&node, member)| (node, member.as_ref()))
+        self.members.iter()
+    }
+
+    pub fn member_named(&self, name: &str) -> Option<(NodeId, &Member)> {
+        let node = NodeId::of(name);
+        self.member(node).filter(|member| member.name == name).map(|member| (node, member))
+    }
+
+    /// For messages: the node's name, or its number if it never joined.
+    pub fn name_of(&self, node: NodeId) -> String {
+        self.member(node).map_or_else(|| format!("node {node}"), |member| member.name.clone())
+    }
+
+    /// How long the member may be away before it goes `Out`.
+    pub fn grace_of(&self, member: &Member) -> Duration {
+        let extended = member.reservation.and_then(|reservation| reservation.grace);
+        self.settings.grace.max(extended.unwrap_or_default())
+    }
+
+    /// Where slots should be. [`State::slot`] says where they are.
+    pub fn placement(&self) -> &Arc<Placement> {
+        self.members.placement()
     }
 
     pub fn is_present(&self, node: NodeId) -> bool {
@@ -69,23 +123,37 @@ impl State {
         self.gateways.get(&gateway)
     }
 
+    pub fn gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
+        self.gateways.iter().map(|(&id, gateway)| (id, gateway))
+    }
+
     /// `None` for a slot that no disk uses.
     pub fn slot(&self, slot: SlotId) -> Option<Slot> {
         Some(Slot {
-            holders: *self.holders.get(&slot)?,
-            moving: self.moves.get(&slot).copied(),
+            holders: self.slots.holders(slot)?,
+            moving: self.slots.moving(slot),
             loss_accepted: self.loss_accepted.contains(&slot),
         })
     }
 
+    /// Every slot in use with its old holders, in order.
+    pub fn slots(&self) -> impl Iterator<Item = (SlotId, [NodeId; 3])> {
+        self.slots.starting_at(SlotId(0))
+    }
+
     /// The slots of which the node is an old holder. This visits every slot in use.
     pub fn slots_of(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
-        let held = move |holders: &[Holder; 3]| holders.iter().any(|holder| holder.node == node);
-        self.holders.iter().filter(move |(_, holders)| held(holders)).map(|(&slot, _)| slot)
+        self.slots().filter(move |(_, holders)| holders.contains(&node)).map(|(slot, _)| slot)
+    }
+
+    /// The slots that came into use, went out of use or changed an old holder since `earlier`, in
+    /// order. It costs in proportion to the change if one state was derived from the other.
+    pub fn slots_changed_since(&self, earlier: &State) -> Vec<SlotId> {
+        self.slots.changed_since(&earlier.slots)
     }
 
     pub fn moves(&self) -> impl Iterator<Item = (SlotId, Move)> {
-        self.moves.iter().map(|(&slot, &moving)| (slot, moving))
+        self.slots.moves()
     }
 
     /// Whether the node's copy of the slot is intact, caught up or not (R10).
@@ -98,20 +166,33 @@ impl State {
     }
 
     pub fn disk(&self, disk: DiskId) -> Option<&Disk> {
-        self.disks.get(&disk).map(Arc::as_ref)
+        self.disks.get(disk)
     }
 
     pub fn disk_named(&self, name: &str) -> Option<&Disk> {
-        self.disk(*self.disk_names.get(name)?)
+        self.disks.named(name)
     }
 
     /// In order of name.
     pub fn disks(&self) -> impl Iterator<Item = &Disk> {
-        self.disk_names.values().filter_map(|&disk| self.disk(disk))
+        self.disks.iter()
     }
 
     /// `None` for a layer that was deleted, or is not yet created.
     pub fn layer(&self, layer: LayerId) -> Option<&Layer> {
         self.layers.get(&layer)
+    }
+
+    pub fn is_revoked(&self, serial: Serial) -> bool {
+        self.revoked.contains(&serial)
+    }
+
+    pub fn revoked(&self) -> impl Iterator<Item = Serial> {
+        self.revoked.iter().copied()
+    }
+
+    /// How a recent command ended, for a proposer that skipped its entry by loading a snapshot.
+    pub fn outcome_of(&self, command: ProposalId) -> Option<&Outcome> {
+        self.outcomes.get(command)
     }
 }

@@ -4,18 +4,38 @@ use std::sync::Arc;
 use imbl::Vector;
 use paddock_types::Position;
 
-use crate::{Entry, State};
+use crate::{Applied, Entry, State};
+
+/// Bounds on the entries that a view remembers, so that a refusal which brings them stays small.
+const RECENT_ENTRIES: usize = 64;
+const RECENT_BYTES: usize = 256 << 10;
 
 /// What a process has installed: the state, and the last few entries that led to it.
 #[derive(Clone, Debug)]
 pub struct View {
     state: State,
     recent: Vector<Arc<Entry>>,
+    recent_bytes: usize,
 }
 
 impl View {
     pub fn new(state: State) -> Self {
-        Self { state, recent: Vector::new() }
+        Self { state, recent: Vector::new(), recent_bytes: 0 }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// As [`State::apply`]. Clones made earlier are unaffected.
+    pub fn apply(&mut self, entry: Arc<Entry>) -> Applied {
+        let applied = self.state.apply(&entry);
+        self.recent_bytes += entry.bytes();
+        self.recent.push_back(entry);
+        while self.recent.len() > RECENT_ENTRIES || self.recent_bytes > RECENT_BYTES {
+            self.recent_bytes -= self.recent.pop_front().expect("only entries add bytes").bytes();
+        }
+        applied
     }
 
     /// The entries that a peer at `position` lacks, so that a refusal can bring them (R4).

@@ -1,0 +1,67 @@
+//! Distrust (R10), and the operator's last resort when too little is trusted (R12).
+
+use paddock_types::{Epoch, NodeId, SlotId};
+
+use super::{Change, Outcome, any, require};
+use crate::safety::two_of;
+use crate::{Holder, Lost, Refusal, Step};
+
+impl Change<'_> {
+    pub(super) fn distrust(&mut self, node: NodeId, lost: &Lost) {
+        let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
+        let slots: Vec<_> = match lost {
+            Lost::Nothing => return,
+            Lost::Slots(slots) => slots.iter().copied().filter(holds).collect(),
+            Lost::Everything => self.state.slots_of(node).collect(),
+        };
+        for slot in slots {
+            if self.state.distrusted.insert((node, slot)).is_none() {
+                // The operator accepted the earlier loss, not this one.
+                self.state.loss_accepted.remove(&slot);
+            }
+        }
+    }
+
+    pub(super) fn rebuilt(&mut self, node: NodeId, return_epoch: Epoch, slots: &[SlotId]) -> Outcome {
+        self.current(node, return_epoch)?;
+        any(slots, |&slot| {
+            require(self.state.distrusted.remove(&(node, slot)).is_some())?;
+            let holders = self.state.slots.nodes(slot).expect("only holders are distrusted");
+            if two_of(holders, |node| !self.state.is_out(node) && self.state.trusts(node, slot)) {
+                self.state.loss_accepted.remove(&slot);
+            }
+            self.causes.count("slot", "rebuilt");
+            Ok(())
+        })
+    }
+
+    pub(super) fn accept_loss(&mut self, slots: &[SlotId]) -> Outcome {
+        let lost: Vec<_> = slots.iter().copied().filter(|&slot| self.state.is_lost(slot)).collect();
+        if lost.is_empty() {
+            return Err(Refusal::NothingLost);
+        }
+        for &slot in &lost {
+            self.call_off(slot);
+            while let Some(Step { leaver, newcomer, .. }) = self.replacement(slot) {
+                self.replace(slot, leaver, Holder { node: newcomer, tenure: self.epoch });
+                self.state.distrusted.insert((newcomer, slot));
+            }
+            self.state.loss_accepted.insert(slot);
+            self.causes.count("slot", "accepted as lost");
+        }
+        // Guests must not carry on as if their writes were still there, and the copies that are left
+        // may disagree, as after any attachment that did not drain (R8).
+        for disk in self.state.disks_using(&lost).iter().map(|disk| disk.id).collect::<Vec<_>>() {
+            self.fence(disk);
+        }
+        Ok(())
+    }
+
+    /// A running node of the target to put in place of a holder that is `Out`, if there are both.
+    fn replacement(&self, slot: SlotId) -> Option<Step> {
+        let (target, holders) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
+        let dead = holders.into_iter().filter(|&node| self.state.is_out(node));
+        dead.flat_map(|leaver| target.map(|newcomer| Step { slot, leaver, newcomer }))
+            .find(|&step| self.state.is_present(step.newcomer) && self.state.leads_to(target, holders, step))
+    }
+}

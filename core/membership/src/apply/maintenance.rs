@@ -1,0 +1,42 @@
+//! Reservations. The check and the yes are one ordered step, so two operators cannot both get one.
+
+use std::time::Duration;
+
+use paddock_types::{NodeId, Position};
+
+use super::{Change, Outcome};
+use crate::{Refusal, Reservation, Used};
+
+impl Change<'_> {
+    pub(super) fn reserve(&mut self, nodes: &[NodeId], lasts: Duration, grace: Option<Duration>) -> Outcome {
+        self.check_members(nodes)?;
+        let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
+        self.state.check_wave(&wave)?;
+        let reservation = Reservation { since: self.state.position, lasts, used: Duration::ZERO, grace };
+        for node in wave {
+            self.state.members.update(node, |member| member.reservation = Some(reservation));
+            // A handover would give the wave a copy that the check did not count.
+            self.call_off_moves_into(node);
+        }
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self, nodes: &[NodeId]) -> Outcome {
+        self.check_members(nodes)?;
+        for &node in nodes {
+            self.state.members.update(node, |member| member.reservation = None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn reservation_used(&mut self, Used { node, since, used }: Used<Position>) -> Outcome {
+        let held = self.member(node)?.reservation.filter(|held| held.since == since).ok_or(Refusal::Stale)?;
+        let left = (used < held.lasts).then_some(Reservation { used: used.max(held.used), ..held });
+        self.state.members.update(node, |member| member.reservation = left);
+        Ok(())
+    }
+
+    fn check_members(&self, nodes: &[NodeId]) -> Outcome {
+        nodes.iter().try_for_each(|&node| self.member(node).map(drop))
+    }
+}

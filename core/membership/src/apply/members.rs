@@ -1,0 +1,206 @@
+//! A node's life: joining, leaving, returning (R10), and what the operator asks of it.
+
+use std::time::Duration;
+
+use paddock_types::{Epoch, GatewayId, Mark, NodeId};
+
+use super::{Change, Outcome, check_name, require};
+use crate::{Absence, Arrival, Departure, Intent, Lost, Member, MemberState, Refusal, Used};
+
+impl Change<'_> {
+    pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
+        let node = NodeId::of(&arrival.name);
+        let Some(member) = self.state.member(node) else {
+            require(arrival.follows.is_none())?;
+            return self.join(node, arrival);
+        };
+        if member.name != arrival.name {
+            return Err(Refusal::NameCollides { name: arrival.name.clone(), other: member.name.clone() });
+        }
+        require(arrival.follows == Some(member.return_epoch))?;
+        // A removed node that still holds slots may have the only copies left, so it is let back in.
+        if member.intent == Intent::Remove && self.state.is_out(node) && !self.holds_any(node) {
+            if arrival.found.store == member.mark.store {
+                return Err(Refusal::Removed { name: arrival.name.clone() });
+            }
+            return self.join(node, arrival);
+        }
+        let lost = if is_intact(arrival, member.mark) { &arrival.lost } else { &Lost::Everything };
+        self.come_back(node, arrival, lost);
+        Ok(())
+    }
+
+    fn join(&mut self, node: NodeId, arrival: &Arrival) -> Outcome {
+        let zone = if arrival.zone.is_empty() { &arrival.name } else { &arrival.zone };
+        check_name(&arrival.name)?;
+        check_name(zone)?;
+        check_weight(arrival.weight)?;
+        let member = Member {
+            name: arrival.name.clone(),
+            zone: zone.clone(),
+            weight: arrival.weight,
+            address: arrival.address.clone(),
+            state: MemberState::Up,
+            return_epoch: self.epoch,
+            mark: arrival.found,
+            session: arrival.session,
+            intent: Intent::Serve,
+            absence: None,
+            reservation: None,
+        };
+        self.state.members.insert(node, member);
+        self.set_live(&arrival.name);
+        self.cause(node, "joined");
+        Ok(())
+    }
+
+    fn come_back(&mut self, node: NodeId, arrival: &Arrival, lost: &Lost) {
+        self.state.members.update(node, |member| {
+            member.state = MemberState::CatchingUp;
+            member.return_epoch = self.epoch;
+            member.address.clone_from(&arrival.address);
+            member.session = arrival.session;
+            // Even if it is lower: what the store once had is now accounted for by distrust.
+            member.mark = arrival.found;
+        });
+        self.distrust(node, lost);
+        self.call_off_moves_into(node);
+        self.set_live(&arrival.name);
+        self.cause(node, if *lost == Lost::Nothing { "returned" } else { "returned with data missing" });
+    }
+
+    pub(super) fn leave(
+        &mut self,
+        node: NodeId,
+        return_epoch: Epoch,
+        cause: Departure,
+        mark: Option<Mark>,
+    ) -> Outcome {
+        require(self.current(node, return_epoch)?.state.is_present())?;
+        self.state.members.update(node, |member| {
+            member.state = MemberState::Away;
+            member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
+            member.mark = mark.filter(|&mark| advances(member, mark)).unwrap_or(member.mark);
+        });
+        self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
+        Ok(())
+    }
+
+    pub(super) fn caught_up(&mut self, node: NodeId, return_epoch: Epoch) -> Outcome {
+        require(self.current(node, return_epoch)?.state == MemberState::CatchingUp)?;
+        self.state.members.update(node, |member| (member.state, member.absence) = (MemberState::Up, None));
+        self.cause(node, "caught up");
+        Ok(())
+    }
+
+    pub(super) fn mark(&mut self, node: NodeId, mark: Mark) -> Outcome {
+        require(advances(self.member(node)?, mark))?;
+        self.state.members.update(node, |member| member.mark = mark);
+        Ok(())
+    }
+
+    pub(super) fn grace_used(&mut self, Used { node, since, used }: Used<Epoch>) -> Outcome {
+        let member = self.member(node)?;
+        let absence = member.absence.filter(|absence| absence.since == since).ok_or(Refusal::Stale)?;
+        let expires = member.state == MemberState::Away && used >= self.state.grace_of(member);
+        let absence = Absence { since, used: used.max(absence.used) };
+        self.state.members.update(node, |member| member.absence = Some(absence));
+        if expires {
+            self.put_out(node, "ran out of grace");
+        }
+        Ok(())
+    }
+
+    pub(super) fn retire(&mut self, node: NodeId) -> Outcome {
+        require(self.member(node)?.intent == Intent::Remove && !self.state.is_out(node))?;
+        require(!self.holds_any(node))?;
+        self.put_out(node, "left for good");
+        Ok(())
+    }
+
+    pub(super) fn set_intent(&mut self, node: NodeId, intent: Intent) -> Outcome {
+        let state = self.member(node)?.state;
+        if intent == Intent::Remove && !state.is_present() {
+            // Allowed whatever zones remain, since the node is no use to its zone anyway.
+            self.state.members.update(node, |member| member.intent = intent);
+            self.put_out(node, "left for good");
+            return Ok(());
+        }
+        let deed = if intent == Intent::Serve { "went back in service" } else { "began to drain" };
+        self.reconfigure(node, deed, |member| member.intent = intent)
+    }
+
+    pub(super) fn set_weight(&mut self, node: NodeId, weight: u32) -> Outcome {
+        check_weight(weight)?;
+        self.reconfigure(node, "changed weight", |member| member.weight = weight)
+    }
+
+    pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
+        check_name(zone)?;
+        self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))
+    }
+
+    fn reconfigure(&mut self, node: NodeId, deed: &'static str, change: impl FnOnce(&mut Member)) -> Outcome {
+        self.member(node)?;
+        let mut members = self.state.members.clone();
+        members.update(node, change);
+        let zones = members.placement().zones();
+        if zones < self.state.placement().zones().min(3) && self.state.slots().next().is_some() {
+            return Err(Refusal::TooFewZones { zones });
+        }
+        if members.get(node) != self.state.member(node) {
+            self.state.members = members;
+            self.cause(node, deed);
+        }
+        Ok(())
+    }
+
+    fn put_out(&mut self, node: NodeId, deed: &'static str) {
+        self.state
+            .members
+            .update(node, |member| (member.state, member.reservation) = (MemberState::Out, None));
+        self.depart(node, deed);
+    }
+
+    fn depart(&mut self, node: NodeId, deed: &'static str) {
+        if let Some(gateway) = self.state.gateways.get_mut(&GatewayId::of(&self.state.name_of(node))) {
+            gateway.live = false;
+        }
+        self.call_off_moves_into(node);
+        self.cause(node, deed);
+    }
+
+    fn holds_any(&self, node: NodeId) -> bool {
+        self.state.slots_of(node).next().is_some()
+    }
+
+    pub(super) fn member(&self, node: NodeId) -> Result<&Member, Refusal> {
+        self.state.member(node).ok_or(Refusal::NoSuchNode)
+    }
+
+    /// The member, unless it has returned since the event was meant for it.
+    pub(super) fn current(&self, node: NodeId, return_epoch: Epoch) -> Result<&Member, Refusal> {
+        let member = self.member(node)?;
+        require(member.return_epoch == return_epoch).map(|()| member)
+    }
+
+    pub(super) fn cause(&mut self, node: NodeId, deed: &'static str) {
+        self.causes.name(self.state.name_of(node), deed);
+    }
+}
+
+/// Whether the store still has everything that it is known to have had (R10).
+fn is_intact(arrival: &Arrival, logged: Mark) -> bool {
+    // A store serves only after its arrival is logged, so a mark of any other store says nothing.
+    let heard = arrival.heard.filter(|heard| heard.store == logged.store);
+    arrival.found.covers(logged) && heard.is_none_or(|heard| arrival.found.covers(heard))
+}
+
+/// Whether the mark is news. One from before the latest return may be of a history that was rolled back.
+pub(crate) fn advances(member: &Member, mark: Mark) -> bool {
+    mark.boot == member.return_epoch && mark != member.mark && mark.covers(member.mark)
+}
+
+fn check_weight(weight: u32) -> Outcome {
+    if weight > 0 { Ok(()) } else { Err(Refusal::BadWeight) }
+}

@@ -1,0 +1,131 @@
+//! The one function through which the state changes.
+//!
+//! Applying never plans and never fails: it checks each event against the state that it meets, and
+//! an event that does not fit is refused and changes nothing. So no proposal, however late, repeated
+//! or mistaken, can break a rule.
+
+mod disks;
+mod loss;
+mod maintenance;
+mod members;
+mod moves;
+
+use std::sync::Arc;
+
+use paddock_types::Epoch;
+
+use crate::epoch::Causes;
+use crate::{Command, Entry, EpochRecord, Event, ProposalId, Refusal, State};
+
+pub type Outcome = Result<(), Refusal>;
+
+/// What came of an entry.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Applied {
+    /// One for each proposal, in order.
+    pub outcomes: Vec<(ProposalId, Outcome)>,
+    /// The epoch that the entry made, if it made one.
+    pub epoch: Option<EpochRecord>,
+}
+
+impl State {
+    /// # Panics
+    /// Unless the entry is the next one. After a gap this node would place objects where no other
+    /// node looks for them (R1).
+    pub fn apply(&mut self, entry: &Entry) -> Applied {
+        assert_eq!(entry.position, self.position.next(), "entry applied out of order");
+        self.position = entry.position;
+        let epoch = self.epoch().next();
+        let mut change = Change { state: self, epoch, causes: Causes::default() };
+        let outcomes =
+            entry.proposals.iter().map(|each| (each.id, change.event(each.id, &each.event))).collect();
+        let record = change.causes.in_words().map(|cause| EpochRecord {
+            epoch,
+            cause,
+            digest: (self.members.digest() + self.slots.digest()).bits(),
+        });
+        if let Some(record) = &record {
+            self.record = Arc::new(record.clone());
+        }
+        Applied { outcomes, epoch: record }
+    }
+}
+
+/// An entry being applied.
+struct Change<'a> {
+    state: &'a mut State,
+    /// The epoch that the entry makes, if anything gives it cause to.
+    epoch: Epoch,
+    causes: Causes,
+}
+
+impl Change<'_> {
+    fn event(&mut self, id: ProposalId, event: &Event) -> Outcome {
+        match *event {
+            Event::Arrive(ref arrival) => self.arrive(arrival),
+            Event::Leave { node, return_epoch, cause, mark } => self.leave(node, return_epoch, cause, mark),
+            Event::CaughtUp { node, return_epoch } => self.caught_up(node, return_epoch),
+            Event::Marks(ref marks) => any(marks, |&(node, mark)| self.mark(node, mark)),
+            Event::GraceUsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
+            Event::ReservationUsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
+            Event::Retire { node } => self.retire(node),
+            Event::Rebuilt { node, return_epoch, ref slots } => self.rebuilt(node, return_epoch, slots),
+            Event::Filled { node, return_epoch, ref moves } => self.filled(node, return_epoch, moves),
+            Event::Rebalance(ref steps) => self.rebalance(steps),
+            Event::GatewayHello { ref name } => self.hello(name),
+            Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
+            Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
+            Event::Detach { disk, generation } => {
+                self.notice(disk, generation, |disk| disk.attachment = None)
+            }
+            Event::Swept { disk, generation } => self.notice(disk, generation, |disk| disk.unswept = false),
+            Event::Knock { disk, generation } => self.notice(disk, generation, |disk| disk.knocks += 1),
+            Event::Keep { disk, generation, knocks } => {
+                self.notice(disk, generation, |disk| disk.kept = disk.kept.max(knocks.min(disk.knocks)))
+            }
+            Event::Barrier => Ok(()),
+            Event::Command(ref command) => self.state.outcomes.get(id).cloned().unwrap_or_else(|| {
+                let outcome = self.command(command);
+                self.state.outcomes.remember(id, outcome.clone());
+                outcome
+            }),
+        }
+    }
+
+    fn command(&mut self, command: &Command) -> Outcome {
+        match *command {
+            Command::CreateDisk { ref name, size } => self.create_disk(name, size)?,
+            Command::RemoveDisk { disk, force } => self.remove_disk(disk, force)?,
+            Command::GrowDisk { disk, size } => self.grow_disk(disk, size)?,
+            Command::TakeOver { disk } => self.take_over(disk)?,
+            Command::SetIntent { node, intent } => self.set_intent(node, intent)?,
+            Command::SetWeight { node, weight } => self.set_weight(node, weight)?,
+            Command::SetZone { node, ref zone } => self.set_zone(node, zone)?,
+            Command::SetGrace(grace) => self.state.settings.grace = grace,
+            Command::PauseRecovery(paused) => self.state.settings.recovery.paused = paused,
+            Command::CapRecovery(cap) => self.state.settings.recovery.cap_bytes_per_second = cap,
+            Command::AcceptLoss { ref slots } => self.accept_loss(slots)?,
+            Command::Revoke(serial) => drop(self.state.revoked.insert(serial)),
+            Command::BeginMaintenance { ref nodes, lasts, grace } => self.reserve(nodes, lasts, grace)?,
+            Command::EndMaintenance { ref nodes } => self.release(nodes)?,
+        }
+        Ok(())
+    }
+}
+
+fn require(still_holds: bool) -> Outcome {
+    if still_holds { Ok(()) } else { Err(Refusal::Stale) }
+}
+
+/// Applies every item of a batch by itself. The batch is stale only if they all are.
+fn any<T>(items: &[T], mut apply: impl FnMut(&T) -> Outcome) -> Outcome {
+    require(items.iter().filter(|item| apply(item).is_ok()).count() > 0)
+}
+
+/// Names end up in URIs, file names and shell commands, so they must need no quoting.
+fn check_name(name: &str) -> Outcome {
+    let valid = name.len() <= 128
+        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
+    if valid { Ok(()) } else { Err(Refusal::BadName { name: name.chars().take(129).collect() }) }
+}

@@ -1,0 +1,92 @@
+//! Moves (R11): opened, filled, then handed over or called off.
+
+use std::collections::BTreeMap;
+
+use paddock_types::{Epoch, NodeId, SlotId};
+
+use super::{Change, Outcome, any, require};
+use crate::{Holder, Move, Rebalance, Refusal, Step};
+
+/// The bound of R11. The steward stays far below it when slots are large.
+pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
+
+impl Change<'_> {
+    pub(super) fn rebalance(&mut self, steps: &Rebalance) -> Outcome {
+        let handed_over = any(&steps.hand_over, |&(slot, epoch)| self.hand_over(slot, epoch));
+        let called_off = any(&steps.call_off, |&(slot, epoch)| {
+            self.named_move(slot, epoch)?;
+            self.call_off(slot);
+            Ok(())
+        });
+        let mut incoming = BTreeMap::new();
+        for (_, moving) in self.state.moves() {
+            *incoming.entry(moving.newcomer).or_default() += 1;
+        }
+        let opened = any(&steps.open, |&step| self.open(step, incoming.entry(step.newcomer).or_default()));
+        handed_over.or(called_off).or(opened)
+    }
+
+    fn open(&mut self, step @ Step { slot, leaver, newcomer }: Step, incoming: &mut usize) -> Outcome {
+        let holders = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
+        require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
+        require(self.state.slots.moving(slot).is_none())?;
+        require(self.is_wanted(step) && self.state.may_open(holders, step))?;
+        self.state.slots.set_move(slot, Some(Move { epoch: self.epoch, leaver, newcomer, filled: false }));
+        self.causes.count("move", "opened");
+        *incoming += 1;
+        Ok(())
+    }
+
+    pub(super) fn filled(&mut self, node: NodeId, return_epoch: Epoch, moves: &[(SlotId, Epoch)]) -> Outcome {
+        self.current(node, return_epoch)?;
+        any(moves, |&(slot, epoch)| {
+            let moving = self.named_move(slot, epoch)?;
+            require(moving.newcomer == node && !moving.filled)?;
+            self.state.slots.set_move(slot, Some(Move { filled: true, ..moving }));
+            Ok(())
+        })
+    }
+
+    fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
+        let Move { leaver, newcomer, filled, .. } = self.named_move(slot, epoch)?;
+        require(filled)?;
+        if self.is_wanted(Step { slot, leaver, newcomer }) {
+            self.state.slots.set_move(slot, None);
+            self.replace(slot, leaver, Holder { node: newcomer, tenure: epoch });
+            self.causes.count("slot", "handed over");
+        } else {
+            self.call_off(slot);
+        }
+        Ok(())
+    }
+
+    pub(super) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {
+        self.state.slots.replace(slot, leaver, newcomer);
+        self.state.distrusted.remove(&(leaver, slot));
+    }
+
+    /// Always safe: every acknowledged write is on two of the old holders too.
+    pub(super) fn call_off(&mut self, slot: SlotId) {
+        if self.state.slots.moving(slot).is_some() {
+            self.state.slots.set_move(slot, None);
+            self.causes.count("move", "called off");
+        }
+    }
+
+    /// Done at every departure and every return, so a notice is only ever about one run of one store.
+    pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
+        let into_node = self.state.moves().filter(|(_, moving)| moving.newcomer == node);
+        for (slot, _) in into_node.collect::<Vec<_>>() {
+            self.call_off(slot);
+        }
+    }
+
+    fn named_move(&self, slot: SlotId, epoch: Epoch) -> Result<Move, Refusal> {
+        self.state.slots.moving(slot).filter(|moving| moving.epoch == epoch).ok_or(Refusal::Stale)
+    }
+
+    fn is_wanted(&self, step: Step) -> bool {
+        let places = self.state.placement().target(step.slot).zip(self.state.slots.nodes(step.slot));
+        places.is_some_and(|(target, holders)| self.state.leads_to(target, holders, step))
+    }
+}

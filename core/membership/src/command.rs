@@ -1,0 +1,64 @@
+use std::time::Duration;
+
+use paddock_types::{DiskId, NodeId, SlotId};
+use serde::{Deserialize, Serialize};
+
+use crate::Intent;
+
+/// What an operator can ask of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    CreateDisk {
+        name: String,
+        size: u64,
+    },
+    /// Refused while a live gateway has the disk, unless forced.
+    RemoveDisk {
+        disk: DiskId,
+        force: bool,
+    },
+    GrowDisk {
+        disk: DiskId,
+        size: u64,
+    },
+    /// Fences whoever has the disk, live or not, so that another gateway can attach it.
+    TakeOver {
+        disk: DiskId,
+    },
+    /// Drains a node, removes it, or puts it back in service. Removing an absent node ends its grace.
+    SetIntent {
+        node: NodeId,
+        intent: Intent,
+    },
+    SetWeight {
+        node: NodeId,
+        weight: u32,
+    },
+    SetZone {
+        node: NodeId,
+        zone: String,
+    },
+    SetGrace(Duration),
+    PauseRecovery(bool),
+    /// In bytes a second, for each receiving node.
+    CapRecovery(Option<u64>),
+    /// Gives up on the missing copies of those of these slots that are still lost (R12).
+    /// See [`State::lost_slots`](crate::State::lost_slots).
+    AcceptLoss {
+        slots: Vec<SlotId>,
+    },
+    Revoke(Serial),
+    /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::Reservation`].
+    BeginMaintenance {
+        nodes: Vec<NodeId>,
+        lasts: Duration,
+        grace: Option<Duration>,
+    },
+    EndMaintenance {
+        nodes: Vec<NodeId>,
+    },
+}
+
+/// The serial number of a credential.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Serial(pub u128);

@@ -1,0 +1,40 @@
+use std::collections::BTreeMap;
+
+use paddock_types::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::words::{count, list};
+
+/// What a node can show of an epoch, to be compared with any other node's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    pub epoch: Epoch,
+    /// In words: "n1, n2 and n3 said goodbye; 12 moves called off".
+    pub cause: String,
+    /// Covers the members, their states and every slot's holders, as the epoch began.
+    pub digest: u64,
+}
+
+/// What one entry has changed so far. If there is anything, the entry makes an epoch.
+#[derive(Debug, Default)]
+pub(crate) struct Causes {
+    named: BTreeMap<&'static str, Vec<String>>,
+    counted: BTreeMap<(&'static str, &'static str), usize>,
+}
+
+impl Causes {
+    pub(crate) fn name(&mut self, name: String, deed: &'static str) {
+        self.named.entry(deed).or_default().push(name);
+    }
+
+    pub(crate) fn count(&mut self, noun: &'static str, deed: &'static str) {
+        *self.counted.entry((noun, deed)).or_default() += 1;
+    }
+
+    pub(crate) fn in_words(&self) -> Option<String> {
+        let named = self.named.iter().map(|(deed, names)| format!("{} {deed}", list(names)));
+        let counted = self.counted.iter().map(|((noun, deed), &n)| format!("{} {deed}", count(n, noun)));
+        let causes: Vec<_> = named.chain(counted).collect();
+        (!causes.is_empty()).then(|| causes.join("; "))
+    }
+}

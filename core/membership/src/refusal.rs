@@ -1,0 +1,73 @@
+use serde::{Deserialize, Serialize};
+use thiserror::Error;
+
+/// Why an event changed nothing. Every node reaches the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+pub enum Refusal {
+    #[error("the cluster has changed since this was asked\n  next:  try again")]
+    Stale,
+    #[error("no such node\n  next:  paddock node list")]
+    NoSuchNode,
+    #[error("no such disk\n  next:  paddock disk list")]
+    NoSuchDisk,
+    #[error(
+        "{name:?} is not a valid name\n  \
+         next:  use 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit"
+    )]
+    BadName { name: String },
+    #[error("a disk cannot have {size} bytes\n  next:  give a multiple of 512 bytes, up to 64 TiB")]
+    BadSize { size: u64 },
+    #[error("a weight must be at least 1\n  next:  to empty a node, drain it")]
+    BadWeight,
+    #[error("{name} cannot join: its name has the same hash as {other}\n  next:  give it another name")]
+    NameCollides { name: String, other: String },
+    #[error("{name} was removed from the cluster\n  next:  empty its data folder to join as a new node")]
+    Removed { name: String },
+    #[error("a disk named {name} already exists\n  next:  choose another name")]
+    DiskExists { name: String },
+    #[error("{name} is in use by {holder}\n  next:  stop the client there first")]
+    InUse { name: String, holder: String },
+    #[error("{name} has {size} bytes, and a disk cannot shrink\n  next:  give a larger size")]
+    Shrinks { name: String, size: u64 },
+    #[error(
+        "3 copies need nodes in 3 zones, and there would be {zones}\n  next:  add a node in another zone"
+    )]
+    TooFewZones { zones: usize },
+    #[error(
+        "none of those slots has lost its data\n  next:  wait for absent nodes, or remove those that will never return"
+    )]
+    NothingLost,
+    #[error(transparent)]
+    Unsafe(#[from] Unsafe),
+}
+
+/// Why nodes may not stop now.
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
+pub enum Unsafe {
+    #[error(
+        "cannot stop {node} and {peer} together\n  \
+         cause: they are in different zones, so a slot can have 2 of its 3 copies on them\n  \
+         next:  paddock maintenance plan"
+    )]
+    SpansZones { node: String, peer: String },
+    #[error(
+        "cannot stop {node}\n  \
+         cause: {peer} is reserved for maintenance\n  \
+         next:  when that is done, paddock maintenance end {peer}"
+    )]
+    Reserved { node: String, peer: String },
+    #[error(
+        "cannot stop {node}\n  \
+         cause: {peer}, in another zone, is away\n  \
+         next:  start {peer} or remove it, then paddock wait"
+    )]
+    PeerAway { node: String, peer: String },
+    #[error("cannot stop {node}\n  cause: {peer} is still catching up\n  next:  paddock wait")]
+    PeerCatchingUp { node: String, peer: String },
+    #[error(
+        "cannot stop {node}: {slots} slots would be left with fewer than 2 of their 3 copies\n  \
+         cause: the copies on {peer} are not usable, and have not been replaced yet\n  \
+         next:  paddock wait"
+    )]
+    LosesQuorum { node: String, peer: String, slots: usize },
+}

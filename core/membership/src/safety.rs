@@ -1,0 +1,120 @@
+//! What a slot can bear: when it may move (R11), when it is stalled or lost (R12), and which nodes may stop.
+//!
+//! The steward plans by these rules and `apply` enforces them, so the two cannot disagree.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{NodeId, SlotId};
+
+use crate::{Disk, Member, MemberState, State, Step, Unsafe};
+
+impl State {
+    /// Whether the old holder is running with an intact copy, so that others can merge from it.
+    pub fn is_source(&self, node: NodeId, slot: SlotId) -> bool {
+        self.is_present(node) && self.trusts(node, slot)
+    }
+
+    /// Whether too few trusted copies are running for the slot to answer reads.
+    pub fn is_stalled(&self, slot: SlotId) -> bool {
+        let counts = |node| self.is_present(node) && (self.trusts(node, slot) || self.is_accepted(slot));
+        self.slots.nodes(slot).is_some_and(|holders| !two_of(holders, counts))
+    }
+
+    /// Whether the slot would stay stalled even if every node that is `Away` came back.
+    pub fn is_lost(&self, slot: SlotId) -> bool {
+        let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
+        self.slots.nodes(slot).is_some_and(|holders| !two_of(holders, counts))
+    }
+
+    /// What accepting the loss would give up on.
+    pub fn lost_slots(&self) -> Vec<SlotId> {
+        self.slots().map(|(slot, _)| slot).filter(|&slot| self.is_lost(slot)).collect()
+    }
+
+    /// The disks that use any of these slots, in order of name.
+    pub fn disks_using(&self, slots: &[SlotId]) -> Vec<&Disk> {
+        let slots: BTreeSet<_> = slots.iter().collect();
+        let uses_one = |disk: &&Disk| disk.slots().iter().any(|slot| slots.contains(slot));
+        if slots.is_empty() { Vec::new() } else { self.disks().filter(uses_one).collect() }
+    }
+
+    /// Whether the step leads to the target and keeps three zones.
+    pub(crate) fn leads_to(&self, target: [NodeId; 3], holders: [NodeId; 3], step: Step) -> bool {
+        let shares_zone = |&node: &NodeId| self.known(node).zone == self.known(step.newcomer).zone;
+        holders.contains(&step.leaver)
+            && !target.contains(&step.leaver)
+            && target.contains(&step.newcomer)
+            && !holders.contains(&step.newcomer)
+            && !holders.iter().filter(|&&node| node != step.leaver).any(shares_zone)
+    }
+
+    /// Whether a step that leads to the target may begin now.
+    pub(crate) fn may_open(&self, holders: [NodeId; 3], step: Step) -> bool {
+        let newcomer = self.known(step.newcomer);
+        newcomer.state.is_present()
+            && newcomer.reservation.is_none()
+            && holders.iter().all(|&node| node == step.leaver || self.is_present(node))
+            && two_of(holders, |node| self.is_source(node, step.slot))
+    }
+
+    /// Splits the cluster into groups that are safe to stop, one group at a time: its zones.
+    pub fn waves(&self) -> Vec<Vec<NodeId>> {
+        // Shorter names first, so that n9 comes before n10.
+        let natural = |name: &str| (name.len(), name.to_owned());
+        let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
+        for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
+            zones.entry(natural(&member.zone)).or_default().insert(natural(&member.name), node);
+        }
+        zones.into_values().map(|wave| wave.into_values().collect()).collect()
+    }
+
+    /// Checks that every slot keeps a quorum without the wave, the slots of disks yet to be created included.
+    pub(crate) fn check_wave(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
+        let Some(first) = wave.first().map(|&node| self.known(node)) else { return Ok(()) };
+        for (id, other) in self.members() {
+            let (node, peer) = (first.name.clone(), other.name.clone());
+            let elsewhere = other.zone != first.zone;
+            match other.state {
+                _ if elsewhere && wave.contains(&id) => return Err(Unsafe::SpansZones { node, peer }),
+                _ if other.reservation.is_some() && (elsewhere || wave.contains(&id)) => {
+                    return Err(Unsafe::Reserved { node, peer });
+                }
+                MemberState::Away if elsewhere => return Err(Unsafe::PeerAway { node, peer }),
+                MemberState::CatchingUp if !wave.contains(&id) => {
+                    return Err(Unsafe::PeerCatchingUp { node, peer });
+                }
+                _ => {}
+            }
+        }
+        self.check_quorums_without(wave)
+    }
+
+    fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
+        let stays = |node, slot| {
+            !wave.contains(&node) && self.is_source(node, slot) && self.known(node).reservation.is_none()
+        };
+        let mut endangered = self.slots().filter_map(|(slot, holders)| {
+            let node = holders.into_iter().find(|node| wave.contains(node))?;
+            Some((node, holders.into_iter().find(|&peer| peer != node && !stays(peer, slot))?))
+        });
+        let Some((node, peer)) = endangered.next() else { return Ok(()) };
+        let slots = 1 + endangered.count();
+        Err(Unsafe::LosesQuorum { node: self.name_of(node), peer: self.name_of(peer), slots })
+    }
+
+    pub(crate) fn known(&self, node: NodeId) -> &Member {
+        self.member(node).expect("holders and targets are members, and members are never forgotten")
+    }
+
+    pub(crate) fn is_out(&self, node: NodeId) -> bool {
+        self.known(node).state == MemberState::Out
+    }
+
+    fn is_accepted(&self, slot: SlotId) -> bool {
+        self.loss_accepted.contains(&slot)
+    }
+}
+
+pub(crate) fn two_of(holders: [NodeId; 3], counts: impl Fn(NodeId) -> bool) -> bool {
+    holders.into_iter().filter(|&node| counts(node)).count() >= 2
+}

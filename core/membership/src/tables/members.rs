@@ -1,0 +1,83 @@
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use paddock_placement::{Candidate, Placement};
+use paddock_types::{Digest, NodeId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::share;
+use crate::Member;
+
+type ById = OrdMap<NodeId, Arc<Member>>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "ById", into = "ById")]
+pub(crate) struct Members {
+    by_id: ById,
+    placement: Arc<Placement>,
+    digest: Digest,
+}
+
+impl Members {
+    pub(crate) fn get(&self, node: NodeId) -> Option<&Member> {
+        self.by_id.get(&node).map(Arc::as_ref)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        self.by_id.iter().map(|(&node, member)| (node, member.as_ref()))
+    }
+
+    pub(crate) fn placement(&self) -> &Arc<Placement> {
+        &self.placement
+    }
+
+    pub(crate) fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub(crate) fn insert(&mut self, node: NodeId, member: Member) {
+        let member = Arc::new(member);
+        let before = self.by_id.insert(node, Arc::clone(&member));
+        self.digest += share_of(node, &member);
+        self.digest -= before.as_ref().map_or(Digest::EMPTY, |before| share_of(node, before));
+        if before.is_none_or(|before| placed_by(&before) != placed_by(&member)) {
+            self.placement = placement_of(&self.by_id);
+        }
+    }
+
+    pub(crate) fn update(&mut self, node: NodeId, change: impl FnOnce(&mut Member)) {
+        let mut member = self.get(node).expect("the event was checked to name a member").clone();
+        change(&mut member);
+        self.insert(node, member);
+    }
+}
+
+fn placed_by(member: &Member) -> Option<(&str, u32)> {
+    member.is_target().then_some((&member.zone, member.weight))
+}
+
+fn placement_of(members: &ById) -> Arc<Placement> {
+    Arc::new(Placement::new(members.iter().filter_map(|(&node, member)| {
+        placed_by(member).map(|(zone, weight)| Candidate { node, zone, weight })
+    })))
+}
+
+fn share_of(node: NodeId, member: &Member) -> Digest {
+    let Member { state, intent, weight, return_epoch, .. } = *member;
+    let zone = xxh3_64(member.zone.as_bytes());
+    share([node.0.into(), state as u64, intent as u64, zone, weight.into(), return_epoch.0])
+}
+
+impl From<ById> for Members {
+    fn from(by_id: ById) -> Self {
+        let digest = by_id.iter().map(|(&node, member)| share_of(node, member)).sum();
+        Self { placement: placement_of(&by_id), digest, by_id }
+    }
+}
+
+impl From<Members> for ById {
+    fn from(members: Members) -> Self {
+        members.by_id
+    }
+}

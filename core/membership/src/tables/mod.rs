@@ -1,0 +1,17 @@
+//! The state's larger parts. Each keeps its own indexes and digest right, and leaves them out of snapshots.
+
+mod disks;
+mod members;
+mod outcomes;
+mod slots;
+
+pub(crate) use disks::Disks;
+pub(crate) use members::Members;
+pub(crate) use outcomes::Outcomes;
+pub(crate) use slots::Slots;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// One row's share of a digest. Shares are summed, so a change costs the same however many rows there are.
+fn share<const N: usize>(fields: [u64; N]) -> paddock_types::Digest {
+    paddock_types::Digest::from_bits(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
+}
