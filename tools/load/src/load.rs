@@ -1,0 +1,269 @@
+//! Starting, watching and stopping a load.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem, panic};
+
+use rand::distr::weighted::WeightedIndex;
+use rustix::process::{Resource, Rlimit};
+
+use crate::disk::{Job, Ledger};
+use crate::history::{History, Value};
+use crate::nbd::{self, Uri};
+use crate::report::{Latencies, Report, Written};
+use crate::worker::{Schedule, Shared, Worker};
+use crate::workload::{Area, Pace, Workload};
+
+/// Exports, and the history of all that was done to them. They are open only while a load runs.
+pub struct Disks {
+    ledgers: Vec<Ledger>,
+    pub options: Options,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub area: Area,
+    /// Requests in flight on one disk. The default, 16, is QEMU's.
+    pub depth: usize,
+    pub threads: usize,
+    /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
+    /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
+    pub reconnect: bool,
+    /// How long to wait for an export to open, for a sweep's answer, and for the last answers.
+    pub patience: Duration,
+    /// Let a write be in flight together with other operations on its sectors. NBD itself does not
+    /// promise that each sector then behaves as a register; Paddock does.
+    pub overlap: bool,
+    /// Set FUA on writes, for servers that do not make every write durable.
+    pub force_unit_access: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            area: Area::WHOLE,
+            depth: 16,
+            threads: 1,
+            reconnect: false,
+            patience: Duration::from_secs(60),
+            overlap: true,
+            force_unit_access: false,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot open {uri}: {source}")]
+    Open { uri: Uri, source: nbd::Error },
+    #[error("cannot load {0}: it is smaller than one 4 KiB block")]
+    TooSmall(Uri),
+    #[error("cannot start the load's threads: {0}")]
+    System(#[from] io::Error),
+}
+
+impl Disks {
+    /// Exports that read as zeroes so far, which is checked too.
+    pub fn blank(uris: impl IntoIterator<Item = Uri>) -> Self {
+        Self::holding(Value::Blank, uris)
+    }
+
+    /// Exports that may hold anything. A load destroys it.
+    pub fn used(uris: impl IntoIterator<Item = Uri>) -> Self {
+        Self::holding(Value::Unknown, uris)
+    }
+
+    fn holding(initial: Value, uris: impl IntoIterator<Item = Uri>) -> Self {
+        let run = rand::random();
+        let ledger = |(number, uri)| Ledger {
+            number,
+            uri,
+            history: History::new(run, number as u64, initial),
+            stalled: false,
+        };
+        Self { ledgers: uris.into_iter().enumerate().map(ledger).collect(), options: Options::default() }
+    }
+
+    /// Makes later loads reach the same exports at another address, such as another gateway's.
+    pub fn move_to(&mut self, address: &nbd::Address) {
+        self.ledgers.iter_mut().for_each(|ledger| ledger.uri.address = address.clone());
+    }
+
+    /// Returns once every disk is open and the workload is running in the background.
+    pub fn start(&mut self, workload: &Workload) -> Result<Load<'_>, StartError> {
+        self.launch(&Job::Mixed(workload.mix.clone()), workload)
+    }
+
+    /// Starts to write every disk's area once.
+    pub fn start_fill(&mut self) -> Result<Load<'_>, StartError> {
+        self.launch(&Job::Fill, &Workload::default())
+    }
+
+    /// Starts to read and check every sector that any load has written, or tried to.
+    pub fn start_read_back(&mut self) -> Result<Load<'_>, StartError> {
+        self.launch(&Job::ReadBack, &Workload::default())
+    }
+
+    pub fn fill(&mut self) -> Result<Report, StartError> {
+        self.start_fill().map(Load::finish)
+    }
+
+    pub fn read_back(&mut self) -> Result<Report, StartError> {
+        self.start_read_back().map(Load::finish)
+    }
+
+    fn launch(&mut self, job: &Job, workload: &Workload) -> Result<Load<'_>, StartError> {
+        allow_many_sockets();
+        let weight = |disk| if let Job::Mixed(mix) = job { mix.weight(disk) } else { 1.0 };
+        let total: f64 = (0..self.ledgers.len()).map(weight).sum();
+        let mut crews = (0..self.options.threads.max(1).min(self.ledgers.len()) as u64)
+            .map(|index| {
+                Ok(Crew::new(Worker::new(job.clone(), self.options, workload.seed ^ (index << 32))?))
+            })
+            .collect::<io::Result<Vec<_>>>()?;
+        for ledger in self.ledgers.drain(..) {
+            let idlest =
+                crews.iter_mut().min_by(|a, b| a.share.total_cmp(&b.share)).expect("a disk has a crew");
+            idlest.adopt(weight(ledger.number) / total, ledger);
+        }
+        if let Err(error) = open_all(&mut crews) {
+            self.restore(crews.into_iter().map(|crew| crew.worker.close()));
+            return Err(error);
+        }
+        let shared = crews.iter().map(|crew| crew.worker.shared()).collect();
+        let workload = matches!(job, Job::Mixed(_)).then_some(workload);
+        let threads = crews.into_iter().map(|crew| crew.spawn(workload)).collect();
+        Ok(Load { disks: self, shared, threads })
+    }
+
+    fn restore(&mut self, ledgers: impl Iterator<Item = Vec<Ledger>>) {
+        self.ledgers.extend(ledgers.flatten());
+        self.ledgers.sort_by_key(|ledger| ledger.number);
+    }
+}
+
+/// A worker, and how much of the load falls on each of its disks.
+struct Crew {
+    worker: Worker,
+    weights: Vec<f64>,
+    share: f64,
+}
+
+impl Crew {
+    fn new(worker: Worker) -> Self {
+        Self { worker, weights: Vec::new(), share: 0.0 }
+    }
+
+    fn adopt(&mut self, share: f64, ledger: Ledger) {
+        self.worker.adopt(ledger);
+        self.weights.push(share);
+        self.share += share;
+    }
+
+    fn spawn(self, workload: Option<&Workload>) -> JoinHandle<Vec<Ledger>> {
+        let Self { mut worker, weights, share } = self;
+        let schedule = workload.map(|workload| Schedule {
+            per_second: if let Pace::PerSecond(rate) = workload.pace { Some(rate * share) } else { None },
+            disks: WeightedIndex::new(weights).expect("a crew has a disk"),
+            duration: workload.duration,
+        });
+        thread::spawn(move || {
+            match schedule {
+                Some(schedule) => worker.run(&schedule),
+                None => worker.sweep(),
+            }
+            worker.close()
+        })
+    }
+}
+
+fn open_all(crews: &mut [Crew]) -> Result<(), StartError> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = crews.iter_mut().map(|crew| scope.spawn(|| crew.worker.open())).collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
+    })
+}
+
+/// The usual soft limit of 1,024 files is too low for thousands of disks.
+fn allow_many_sockets() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // If this fails, the first disk too many says so.
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// A load that runs in the background. Dropping it stops it.
+pub struct Load<'a> {
+    disks: &'a mut Disks,
+    shared: Vec<Arc<Shared>>,
+    threads: Vec<JoinHandle<Vec<Ledger>>>,
+}
+
+impl Load<'_> {
+    /// Everything since the start.
+    pub fn report(&self) -> Report {
+        let mut report = Report::default();
+        self.shared.iter().for_each(|shared| report.add(&shared.tally().report));
+        report
+    }
+
+    /// The latencies of the operations answered since the last call.
+    pub fn take_latencies(&self) -> Latencies {
+        let mut all = Latencies::default();
+        for shared in &self.shared {
+            let mut latencies = Latencies::default();
+            mem::swap(&mut latencies, &mut shared.tally().latencies);
+            all.add(&latencies);
+        }
+        all
+    }
+
+    /// Notes every write acknowledged from now until [`Self::take_writes`].
+    pub fn note_writes(&self) {
+        self.shared.iter().for_each(|shared| shared.tally().written = Some(Vec::new()));
+    }
+
+    pub fn take_writes(&self) -> Vec<Written> {
+        let notes: Vec<_> = self.shared.iter().filter_map(|shared| shared.tally().written.take()).collect();
+        notes.concat()
+    }
+
+    /// Lets no further operation fall due, and returns at once.
+    pub fn wind_down(&self) {
+        self.shared.iter().for_each(|shared| shared.stop.store(true, Ordering::Relaxed));
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.threads.iter().all(JoinHandle::is_finished)
+    }
+
+    /// Waits, within [`Options::patience`], for the operations already due, and closes the disks.
+    pub fn stop(self) -> Report {
+        self.wind_down();
+        self.finish()
+    }
+
+    /// Waits for the load to end by itself.
+    pub fn finish(mut self) -> Report {
+        self.join();
+        self.report()
+    }
+
+    fn join(&mut self) {
+        let join = |thread: JoinHandle<_>| thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause));
+        self.disks.restore(self.threads.drain(..).map(join));
+    }
+}
+
+impl Drop for Load<'_> {
+    fn drop(&mut self) {
+        self.wind_down();
+        // A failed test should report at once, not wait for answers that may never come.
+        if !thread::panicking() {
+            self.join();
+        }
+    }
+}

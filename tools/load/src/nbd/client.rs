@@ -1,0 +1,73 @@
+//! A blocking client, for tests that follow one request at a time.
+
+use std::io::ErrorKind;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token};
+
+use super::{Command, Connection, Errno, Error, Export, Request, Uri};
+
+pub struct Client {
+    poll: Poll,
+    connection: Connection<()>,
+    answer: Option<Result<Vec<u8>, Errno>>,
+    /// How long any call waits before it returns [`Error::Late`].
+    pub patience: Duration,
+}
+
+impl Client {
+    pub fn open(uri: &Uri, patience: Duration) -> Result<Self, Error> {
+        let poll = Poll::new()?;
+        let connection = Connection::dial(uri, poll.registry(), Token(0))?;
+        let mut client = Self { poll, connection, answer: None, patience };
+        client.drive(|client| client.connection.export())?;
+        Ok(client)
+    }
+
+    pub fn export(&self) -> Export {
+        self.connection.export().expect("`open` finished the handshake")
+    }
+
+    pub fn read(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, Error> {
+        self.call(Command::Read, offset, length, &[])
+    }
+
+    pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Error> {
+        let length = data.len().try_into().expect("an NBD request is shorter than 4 GiB");
+        self.call(Command::Write, offset, length, data).map(drop)
+    }
+
+    pub fn zero(&mut self, offset: u64, length: u32) -> Result<(), Error> {
+        self.call(Command::Zero, offset, length, &[]).map(drop)
+    }
+
+    /// Goes on waiting for the request that was [`Error::Late`].
+    pub fn wait(&mut self) -> Result<Vec<u8>, Error> {
+        self.drive(|client| client.answer.take())?.map_err(Error::Failed)
+    }
+
+    fn call(&mut self, command: Command, offset: u64, length: u32, data: &[u8]) -> Result<Vec<u8>, Error> {
+        assert_eq!(self.connection.in_flight().len(), 0, "a late request is still in flight");
+        let request = Request { command, offset, length, force_unit_access: false };
+        self.connection.send(request, (), |payload| payload.copy_from_slice(data));
+        self.wait()
+    }
+
+    fn drive<R>(&mut self, mut outcome: impl FnMut(&mut Self) -> Option<R>) -> Result<R, Error> {
+        let deadline = Instant::now() + self.patience;
+        let mut events = Events::with_capacity(1);
+        loop {
+            let keep = |_, (), answer: Result<&[u8], Errno>| self.answer = Some(answer.map(Vec::from));
+            let health = self.connection.receive(true, keep).and_then(|()| self.connection.flush());
+            if let Some(outcome) = outcome(self) {
+                return Ok(outcome);
+            }
+            health?;
+            let left = deadline.checked_duration_since(Instant::now()).ok_or(Error::Late(self.patience))?;
+            match self.poll.poll(&mut events, Some(left)) {
+                Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The client side of NBD: fixed newstyle handshake, simple replies, any number of requests in flight.
+
+mod buffer;
+mod client;
+mod connection;
+mod handshake;
+mod uri;
+
+use std::io;
+use std::time::Duration;
+
+pub use client::Client;
+pub(crate) use connection::{Command, Connection, Request};
+pub use uri::{Address, Uri, UriError};
+
+/// What the server said about an export when it was opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Export {
+    pub size: u64,
+    pub read_only: bool,
+    pub can_zero: bool,
+    pub can_force_unit_access: bool,
+}
+
+/// Why a connection or a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error("the server hung up")]
+    HungUp,
+    #[error("the server broke the NBD protocol: {0}")]
+    Protocol(&'static str),
+    #[error("the server refused the export: {message} (NBD reply {reply:#x})")]
+    Refused { reply: u32, message: String },
+    #[error("the server answered: {0}")]
+    Failed(Errno),
+    #[error("no answer within {0:?}")]
+    Late(Duration),
+}
+
+/// The error number in a reply. NBD uses Linux's values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{}", io::Error::from_raw_os_error(self.0.cast_signed()))]
+pub struct Errno(pub u32);
+
+impl Errno {
+    pub const IO: Self = Self(5);
+    pub const NO_SPACE: Self = Self(28);
+}

@@ -1,0 +1,200 @@
+//! One thread of a load. It owns some of the disks and keeps their schedule.
+
+use std::io::{self, ErrorKind};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use crate::disk::{Disk, Job, Ledger};
+use crate::load::{Options, StartError};
+use crate::report::Tally;
+
+const ALARM: Token = Token(usize::MAX);
+/// How often a worker redials, looks for stalls, and sees whether it should stop.
+const TEND_EVERY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Worker {
+    poll: Poll,
+    events: Events,
+    /// Polling alone wakes in whole milliseconds, which would show up as latency.
+    alarm: OwnedFd,
+    alarm_set_for: Option<Instant>,
+    disks: Vec<Disk>,
+    job: Job,
+    options: Options,
+    rng: SmallRng,
+    shared: Arc<Shared>,
+    next_tending: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct Shared {
+    tally: Mutex<Tally>,
+    pub(crate) stop: AtomicBool,
+}
+
+impl Shared {
+    pub(crate) fn tally(&self) -> MutexGuard<'_, Tally> {
+        self.tally.lock().expect("no thread of the load has panicked")
+    }
+}
+
+/// When this worker's operations fall due, and on which of its disks.
+pub(crate) struct Schedule {
+    /// `None` for a closed loop.
+    pub(crate) per_second: Option<f64>,
+    pub(crate) disks: WeightedIndex<f64>,
+    pub(crate) duration: Duration,
+}
+
+impl Worker {
+    pub(crate) fn new(job: Job, options: Options, seed: u64) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        poll.registry().register(&mut SourceFd(&alarm.as_raw_fd()), ALARM, Interest::READABLE)?;
+        Ok(Self {
+            poll,
+            events: Events::with_capacity(64),
+            alarm,
+            alarm_set_for: None,
+            disks: Vec::new(),
+            job,
+            options,
+            rng: SmallRng::seed_from_u64(seed),
+            shared: Arc::default(),
+            next_tending: Instant::now(),
+        })
+    }
+
+    pub(crate) fn adopt(&mut self, ledger: Ledger) {
+        self.disks.push(Disk::new(ledger, self.options, &self.job));
+    }
+
+    pub(crate) fn shared(&self) -> Arc<Shared> {
+        Arc::clone(&self.shared)
+    }
+
+    /// Opens all disks at once.
+    pub(crate) fn open(&mut self) -> Result<(), StartError> {
+        while self.disks.iter().any(Disk::is_opening) {
+            self.turn(None, |_, _, _| {});
+        }
+        self.disks.iter_mut().find_map(Disk::take_failure).map_or(Ok(()), Err)
+    }
+
+    /// Goes on until every sweep is through.
+    pub(crate) fn sweep(&mut self) {
+        while !self.disks.iter().all(Disk::is_idle) && !self.is_told_to_stop() {
+            self.turn_until_tended(None);
+        }
+    }
+
+    /// Keeps the schedule until its end or a stop, then waits for what is still due.
+    pub(crate) fn run(&mut self, schedule: &Schedule) {
+        let end = Instant::now() + schedule.duration;
+        match schedule.per_second {
+            Some(rate) => self.run_open_loop(&schedule.disks, rate, end),
+            None => self.run_closed_loop(&schedule.disks, end),
+        }
+        let deadline = Instant::now() + self.options.patience;
+        while !self.disks.iter().all(Disk::is_idle) && Instant::now() < deadline {
+            self.turn_until_tended(Some(deadline));
+        }
+    }
+
+    pub(crate) fn close(self) -> Vec<Ledger> {
+        let mut tally = self.shared.tally();
+        self.disks.into_iter().map(|disk| disk.close(&mut tally)).collect()
+    }
+
+    fn run_open_loop(&mut self, choice: &WeightedIndex<f64>, rate: f64, end: Instant) {
+        let mut due = Instant::now();
+        while due < end && !self.is_told_to_stop() {
+            self.turn(Some(due), |worker, _, tally| {
+                let now = Instant::now();
+                while due <= now {
+                    tally.latencies.record_lag(due.elapsed());
+                    let index = worker.rng.sample(choice);
+                    worker.disks[index].fall_due(due, tally);
+                    worker.disks[index].send(&worker.job, &mut worker.rng, tally);
+                    due += Duration::from_secs_f64((worker.rng.sample::<f64, _>(Exp1) / rate).min(1e6));
+                }
+            });
+        }
+    }
+
+    fn run_closed_loop(&mut self, choice: &WeightedIndex<f64>, end: Instant) {
+        let mut owed = self.disks.len() * self.options.depth;
+        let mut chosen = Vec::new();
+        while Instant::now() < end && !self.is_told_to_stop() {
+            self.turn((owed > 0).then(Instant::now), |worker, answers, tally| {
+                let now = Instant::now();
+                chosen
+                    .extend((&mut worker.rng).sample_iter(choice).take(answers + std::mem::take(&mut owed)));
+                chosen.iter().for_each(|&index| worker.disks[index].fall_due(now, tally));
+                for index in chosen.drain(..) {
+                    worker.disks[index].send(&worker.job, &mut worker.rng, tally);
+                }
+            });
+        }
+    }
+
+    /// Looking at every disk after every answer would cost more than the answers.
+    fn turn_until_tended(&mut self, deadline: Option<Instant>) {
+        let tending = self.next_tending;
+        while self.next_tending == tending {
+            self.turn(deadline, |_, _, _| {});
+        }
+    }
+
+    /// Waits until `wake` at the latest, handles what arrived, and then calls `issue` with the number
+    /// of operations that were answered.
+    fn turn(&mut self, wake: Option<Instant>, issue: impl FnOnce(&mut Self, usize, &mut Tally)) {
+        self.wait(wake.map_or(self.next_tending, |wake| wake.min(self.next_tending)));
+        let shared = self.shared();
+        let mut tally = shared.tally();
+        let mut answers = 0;
+        for event in self.events.iter().filter(|event| event.token() != ALARM) {
+            let disk = &mut self.disks[event.token().0];
+            if event.is_readable() || event.is_read_closed() || event.is_error() {
+                answers += disk.receive(event.is_read_closed(), &self.job, &mut tally);
+            }
+            disk.send(&self.job, &mut self.rng, &mut tally);
+        }
+        issue(self, answers, &mut tally);
+        let now = Instant::now();
+        if now >= self.next_tending {
+            self.next_tending = now + TEND_EVERY;
+            for (index, disk) in self.disks.iter_mut().enumerate() {
+                disk.tend(self.poll.registry(), Token(index), now, &mut tally);
+            }
+        }
+    }
+
+    fn wait(&mut self, until: Instant) {
+        let left = until.saturating_duration_since(Instant::now());
+        if !left.is_zero() && self.alarm_set_for.replace(until) != Some(until) {
+            let it_value = Timespec::try_from(left).expect("at most one tending period");
+            let once = Itimerspec { it_interval: Timespec::default(), it_value };
+            rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)
+                .expect("a valid timer");
+        }
+        if let Err(error) = self.poll.poll(&mut self.events, left.is_zero().then_some(left)) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "polling failed: {error}");
+        }
+    }
+
+    fn is_told_to_stop(&self) -> bool {
+        self.shared.stop.load(Ordering::Relaxed)
+    }
+}
