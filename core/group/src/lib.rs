@@ -25,8 +25,10 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Event, ProposalId, Report, Session, State, View};
-use paddock_types::{Epoch, Mark, NodeId, Peer, Position, SlotId, Time};
+use paddock_membership::{
+    Entry, EpochRecord, Event, Lost, Outcome, ProposalId, Refusal, Report, Session, Settings, View,
+};
+use paddock_types::{Epoch, Mark, NodeId, Peer, Position, Time};
 
 /// No encoded [`Message`] or [`Beat`] is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -58,7 +60,7 @@ pub enum Role {
 pub struct Tuning {}
 
 /// The file of a cluster's first node, given the state that the cluster begins in.
-pub fn genesis(state: &State) -> Vec<u8> {
+pub fn genesis(settings: Settings, founder: NodeId) -> Vec<u8> {
     todo!()
 }
 
@@ -86,15 +88,13 @@ pub enum Output {
     Exit(Exit),
 }
 
-/// Will be the membership crate's verdict on an event.
-pub type Outcome = Result<(), String>;
-
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Exit {
     #[error("said goodbye")]
     Goodbye,
-    #[error("this node was removed from the cluster")]
-    Removed,
+    /// The node was removed, or may not join.
+    #[error(transparent)]
+    Refused(Refusal),
 }
 
 impl Control {
@@ -127,7 +127,7 @@ impl Control {
         todo!()
     }
     /// Joins or returns (R10). `lost` is `None` if the store lost the stamps of every slot.
-    pub fn request_return(&mut self, now: Time, found: Mark, lost: Option<Vec<SlotId>>) {
+    pub fn request_return(&mut self, now: Time, found: Mark, lost: Lost) {
         todo!()
     }
     /// Entries that a node's refusal brought. Never pass on what a gateway sent.
@@ -167,13 +167,6 @@ impl Control {
     pub fn address_of(&self, peer: Peer) -> Option<&str> {
         todo!()
     }
-}
-
-#[derive(Clone, Debug)]
-pub struct EpochRecord {
-    pub epoch: Epoch,
-    pub cause: String,
-    pub digest: u64,
 }
 
 /// What the seats know, as of one [`Control::request_census`].

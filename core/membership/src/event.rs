@@ -9,6 +9,8 @@ use crate::{Attachment, Command, Session};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub position: Position,
+    /// The Raft term in which it was ordered. The state does not depend on it.
+    pub term: u64,
     pub proposals: Vec<Proposal>,
 }
 
@@ -33,26 +35,59 @@ pub struct ProposalId(pub u128);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     /// A returned node has merged every slot that is not stalled (R9).
-    CaughtUp { node: NodeId, return_epoch: Epoch },
+    CaughtUp {
+        node: NodeId,
+        return_epoch: Epoch,
+    },
     /// A node that was not trusted has merged these slots from two sources (R10).
-    Rebuilt { node: NodeId, return_epoch: Epoch, slots: Vec<SlotId> },
+    Rebuilt {
+        node: NodeId,
+        return_epoch: Epoch,
+        slots: Vec<SlotId>,
+    },
     /// A newcomer has merged from two sources; each move is named by its slot and epoch (R11).
-    Filled { node: NodeId, return_epoch: Epoch, moves: Vec<(SlotId, Epoch)> },
+    Filled {
+        node: NodeId,
+        return_epoch: Epoch,
+        moves: Vec<(SlotId, Epoch)>,
+    },
     /// Starts a generation, unless `replaces` is no longer the disk's latest, or another live gateway
     /// has the disk. If the disk was still attached, to whomever, it becomes unswept (R5, R8).
-    Attach { disk: DiskId, to: Attachment, replaces: Generation },
+    Attach {
+        disk: DiskId,
+        to: Attachment,
+        replaces: Generation,
+    },
     /// The attachment has drained: every write of this generation was acknowledged.
-    Detach { disk: DiskId, generation: Generation },
+    Detach {
+        disk: DiskId,
+        generation: Generation,
+    },
     /// Another gateway wants the disk. Silence tells it to wait for the holder to be reported gone.
-    Knock { disk: DiskId, generation: Generation },
+    Knock {
+        disk: DiskId,
+        generation: Generation,
+    },
     /// The holder is alive and has a client, as of this many knocks.
-    Keep { disk: DiskId, generation: Generation, knocks: u64 },
+    Keep {
+        disk: DiskId,
+        generation: Generation,
+        knocks: u64,
+    },
     /// Every holder agreed on the whole disk under this generation (R8).
-    Swept { disk: DiskId, generation: Generation },
+    Swept {
+        disk: DiskId,
+        generation: Generation,
+    },
     /// A node joins, or returns (R10).
     Arrive(Box<Arrival>),
     /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it.
-    Leave { node: NodeId, return_epoch: Epoch, cause: Departure, mark: Option<Mark> },
+    Leave {
+        node: NodeId,
+        return_epoch: Epoch,
+        cause: Departure,
+        mark: Option<Mark>,
+    },
     /// Marks that heartbeats carried, logged so that they survive a cold start (R10).
     Marks(Vec<(NodeId, Mark)>),
     /// How much of their grace these nodes have used. One that has used it all goes `Out`.
@@ -62,22 +97,33 @@ pub enum Event {
     /// Steps towards the slots' targets (R11). Each is checked by itself, and skipped if it is stale.
     Rebalance(Rebalance),
     /// A node that is being removed holds nothing any more, and goes `Out`.
-    Retire { node: NodeId },
+    Retire {
+        node: NodeId,
+    },
     /// A gateway that runs alone has started, or is heard again. A node's own is live with the node.
-    GatewayHello { name: String },
+    GatewayHello {
+        name: String,
+    },
     /// The gateway that said hello at `since` has stopped. Others may now take its disks.
-    GatewayGone { gateway: GatewayId, since: Position },
+    GatewayGone {
+        gateway: GatewayId,
+        since: Position,
+    },
     /// An operator's wish. Ordered twice, it takes effect once and has the same outcome both times.
     Command(Command),
     /// Changes nothing. Whoever sees it ordered has applied everything that was ordered before it was proposed.
     Barrier,
+    /// The node takes part in ordering every later entry. Only the leading seat proposes this.
+    Seat(NodeId),
+    Unseat(NodeId),
 }
 
 impl Event {
     /// Whether the peer's role allows it to propose this. A gateway may speak only of attachments.
     pub fn is_allowed_from(&self, peer: Peer) -> bool {
-        let Peer::Gateway(proposer) = peer else { return true };
+        let Peer::Gateway(proposer) = peer else { return !matches!(self, Self::Seat(_) | Self::Unseat(_)) };
         match self {
+            Self::Barrier => true,
             Self::Attach { to, .. } => to.gateway == proposer,
             Self::GatewayHello { name } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,

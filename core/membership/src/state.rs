@@ -27,6 +27,7 @@ pub struct State {
     pub(crate) last_id: u64,
     pub(crate) revoked: OrdSet<Serial>,
     pub(crate) outcomes: Outcomes,
+    pub(crate) seats: OrdSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +68,7 @@ impl State {
             last_id: 0,
             revoked: OrdSet::new(),
             outcomes: Outcomes::default(),
+            seats: OrdSet::new(),
         }
     }
 
@@ -113,6 +115,15 @@ impl State {
     /// Where slots should be. [`State::slot`] says where they are.
     pub fn placement(&self) -> &Arc<Placement> {
         self.members.placement()
+    }
+
+    /// The nodes that order events, by id.
+    pub fn seats(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.seats.iter().copied()
+    }
+
+    pub fn is_seat(&self, node: NodeId) -> bool {
+        self.seats.contains(&node)
     }
 
     pub fn is_present(&self, node: NodeId) -> bool {

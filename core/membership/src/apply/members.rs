@@ -25,7 +25,9 @@ impl Change<'_> {
             }
             return self.join(node, arrival);
         }
-        let lost = if is_intact(arrival, member.mark) { &arrival.lost } else { &Lost::Everything };
+        // A process that never let go of its store cannot have had it rolled back.
+        let intact = arrival.session == member.session || is_intact(arrival, member.mark);
+        let lost = if intact { &arrival.lost } else { &Lost::Everything };
         self.come_back(node, arrival, lost);
         Ok(())
     }

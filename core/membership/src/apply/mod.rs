@@ -84,6 +84,10 @@ impl Change<'_> {
                 self.notice(disk, generation, |disk| disk.kept = disk.kept.max(knocks.min(disk.knocks)))
             }
             Event::Barrier => Ok(()),
+            Event::Seat(node) => require(self.state.seats.insert(node).is_none()),
+            Event::Unseat(node) => {
+                require(self.state.seats.len() > 1 && self.state.seats.remove(&node).is_some())
+            }
             Event::Command(ref command) => self.state.outcomes.get(id).cloned().unwrap_or_else(|| {
                 let outcome = self.command(command);
                 self.state.outcomes.remember(id, outcome.clone());
