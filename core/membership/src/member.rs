@@ -31,6 +31,11 @@ impl Member {
     pub fn is_target(&self) -> bool {
         self.state != MemberState::Out && self.intent == Intent::Serve
     }
+
+    /// Whether to log the mark. One from before the latest return may be of a history that was rolled back.
+    pub(crate) fn is_news(&self, mark: Mark) -> bool {
+        mark.boot == self.return_epoch && mark != self.mark && mark.covers(self.mark)
+    }
 }
 
 /// What the operator wants of a node.

@@ -1,5 +1,22 @@
-use paddock_types::Mark;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_types::{Mark, NodeId, Peer};
 use serde::{Deserialize, Serialize};
+
+/// The latest that the seats have heard from each process.
+pub type Reports = BTreeMap<Peer, Heard>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    /// It was heard this long ago, or more recently.
+    pub age: Duration,
+    pub report: Report,
+}
+
+pub(crate) fn store_of(reports: &Reports, node: NodeId) -> Option<StoreReport> {
+    reports.get(&Peer::Node(node))?.report.store
+}
 
 /// What a process says of itself in each heartbeat. It is no part of the replicated state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_types::{NodeId, SlotId};
 
-use crate::{Disk, Member, MemberState, State, Step, Unsafe};
+use crate::{Disk, Intent, Member, MemberState, State, Step, Unsafe};
 
 impl State {
     /// Whether the old holder is running with an intact copy, so that others can merge from it.
@@ -38,6 +38,12 @@ impl State {
         if slots.is_empty() { Vec::new() } else { self.disks().filter(uses_one).collect() }
     }
 
+    /// Whether the step leads to the slot's present target.
+    pub(crate) fn is_wanted(&self, step: Step) -> bool {
+        let places = self.placement().target(step.slot).zip(self.slots.nodes(step.slot));
+        places.is_some_and(|(target, holders)| self.leads_to(target, holders, step))
+    }
+
     /// Whether the step leads to the target and keeps three zones.
     pub(crate) fn leads_to(&self, target: [NodeId; 3], holders: [NodeId; 3], step: Step) -> bool {
         let shares_zone = |&node: &NodeId| self.known(node).zone == self.known(step.newcomer).zone;
@@ -55,6 +61,10 @@ impl State {
             && newcomer.reservation.is_none()
             && holders.iter().all(|&node| node == step.leaver || self.is_present(node))
             && two_of(holders, |node| self.is_source(node, step.slot))
+    }
+
+    pub(crate) fn may_retire(&self, node: NodeId) -> bool {
+        self.known(node).intent == Intent::Remove && !self.is_out(node) && self.held_by(node) == 0
     }
 
     /// Splits the cluster into groups that are safe to stop, one group at a time: its zones.

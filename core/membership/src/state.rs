@@ -112,6 +112,11 @@ impl State {
         self.settings.grace.max(extended.unwrap_or_default())
     }
 
+    /// As of the last reading that was logged, so it can be up to ten seconds too long.
+    pub fn grace_left(&self, member: &Member) -> Duration {
+        self.grace_of(member).saturating_sub(member.absence.map_or(Duration::ZERO, |absence| absence.used))
+    }
+
     /// Where slots should be. [`State::slot`] says where they are.
     pub fn placement(&self) -> &Arc<Placement> {
         self.members.placement()
@@ -155,6 +160,11 @@ impl State {
     /// The slots of which the node is an old holder. This visits every slot in use.
     pub fn slots_of(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
         self.slots().filter(move |(_, holders)| holders.contains(&node)).map(|(slot, _)| slot)
+    }
+
+    /// How many slots [`State::slots_of`] would yield.
+    pub fn held_by(&self, node: NodeId) -> u32 {
+        self.slots.held_by(node)
     }
 
     /// The slots that came into use, went out of use or changed an old holder since `earlier`, in

@@ -19,7 +19,7 @@ impl Change<'_> {
         }
         require(arrival.follows == Some(member.return_epoch))?;
         // A removed node that still holds slots may have the only copies left, so it is let back in.
-        if member.intent == Intent::Remove && self.state.is_out(node) && !self.holds_any(node) {
+        if member.intent == Intent::Remove && self.state.is_out(node) && self.state.held_by(node) == 0 {
             if arrival.found.store == member.mark.store {
                 return Err(Refusal::Removed { name: arrival.name.clone() });
             }
@@ -82,7 +82,7 @@ impl Change<'_> {
         self.state.members.update(node, |member| {
             member.state = MemberState::Away;
             member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
-            member.mark = mark.filter(|&mark| advances(member, mark)).unwrap_or(member.mark);
+            member.mark = mark.filter(|&mark| member.is_news(mark)).unwrap_or(member.mark);
         });
         self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
         Ok(())
@@ -96,7 +96,7 @@ impl Change<'_> {
     }
 
     pub(super) fn mark(&mut self, node: NodeId, mark: Mark) -> Outcome {
-        require(advances(self.member(node)?, mark))?;
+        require(self.member(node)?.is_news(mark))?;
         self.state.members.update(node, |member| member.mark = mark);
         Ok(())
     }
@@ -114,8 +114,8 @@ impl Change<'_> {
     }
 
     pub(super) fn retire(&mut self, node: NodeId) -> Outcome {
-        require(self.member(node)?.intent == Intent::Remove && !self.state.is_out(node))?;
-        require(!self.holds_any(node))?;
+        self.member(node)?;
+        require(self.state.may_retire(node))?;
         self.put_out(node, "left for good");
         Ok(())
     }
@@ -172,10 +172,6 @@ impl Change<'_> {
         self.cause(node, deed);
     }
 
-    fn holds_any(&self, node: NodeId) -> bool {
-        self.state.slots_of(node).next().is_some()
-    }
-
     pub(super) fn member(&self, node: NodeId) -> Result<&Member, Refusal> {
         self.state.member(node).ok_or(Refusal::NoSuchNode)
     }
@@ -196,11 +192,6 @@ fn is_intact(arrival: &Arrival, logged: Mark) -> bool {
     // A store serves only after its arrival is logged, so a mark of any other store says nothing.
     let heard = arrival.heard.filter(|heard| heard.store == logged.store);
     arrival.found.covers(logged) && heard.is_none_or(|heard| arrival.found.covers(heard))
-}
-
-/// Whether the mark is news. One from before the latest return may be of a history that was rolled back.
-pub(crate) fn advances(member: &Member, mark: Mark) -> bool {
-    mark.boot == member.return_epoch && mark != member.mark && mark.covers(member.mark)
 }
 
 fn check_weight(weight: u32) -> Outcome {

@@ -17,6 +17,8 @@ use paddock_types::Epoch;
 use crate::epoch::Causes;
 use crate::{Command, Entry, EpochRecord, Event, ProposalId, Refusal, State};
 
+pub(crate) use moves::MAX_MOVES_INTO_NODE;
+
 pub type Outcome = Result<(), Refusal>;
 
 /// What came of an entry.
@@ -48,6 +50,14 @@ impl State {
             self.record = Arc::new(record.clone());
         }
         Applied { outcomes, epoch: record }
+    }
+
+    /// What the command would make of this state.
+    pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
+        let mut state = self.clone();
+        Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() }
+            .command(command)?;
+        Ok(state)
     }
 }
 

@@ -30,7 +30,7 @@ impl Change<'_> {
         let holders = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
         require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
         require(self.state.slots.moving(slot).is_none())?;
-        require(self.is_wanted(step) && self.state.may_open(holders, step))?;
+        require(self.state.is_wanted(step) && self.state.may_open(holders, step))?;
         self.state.slots.set_move(slot, Some(Move { epoch: self.epoch, leaver, newcomer, filled: false }));
         self.causes.count("move", "opened");
         *incoming += 1;
@@ -50,7 +50,7 @@ impl Change<'_> {
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
         let Move { leaver, newcomer, filled, .. } = self.named_move(slot, epoch)?;
         require(filled)?;
-        if self.is_wanted(Step { slot, leaver, newcomer }) {
+        if self.state.is_wanted(Step { slot, leaver, newcomer }) {
             self.state.slots.set_move(slot, None);
             self.replace(slot, leaver, Holder { node: newcomer, tenure: epoch });
             self.causes.count("slot", "handed over");
@@ -83,10 +83,5 @@ impl Change<'_> {
 
     fn named_move(&self, slot: SlotId, epoch: Epoch) -> Result<Move, Refusal> {
         self.state.slots.moving(slot).filter(|moving| moving.epoch == epoch).ok_or(Refusal::Stale)
-    }
-
-    fn is_wanted(&self, step: Step) -> bool {
-        let places = self.state.placement().target(step.slot).zip(self.state.slots.nodes(step.slot));
-        places.is_some_and(|(target, holders)| self.state.leads_to(target, holders, step))
     }
 }

@@ -14,6 +14,10 @@ pub(crate) struct Disks {
 }
 
 impl Disks {
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
     pub(crate) fn get(&self, disk: DiskId) -> Option<&Disk> {
         self.by_id.get(&disk).map(Arc::as_ref)
     }

@@ -23,6 +23,8 @@ const PAGE_SLOTS: u32 = 256;
 pub(crate) struct Slots {
     rows: Rows,
     moves: OrdMap<SlotId, Move>,
+    /// Of how many slots each node is an old holder.
+    held: OrdMap<NodeId, u32>,
     digest: Digest,
 }
 
@@ -42,6 +44,14 @@ struct Row {
 impl Slots {
     pub(crate) fn digest(&self) -> Digest {
         self.digest
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub(crate) fn held_by(&self, node: NodeId) -> u32 {
+        self.held.get(&node).copied().unwrap_or(0)
     }
 
     pub(crate) fn nodes(&self, slot: SlotId) -> Option<[NodeId; 3]> {
@@ -80,7 +90,7 @@ impl Slots {
                 let row = Row { slot, users: 1, nodes: first(), tenures: [tenure; 3] };
                 page.reserve_exact(1);
                 page.insert(place, row);
-                self.digest += row.share();
+                self.count_in(row);
             }
         }
     }
@@ -96,7 +106,7 @@ impl Slots {
         if page.is_empty() {
             Arc::make_mut(&mut self.rows.0)[page_of(slot)] = None;
         }
-        self.digest -= row.share();
+        self.count_out(row);
         self.set_move(slot, None);
         Some(row.nodes)
     }
@@ -106,9 +116,21 @@ impl Slots {
         let row = &mut page[place];
         assert!(!row.nodes.contains(&newcomer.node), "a node would hold two copies of slot {slot}");
         let i = row.nodes.iter().position(|&node| node == leaver).expect("the leaver is an old holder");
-        self.digest -= row.share();
+        let before = *row;
         (row.nodes[i], row.tenures[i]) = (newcomer.node, newcomer.tenure);
+        let after = *row;
+        self.count_out(before);
+        self.count_in(after);
+    }
+
+    fn count_in(&mut self, row: Row) {
         self.digest += row.share();
+        row.nodes.into_iter().for_each(|node| *self.held.entry(node).or_insert(0) += 1);
+    }
+
+    fn count_out(&mut self, row: Row) {
+        self.digest -= row.share();
+        row.nodes.into_iter().for_each(|node| self.held[&node] -= 1);
     }
 
     pub(crate) fn moving(&self, slot: SlotId) -> Option<Move> {
@@ -146,6 +168,10 @@ fn page_of(slot: SlotId) -> usize {
 }
 
 impl Rows {
+    fn len(&self) -> usize {
+        self.0.iter().flatten().map(|page| page.len()).sum()
+    }
+
     fn get(&self, slot: SlotId) -> Option<&Row> {
         let page = self.0.get(page_of(slot))?.as_ref()?;
         page.binary_search_by_key(&slot, |row| row.slot).ok().map(|place| &page[place])
@@ -192,8 +218,7 @@ struct PackedRow {
 
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut rows =
-            serializer.serialize_seq(Some(self.0.iter().flatten().map(|page| page.len()).sum()))?;
+        let mut rows = serializer.serialize_seq(Some(self.len()))?;
         let (mut places, mut next) = (BTreeMap::new(), 0);
         for &Row { slot, users, nodes, tenures } in self.starting_at_page(0) {
             let mut first_mentions = Vec::new();

@@ -1,0 +1,176 @@
+//! Everything that is out of the ordinary, one line for each kind however large the cluster.
+
+use std::fmt;
+
+use paddock_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Findings, Health, Level};
+use crate::report::store_of;
+use crate::space::Space;
+use crate::words::{count, list, span};
+use crate::{Intent, Member, MemberState, Reports, State};
+
+const NEAR_FULL_PERCENT: u64 = 80;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exception {
+    pub code: Code,
+    pub message: String,
+    /// What the operator should do, if anything.
+    pub next: String,
+    /// All the nodes concerned. The message names only a few.
+    pub nodes: Vec<String>,
+}
+
+macro_rules! codes {
+    ($($code:ident = $name:literal, $level:ident, $next:literal;)*) => {
+        /// Names a kind of exception for scripts and runbooks. The names never change.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        pub enum Code {
+            $(#[serde(rename = $name)] $code,)*
+        }
+
+        impl Code {
+            /// The gravest first.
+            pub const ALL: &[Self] = &[$(Self::$code),*];
+
+            pub fn name(self) -> &'static str {
+                match self { $(Self::$code => $name,)* }
+            }
+
+            pub fn level(self) -> Level {
+                match self { $(Self::$code => Level::$level,)* }
+            }
+
+            pub fn next_step(self) -> &'static str {
+                match self { $(Self::$code => $next,)* }
+            }
+        }
+    };
+}
+
+codes! {
+    DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
+    DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
+    NodesOut = "NODES_OUT", Degraded, "nothing, unless recovery is held: their copies are being made anew";
+    NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
+    Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
+    CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
+    WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
+    RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
+    NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
+    TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
+    RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
+    Rebalancing = "REBALANCING", Ok, "nothing; paddock wait returns when it is done";
+    Drained = "DRAINED", Ok, "remove them, or put them back in service";
+    Maintenance = "MAINTENANCE", Ok, "paddock maintenance end, when they are back";
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+pub(super) fn find(
+    state: &State,
+    reports: &Reports,
+    space: &Space,
+    health: &Health,
+    findings: &Findings,
+) -> Vec<Exception> {
+    let mut found = Found { state, list: Vec::new() };
+    found.in_slots(health, findings);
+    found.in_members();
+    found.in_space(reports, space, findings);
+    found.list.sort_by_key(|exception| exception.code);
+    found.list
+}
+
+struct Found<'a> {
+    state: &'a State,
+    list: Vec<Exception>,
+}
+
+impl Found<'_> {
+    fn in_slots(&mut self, health: &Health, findings: &Findings) {
+        let (slots, zones) = (health.slots, self.state.placement().zones());
+        let some = |number| count(number, "slot");
+        self.note(Code::DataLost, slots.lost > 0, || {
+            format!("too few trusted copies are left of {}", some(slots.lost))
+        });
+        self.note(Code::DisksStalled, slots.stalled > 0, || {
+            format!("stalled: {}", list(&health.stalled_disks))
+        });
+        self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
+            format!("a running holder is behind in up to {}", some(findings.behind))
+        });
+        self.note(Code::TooFewZones, zones < 3, || {
+            format!("3 copies need 3 zones, and nodes serve in {zones}")
+        });
+        self.note(Code::RecoveryPaused, self.state.settings().recovery.paused, || {
+            "recovery is paused".into()
+        });
+        self.note(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
+    }
+
+    fn in_members(&mut self) {
+        let state = self.state;
+        let away = state.members().filter(|(_, member)| member.state == MemberState::Away);
+        let left = away.map(|(_, member)| state.grace_left(member)).min().unwrap_or_default();
+        self.nodes(
+            Code::NodesAway,
+            &format!("away, with about {} of grace left", span(left)),
+            |_, member| member.state == MemberState::Away,
+        );
+        self.nodes(Code::NodesOut, "out, and not yet replaced", |node, member| {
+            member.state == MemberState::Out && state.held_by(node) > 0
+        });
+        self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
+            member.state.is_present() && state.distrusted_slots(node).next().is_some()
+        });
+        self.nodes(Code::CatchingUp, "catching up", |_, member| member.state == MemberState::CatchingUp);
+        self.nodes(Code::Drained, "drained", |node, member| {
+            member.intent == Intent::Drain && state.held_by(node) == 0
+        });
+        self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.reservation.is_some());
+    }
+
+    fn in_space(&mut self, reports: &Reports, space: &Space, findings: &Findings) {
+        self.nodes(Code::NearFull, &format!("over {NEAR_FULL_PERCENT}% full"), |node, member| {
+            let store = store_of(reports, node).filter(|_| member.state.is_present());
+            store.is_some_and(|store| store.used_bytes > store.capacity_bytes / 100 * NEAR_FULL_PERCENT)
+        });
+        if findings.givers.iter().any(|&node| space.holds_back(node)) {
+            self.nodes(Code::RecoveryHeld, "the other nodes could not hold the data of", |node, _| {
+                findings.givers.contains(&node) && space.holds_back(node)
+            });
+        } else {
+            self.nodes(Code::RecoveryHeld, "no room for more slots on", |node, _| {
+                findings.receivers.contains(&node) && space.room_on(node) == Some(0)
+            });
+        }
+    }
+
+    fn note(&mut self, code: Code, applies: bool, message: impl FnOnce() -> String) {
+        if applies {
+            self.list.push(Exception {
+                code,
+                message: message(),
+                next: code.next_step().into(),
+                nodes: Vec::new(),
+            });
+        }
+    }
+
+    fn nodes(&mut self, code: Code, lead: &str, concerns: impl Fn(NodeId, &Member) -> bool) {
+        let concerned = self.state.members().filter(|&(node, member)| concerns(node, member));
+        let mut nodes: Vec<_> = concerned.map(|(_, member)| member.name.clone()).collect();
+        nodes.sort_by_key(|name| (name.len(), name.clone()));
+        if !nodes.is_empty() {
+            let message = format!("{lead}: {}", list(&nodes));
+            self.list.push(Exception { code, message, next: code.next_step().into(), nodes });
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! How the cluster is doing, in counts and in words: what `status` shows and `wait` waits for.
+
+mod exception;
+mod preview;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub use exception::{Code, Exception};
+use paddock_types::{Epoch, NodeId, Peer};
+pub use preview::Preview;
+use serde::{Deserialize, Serialize};
+
+use crate::space::Space;
+use crate::words::count;
+use crate::{Heard, MemberState, Reports, State};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    pub epoch: Epoch,
+    /// The gravest among the exceptions.
+    pub level: Level,
+    /// One sentence.
+    pub verdict: String,
+    pub nodes: NodeCounts,
+    pub slots: SlotCounts,
+    pub disks: usize,
+    /// In order of name.
+    pub stalled_disks: Vec<String>,
+    /// Of the running nodes, counting every copy.
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    /// An estimate of what moves and rebuilds have yet to copy.
+    pub bytes_left: u64,
+    /// The gravest first, and at most one for each code.
+    pub exceptions: Vec<Exception>,
+    /// The longest that a running process has gone unheard. `None` if one was never heard.
+    pub longest_silence: Option<Duration>,
+    /// Running totals, for [`Health::rates_since`].
+    pub operations: u64,
+    pub merged_bytes: u64,
+    removals_pending: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Level {
+    #[default]
+    Ok,
+    /// Every slot has its three copies, but something needs attention.
+    Warning,
+    /// Every disk is served, some from fewer than three copies.
+    Degraded,
+    /// Some disks are not served.
+    Stalled,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCounts {
+    pub up: usize,
+    pub away: usize,
+    pub catching_up: usize,
+    pub out: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotCounts {
+    pub in_use: usize,
+    /// With a holder that is absent, catching up, not trusted, or known to lack a write.
+    pub degraded: usize,
+    /// Not yet at their target, whether or not a move is open.
+    pub moving: usize,
+    /// With too few usable copies to serve. They count as degraded too.
+    pub stalled: usize,
+    /// Stalled, and no absent node's return would help (R12).
+    pub lost: usize,
+}
+
+/// What happened between two readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rates {
+    pub operations_per_second: u64,
+    pub merged_bytes_per_second: u64,
+    /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
+    pub eta: Option<Duration>,
+}
+
+/// What a pass over the slots finds besides counts.
+#[derive(Default)]
+struct Findings {
+    copies_left: u64,
+    /// The nodes that have slots still to receive, and to give up.
+    receivers: BTreeSet<NodeId>,
+    givers: BTreeSet<NodeId>,
+    /// Slots that the heartbeats say are behind. One slot may be counted by several processes.
+    behind: usize,
+}
+
+impl Health {
+    /// This places every slot in use, so keep it off the threads that serve I/O.
+    pub fn of(state: &State, reports: &Reports) -> Self {
+        let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
+        let mut findings = Findings::default();
+        let space = Space::of(state, reports);
+        health.count_nodes(state, &mut findings);
+        health.count_slots(state, &mut findings);
+        health.add_reports(state, reports, &mut findings);
+        health.bytes_left = findings.copies_left.saturating_mul(space.slot_bytes);
+        health.exceptions = exception::find(state, reports, &space, &health, &findings);
+        health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
+        health.verdict = health.verdict();
+        health
+    }
+
+    /// Whether a `wait` that began this long before the reports were gathered may end, as far as
+    /// members and slots go. Older reports could not show the writes that came just before it.
+    pub fn is_settled(&self, waited: Duration) -> bool {
+        let SlotCounts { degraded, moving, stalled, .. } = self.slots;
+        self.nodes.away + self.nodes.catching_up + degraded + moving + stalled == 0
+            && !self.removals_pending
+            && self.longest_silence.is_some_and(|silence| silence <= waited)
+    }
+
+    /// A restart resets a process's totals, so across one the rates come out too low.
+    pub fn rates_since(&self, earlier: &Self, elapsed: Duration) -> Rates {
+        let rate = |now: u64, then: u64| {
+            let per_second = u128::from(now.saturating_sub(then)) * 1_000_000 / elapsed.as_micros().max(1);
+            per_second.try_into().unwrap_or(u64::MAX)
+        };
+        let merged_bytes_per_second = rate(self.merged_bytes, earlier.merged_bytes);
+        let seconds = self.bytes_left.checked_div(merged_bytes_per_second).filter(|_| self.bytes_left > 0);
+        Rates {
+            operations_per_second: rate(self.operations, earlier.operations),
+            merged_bytes_per_second,
+            eta: seconds.map(Duration::from_secs),
+        }
+    }
+
+    fn count_nodes(&mut self, state: &State, findings: &mut Findings) {
+        for (node, member) in state.members() {
+            *match member.state {
+                MemberState::Up => &mut self.nodes.up,
+                MemberState::Away => &mut self.nodes.away,
+                MemberState::CatchingUp => &mut self.nodes.catching_up,
+                MemberState::Out => &mut self.nodes.out,
+            } += 1;
+            self.removals_pending |= state.may_retire(node);
+            if member.state.is_present() {
+                findings.copies_left += state.distrusted_slots(node).count() as u64;
+            }
+        }
+    }
+
+    fn count_slots(&mut self, state: &State, findings: &mut Findings) {
+        let not_up = state.members().filter(|(_, member)| member.state != MemberState::Up);
+        let not_up: BTreeSet<_> = not_up.map(|(node, _)| node).collect();
+        let mut stalled = Vec::new();
+        for (slot, holders) in state.slots() {
+            self.slots.in_use += 1;
+            if holders.iter().any(|&node| not_up.contains(&node) || !state.trusts(node, slot)) {
+                self.slots.degraded += 1;
+                stalled.extend(state.is_stalled(slot).then_some(slot));
+            }
+            let target = state.placement().target(slot).unwrap_or(holders);
+            let newcomers = target.iter().filter(|node| !holders.contains(node));
+            let copies = newcomers.clone().count();
+            if copies > 0 || state.slots.moving(slot).is_some() {
+                self.slots.moving += 1;
+                findings.copies_left += copies as u64;
+                findings.receivers.extend(newcomers);
+                findings.givers.extend(holders.iter().filter(|node| !target.contains(node)));
+            }
+        }
+        self.slots.stalled = stalled.len();
+        self.slots.lost = stalled.iter().filter(|&&slot| state.is_lost(slot)).count();
+        self.stalled_disks = state.disks_using(&stalled).iter().map(|disk| disk.name.clone()).collect();
+    }
+
+    fn add_reports(&mut self, state: &State, reports: &Reports, findings: &mut Findings) {
+        self.longest_silence = Some(Duration::ZERO);
+        for heard in running(state).map(|peer| reports.get(&peer)) {
+            self.longest_silence =
+                self.longest_silence.zip(heard).map(|(longest, heard)| longest.max(heard.age));
+            let Some(&Heard { report, .. }) = heard else { continue };
+            let store = report.store.unwrap_or_default();
+            findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
+            self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
+            self.capacity_bytes = self.capacity_bytes.saturating_add(store.capacity_bytes);
+            self.merged_bytes = self.merged_bytes.saturating_add(store.merged_bytes);
+            self.operations = self.operations.saturating_add(report.gateway.operations);
+        }
+        // Reports do not name their slots, and mostly speak of the same ones as the state.
+        self.slots.degraded = self.slots.degraded.max(findings.behind.min(self.slots.in_use));
+    }
+
+    fn verdict(&self) -> String {
+        let SlotCounts { in_use, degraded, .. } = self.slots;
+        match self.level {
+            Level::Stalled => {
+                format!(
+                    "Too few copies are running to serve {} of {}.",
+                    self.stalled_disks.len(),
+                    count(self.disks, "disk")
+                )
+            }
+            _ if degraded > 0 => {
+                format!(
+                    "Every disk is served, with a copy missing or behind in {degraded} of {}.",
+                    count(in_use, "slot")
+                )
+            }
+            Level::Ok => "Every disk is served, with three copies.".into(),
+            Level::Warning | Level::Degraded => "Every disk is served, but something needs attention.".into(),
+        }
+    }
+}
+
+/// The processes that should be heartbeating: present nodes, and live gateways that run alone.
+fn running(state: &State) -> impl Iterator<Item = Peer> {
+    let nodes = state.members().filter(|(_, member)| member.state.is_present());
+    let alone =
+        state.gateways().filter(|(_, gateway)| gateway.live && state.member_named(&gateway.name).is_none());
+    nodes.map(|(node, _)| Peer::Node(node)).chain(alone.map(|(gateway, _)| Peer::Gateway(gateway)))
+}

@@ -1,0 +1,58 @@
+//! Whether there is room for data to move, judged from the heartbeats.
+//!
+//! Nobody knows the size of each slot, and nobody needs to: hashing makes them alike, so the mean
+//! will do. The steward holds moves by this estimate and `status` explains them by the same one.
+
+use paddock_types::NodeId;
+
+use crate::report::store_of;
+use crate::{Reports, State, StoreReport};
+
+/// Moves stop here, leaving the rest for guests and for the estimate's error.
+const FILL_PERCENT: u64 = 90;
+
+pub(crate) struct Space<'a> {
+    state: &'a State,
+    reports: &'a Reports,
+    /// The mean size of one copy of a slot.
+    pub(crate) slot_bytes: u64,
+    /// The nodes in service could not hold three copies of everything. Filling them up would only
+    /// add an outage to the loss of a copy, so the slots of nodes out of service stay where they are.
+    pub(crate) overcommitted: bool,
+}
+
+impl<'a> Space<'a> {
+    pub(crate) fn of(state: &'a State, reports: &'a Reports) -> Self {
+        let (mut used, mut copies, mut room, mut all_heard) = (0, 0, 0, true);
+        for (node, member) in state.members() {
+            let Some(store) = store_of(reports, node) else {
+                all_heard &= !member.is_target();
+                continue;
+            };
+            if member.state.is_present() {
+                used += u128::from(store.used_bytes);
+                copies += u128::from(state.held_by(node));
+            }
+            room += if member.is_target() { u128::from(fill_limit(store)) } else { 0 };
+        }
+        let slot_bytes = used.checked_div(copies).unwrap_or(0);
+        let overcommitted = all_heard && slot_bytes * 3 * state.slots.len() as u128 > room;
+        Self { state, reports, slot_bytes: slot_bytes.try_into().unwrap_or(u64::MAX), overcommitted }
+    }
+
+    /// How many more slots fit on the node. `None` until it has been heard.
+    pub(crate) fn room_on(&self, node: NodeId) -> Option<usize> {
+        let store = store_of(self.reports, node)?;
+        let slots = fill_limit(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
+        Some(slots.try_into().unwrap_or(usize::MAX))
+    }
+
+    /// Whether the leaver's copies must stay where they are.
+    pub(crate) fn holds_back(&self, leaver: NodeId) -> bool {
+        self.overcommitted && !self.state.known(leaver).is_target()
+    }
+}
+
+fn fill_limit(store: StoreReport) -> u64 {
+    store.capacity_bytes / 100 * FILL_PERCENT
+}

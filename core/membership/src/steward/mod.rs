@@ -1,0 +1,130 @@
+//! The planner that whichever seat leads runs: it times absences, plans moves and logs marks.
+//!
+//! It has no authority. All that it yields are proposals, which `apply` checks again, so a deposed or
+//! mistaken steward can waste a little time and nothing more. It keeps nothing that its successor needs.
+
+mod mover;
+mod round;
+mod stopwatches;
+mod survey;
+
+use std::time::Duration;
+
+use paddock_types::{Epoch, Position, Time};
+
+use self::mover::Mover;
+use self::stopwatches::{Stopwatches, Wait};
+use crate::report::store_of;
+use crate::{Event, MemberState, Reports, State};
+
+/// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
+#[derive(Clone, Debug)]
+pub struct Steward {
+    tuning: Tuning,
+    absences: Stopwatches<Epoch>,
+    reservations: Stopwatches<Position>,
+    mover: Mover,
+    marks_checked: Option<Time>,
+    marks_due: Time,
+}
+
+/// Bounds and timers, which a simulation may shrink. None bears on safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How often clocks are read while any runs, and how soon a lost proposal is made again.
+    pub tick: Duration,
+    /// The least time between two batches of moves, because each epoch restarts the I/O in flight.
+    pub pace: Duration,
+    /// Targets must stand still this long before moves begin, so that a join storm is one rebalance.
+    pub settle: Duration,
+    /// Moves begin after this long even so.
+    pub settle_at_most: Duration,
+    /// The least time between two logs of the marks. It grows with the cluster.
+    pub mark_interval: Duration,
+    /// Open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
+    pub moves_into_node: usize,
+    pub moves_in_all: usize,
+    /// How many slots one call of `poll` looks at.
+    pub slice: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_secs(1),
+            pace: Duration::from_millis(250),
+            settle: Duration::from_secs(2),
+            settle_at_most: Duration::from_secs(20),
+            mark_interval: Duration::from_secs(5),
+            moves_into_node: 128,
+            moves_in_all: 4096,
+            slice: 4096,
+        }
+    }
+}
+
+impl Steward {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            absences: Stopwatches::new(tuning.tick),
+            reservations: Stopwatches::new(tuning.tick),
+            mover: Mover::new(tuning),
+            marks_checked: None,
+            marks_due: Time::ZERO,
+        }
+    }
+
+    /// The events to propose, once each. Call this after every install and at the deadline.
+    /// It takes a few milliseconds at most.
+    pub fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
+        let absences = state.members().filter_map(|(node, member)| {
+            let (absence, runs) = (member.absence?, member.state == MemberState::Away);
+            Some(Wait {
+                node,
+                since: absence.since,
+                logged: absence.used,
+                limit: state.grace_of(member),
+                runs,
+            })
+        });
+        let reservations = state.members().filter_map(|(node, member)| {
+            let held = member.reservation?;
+            Some(Wait { node, since: held.since, logged: held.used, limit: held.lasts, runs: true })
+        });
+        let mut events = self.mover.poll(now, state, reports);
+        events.extend(self.absences.read(now, absences).map(Event::GraceUsed));
+        events.extend(self.reservations.read(now, reservations).map(Event::ReservationUsed));
+        events.extend(self.marks(now, state, reports));
+        events
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.absences
+            .deadline()
+            .min(self.reservations.deadline())
+            .min(self.mover.deadline())
+            .min(self.marks_due)
+    }
+
+    /// Logs the marks that have moved. The first after a return is logged at once: until then, a
+    /// cold start could not tell the node's store from the one that it came back with.
+    fn marks(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
+        let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
+        let interval = self.tuning.mark_interval * members.div_ceil(100).max(1);
+        let just_returned = state
+            .members()
+            .any(|(_, member)| member.state.is_present() && member.mark.boot != member.return_epoch);
+        let wait = if just_returned { self.tuning.tick } else { interval };
+        self.marks_due = *self.marks_checked.get_or_insert(now) + wait;
+        if now < self.marks_due {
+            return None;
+        }
+        (self.marks_checked, self.marks_due) = (Some(now), now + wait);
+        let news = state.members().filter_map(|(node, member)| {
+            store_of(reports, node).filter(|store| member.is_news(store.mark)).map(|store| (node, store.mark))
+        });
+        let marks: Vec<_> = news.collect();
+        (!marks.is_empty()).then_some(Event::Marks(marks))
+    }
+}

@@ -1,0 +1,98 @@
+//! One batch of steps: hand over what is filled, call off what is pointless, and open what there is room for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{NodeId, SlotId};
+
+use super::Tuning;
+use super::survey::Want;
+use crate::apply::MAX_MOVES_INTO_NODE;
+use crate::space::Space;
+use crate::{Move, Rebalance, State, Step};
+
+/// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
+/// finished, and a copy gained, soon after it is begun.
+const BYTES_INTO_NODE: u64 = 32 << 30;
+const FEWEST_MOVES_INTO_NODE: usize = 4;
+
+#[derive(Clone, Debug)]
+pub(super) struct Round {
+    pub(super) steps: Rebalance,
+    /// The wants before this one have been looked at.
+    next: usize,
+    /// The moves that will be open after this round, by newcomer and in all.
+    incoming: BTreeMap<NodeId, usize>,
+    open: usize,
+    opened: BTreeSet<SlotId>,
+}
+
+impl Round {
+    pub(super) fn begin(state: &State) -> Self {
+        let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
+        for (slot, Move { epoch, leaver, newcomer, filled }) in state.moves() {
+            if filled {
+                steps.hand_over.push((slot, epoch));
+            } else if state.is_lost(slot) || !state.is_wanted(Step { slot, leaver, newcomer }) {
+                steps.call_off.push((slot, epoch));
+            } else {
+                *incoming.entry(newcomer).or_default() += 1;
+                open += 1;
+            }
+        }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new() }
+    }
+
+    /// Looks at a slice of the wants, and forgets those that are met. Returns whether the round is complete.
+    pub(super) fn advance(
+        &mut self,
+        state: &State,
+        space: &Space,
+        wants: &mut Vec<Want>,
+        tuning: &Tuning,
+    ) -> bool {
+        let by_size = usize::try_from(BYTES_INTO_NODE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
+        let per_node = by_size.max(FEWEST_MOVES_INTO_NODE).min(tuning.moves_into_node);
+        let (mut kept, mut budget) = (self.next, tuning.slice);
+        while budget > 0 && self.next < wants.len() {
+            let want = wants[self.next];
+            self.next += 1;
+            let leeway = if want.urgent { 2 } else { 1 };
+            let incoming = self.incoming.get(&want.newcomer).copied().unwrap_or(0);
+            // Most wants wait for their newcomer, and passing over one costs too little to count.
+            if self.open < tuning.moves_in_all * leeway
+                && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
+            {
+                budget -= 1;
+                let unmet = state.slots.nodes(want.slot).filter(|holders| !holders.contains(&want.newcomer));
+                let Some(holders) = unmet else { continue };
+                if space.room_on(want.newcomer).is_some_and(|room| incoming < room) {
+                    self.try_open(state, space, want, holders);
+                }
+            }
+            wants[kept] = want;
+            kept += 1;
+        }
+        wants.drain(kept..self.next);
+        self.next = kept;
+        self.next == wants.len()
+    }
+
+    fn try_open(&mut self, state: &State, space: &Space, want: Want, mut holders: [NodeId; 3]) {
+        let Want { slot, newcomer, target, .. } = want;
+        if state.slots.moving(slot).is_some() || self.opened.contains(&slot) {
+            return;
+        }
+        holders.sort_by_key(|&node| state.is_source(node, slot));
+        let step = holders.map(|leaver| Step { slot, leaver, newcomer }).into_iter().find(|&step| {
+            state.leads_to(target, holders, step)
+                && state.may_open(holders, step)
+                && !space.holds_back(step.leaver)
+        });
+        if let Some(step) = step {
+            self.steps.open.push(step);
+            self.opened.insert(slot);
+            *self.incoming.entry(newcomer).or_default() += 1;
+            self.open += 1;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Times absences and reservations, but ends neither: clocks disagree, so a reading is only a proposal.
+//!
+//! Readings are logged as they grow, and a new steward starts from the last one. An election can
+//! lengthen a wait by the part that was not logged yet, and never shortens or restarts one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_types::{NodeId, Time};
+
+use crate::Used;
+
+#[derive(Clone, Debug)]
+pub(super) struct Stopwatches<Since> {
+    tick: Duration,
+    last_read: Time,
+    watches: BTreeMap<NodeId, Watch<Since>>,
+}
+
+/// Something to time, as the state has it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait<Since> {
+    pub(super) node: NodeId,
+    pub(super) since: Since,
+    pub(super) logged: Duration,
+    pub(super) limit: Duration,
+    pub(super) runs: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Watch<Since> {
+    wait: Wait<Since>,
+    used: Duration,
+    /// The last reading proposed since it last started to run.
+    proposed: Option<Duration>,
+}
+
+impl<Since: Copy + Eq> Stopwatches<Since> {
+    pub(super) fn new(tick: Duration) -> Self {
+        Self { tick, last_read: Time::ZERO, watches: BTreeMap::new() }
+    }
+
+    /// The readings to propose, if it is time for any.
+    pub(super) fn read(
+        &mut self,
+        now: Time,
+        waits: impl Iterator<Item = Wait<Since>>,
+    ) -> Option<Vec<Used<Since>>> {
+        // A long gap means that this process was frozen, and cannot say that there was a quorum.
+        let elapsed = (now - self.last_read).min(self.tick * 2);
+        self.last_read = now;
+        let advance = |wait: Wait<Since>| match self.watches.get(&wait.node) {
+            Some(watch) if watch.wait.since == wait.since => {
+                let used = watch.used + if watch.wait.runs { elapsed } else { Duration::ZERO };
+                Watch { wait, used: used.max(wait.logged), proposed: watch.proposed.filter(|_| wait.runs) }
+            }
+            _ => Watch { wait, used: wait.logged, proposed: None },
+        };
+        self.watches = waits.map(|wait| (wait.node, advance(wait))).collect();
+        if !self.watches.values().any(|watch| watch.wait.runs && watch.until_due(self.tick).is_zero()) {
+            return None;
+        }
+        // All at once, so that the log grows by time and not by the size of a wave.
+        let worth_logging = |watch: &&mut Watch<Since>| watch.wait.runs || watch.used > watch.wait.logged;
+        let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
+            watch.proposed = Some(watch.used);
+            Used { node: watch.wait.node, since: watch.wait.since, used: watch.used }
+        });
+        Some(readings.collect())
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        let running = self.watches.values().filter(|watch| watch.wait.runs);
+        let soonest = running.map(|watch| watch.until_due(self.tick)).min();
+        soonest.map_or(Time::NEVER, |span| self.last_read + span.clamp(Duration::from_micros(1), self.tick))
+    }
+}
+
+impl<Since> Watch<Since> {
+    fn until_due(&self, tick: Duration) -> Duration {
+        let Wait { logged, limit, .. } = self.wait;
+        let due = match self.proposed {
+            Some(proposed) if proposed >= limit => proposed + tick,
+            proposed => (proposed.unwrap_or(logged) + (limit / 10).clamp(tick, tick * 10)).min(limit),
+        };
+        due.saturating_sub(self.used)
+    }
+}
