@@ -65,6 +65,8 @@ pub struct GatewayMember {
     pub name: String,
     /// While it is live, no other gateway may attach its disks. Losing that fences nothing by itself.
     pub live: bool,
+    /// Its latest process. What earlier ones attached is free to take.
+    pub session: Session,
     /// The position of its latest hello, or of its node's return.
     pub since: Position,
 }

@@ -103,6 +103,7 @@ pub enum Event {
     /// A gateway that runs alone has started, or is heard again. A node's own is live with the node.
     GatewayHello {
         name: String,
+        session: Session,
     },
     /// The gateway that said hello at `since` has stopped. Others may now take its disks.
     GatewayGone {
@@ -125,7 +126,7 @@ impl Event {
         match self {
             Self::Barrier => true,
             Self::Attach { to, .. } => to.gateway == proposer,
-            Self::GatewayHello { name } => GatewayId::of(name) == proposer,
+            Self::GatewayHello { name, .. } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,

@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Position, SlotId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Attachment, Disk, GatewayMember, Layer, Refusal};
+use crate::{Attachment, Disk, GatewayMember, Layer, Refusal, Session};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -55,7 +55,7 @@ impl Change<'_> {
 
     pub(super) fn remove_disk(&mut self, id: DiskId, force: bool) -> Outcome {
         if !force {
-            self.check_free(self.disk(id)?, None)?;
+            self.check_free(self.disk(id)?)?;
         }
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
         self.state.layers.remove(&disk.top);
@@ -88,7 +88,9 @@ impl Change<'_> {
         let generation = self.generation();
         let disk = self.disk(id)?;
         require(disk.generation == replaces && replaces != generation)?;
-        self.check_free(disk, Some(to.gateway))?;
+        if !self.state.may_attach(disk, to) {
+            return self.check_free(disk);
+        }
         let disk = self.disk_mut(id);
         disk.unswept |= disk.attachment.replace(to).is_some();
         disk.generation = generation;
@@ -121,22 +123,21 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn check_free(&self, disk: &Disk, asker: Option<GatewayId>) -> Outcome {
-        let other = disk.attachment.map(|attachment| attachment.gateway).filter(|&id| Some(id) != asker);
-        match other.and_then(|id| self.state.gateway(id)).filter(|holder| holder.live) {
+    fn check_free(&self, disk: &Disk) -> Outcome {
+        match self.state.live_holder(disk) {
             Some(holder) => Err(Refusal::InUse { name: disk.name.clone(), holder: holder.name.clone() }),
             None => Ok(()),
         }
     }
 
-    pub(super) fn hello(&mut self, name: &str) -> Outcome {
+    pub(super) fn hello(&mut self, name: &str, session: Session) -> Outcome {
         check_name(name)?;
-        self.set_live(name);
+        self.set_live(name, session);
         Ok(())
     }
 
-    pub(super) fn set_live(&mut self, name: &str) {
-        let gateway = GatewayMember { name: name.into(), live: true, since: self.state.position };
+    pub(super) fn set_live(&mut self, name: &str, session: Session) {
+        let gateway = GatewayMember { name: name.into(), live: true, session, since: self.state.position };
         self.state.gateways.insert(GatewayId::of(name), gateway);
     }
 

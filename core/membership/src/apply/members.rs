@@ -51,7 +51,7 @@ impl Change<'_> {
             reservation: None,
         };
         self.state.members.insert(node, member);
-        self.set_live(&arrival.name);
+        self.set_live(&arrival.name, arrival.session);
         self.cause(node, "joined");
         Ok(())
     }
@@ -67,7 +67,7 @@ impl Change<'_> {
         });
         self.distrust(node, lost);
         self.call_off_moves_into(node);
-        self.set_live(&arrival.name);
+        self.set_live(&arrival.name, arrival.session);
         self.cause(node, if *lost == Lost::Nothing { "returned" } else { "returned with data missing" });
     }
 

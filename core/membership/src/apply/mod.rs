@@ -82,7 +82,7 @@ impl Change<'_> {
             Event::Rebuilt { node, return_epoch, ref slots } => self.rebuilt(node, return_epoch, slots),
             Event::Filled { node, return_epoch, ref moves } => self.filled(node, return_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),
-            Event::GatewayHello { ref name } => self.hello(name),
+            Event::GatewayHello { ref name, session } => self.hello(name, session),
             Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
             Event::Detach { disk, generation } => {
