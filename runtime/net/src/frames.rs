@@ -90,10 +90,6 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub(crate) fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, length: [0; LENGTH_BYTES], length_filled: 0, frame: Vec::new() }
-    }
-
     pub(crate) fn push(&mut self, mut bytes: &[u8], mut deliver: impl FnMut(Bytes)) -> Result<(), LinkError> {
         while !bytes.is_empty() {
             let count = bytes.len().min(LENGTH_BYTES - self.length_filled);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 use paddock_credentials::Identity;
 
-use crate::frames::{Inbox, Outbox};
+use crate::frames::{Inbox, MAX_FRAME_BYTES, Outbox};
 use crate::session::{MAX_UNFINISHED_BYTES, Session, sealed_bytes};
 
 /// The most that one link reads in a turn, and the most that it writes in one system call.
@@ -36,14 +36,16 @@ pub enum LinkError {
     NoAddress,
     #[error("the peer does not speak Paddock's protocol")]
     Garbled,
+    #[error("the peer sent a frame that is not understood: {0}")]
+    BadFrame(String),
     #[error("the peer showed no Paddock credential")]
     Anonymous,
     #[error("{0} answered at another node's address")]
     WrongNode(Identity),
     #[error("the credential of {0} is revoked")]
     Revoked(Identity),
-    #[error("the peer began a frame of {length} bytes, and the limit is {limit}")]
-    FrameTooLong { length: usize, limit: usize },
+    #[error("the peer began a frame of {length} bytes, and the limit is {MAX_FRAME_BYTES}")]
+    FrameTooLong { length: usize },
     #[error("the peer does not read what is sent to it")]
     Overflow,
     #[error("the peer has too many connections open")]
@@ -51,6 +53,15 @@ pub enum LinkError {
 }
 
 impl LinkError {
+    /// Whether the peer's host ended the link, rather than fell silent.
+    pub(crate) fn is_hang_up(&self) -> bool {
+        use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
+        match self {
+            Self::Socket(error) => matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset),
+            _ => matches!(self, Self::Closed),
+        }
+    }
+
     /// Whether this is more than a process or a network going down, so that trying again will not mend it.
     pub(crate) fn needs_an_operator(&self) -> bool {
         !matches!(self, Self::Socket(_) | Self::Closed | Self::Silent | Self::NoAddress | Self::Overflow)
@@ -81,7 +92,7 @@ impl Link {
     pub(crate) fn read(
         &mut self,
         buffers: &mut Buffers,
-        mut deliver: impl FnMut(Bytes),
+        mut deliver: impl FnMut(Bytes) -> Result<(), LinkError>,
     ) -> Result<bool, LinkError> {
         self.session
             .receive(&self.socket, &mut buffers.incoming, |plain| self.inbox.push(plain, &mut deliver))

@@ -7,9 +7,12 @@
 //! 4. call [`Links::flush`], which gives each link one write for all its frames.
 
 mod dial;
+mod entry;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,19 +20,16 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
-use paddock_credentials::Identity;
 use paddock_types::{NodeId, Peer};
 use tracing::{debug, warn};
 
-use self::dial::Route;
-use crate::frames::Outbox;
-use crate::link::{Buffers, Link};
+use self::dial::{Route, Target};
+use self::entry::{Entry, Phase, Side};
+use crate::link::Buffers;
 use crate::{Accepted, Endpoint, Lane, LinkError};
 
 /// An open link is looked at this often, to give back its buffers and to see whether it is in use.
 const REVIEW: Duration = Duration::from_secs(15);
-/// A peer that does not read its replies is not read either.
-const THROTTLE_BYTES: usize = 8 << 20;
 /// More than a gateway has threads.
 const MAX_LINKS_PER_PEER: usize = 128;
 
@@ -39,7 +39,8 @@ pub struct Links {
     registry: Registry,
     idle_limit: Duration,
     entries: BTreeMap<LinkId, Box<Entry>>,
-    routes: BTreeMap<NodeId, Route>,
+    routes: BTreeMap<Target, Route>,
+    last_heard_on: BTreeMap<Peer, LinkId>,
     next_id: LinkId,
     deadlines: BTreeSet<(Instant, LinkId)>,
     to_read: VecDeque<LinkId>,
@@ -63,37 +64,9 @@ pub enum LinkEvent {
     Reply { from: NodeId, frame: Bytes },
     /// A link to the node failed or could not be made. Frames sent before this event may be lost.
     Down(NodeId),
-    /// A link that the peer dialed is gone.
-    Closed { link: LinkId, from: Peer },
-}
-
-struct Entry {
-    side: Side,
-    phase: Phase,
-    outbox: Outbox,
-    deadline: Instant,
-    /// Zero if a frame has passed since the last review.
-    idle_for: Duration,
-    /// The socket may have bytes that no further event will announce.
-    readable: bool,
-    /// The peer has hung up, so a short read does not mean that there is nothing more to learn.
-    hung_up: bool,
-    in_to_read: bool,
-    in_to_write: bool,
-}
-
-#[derive(Clone, Copy)]
-enum Side {
-    Dialed(NodeId),
-    Accepted(Peer),
-}
-
-enum Phase {
-    /// The last attempt failed only just now.
-    Waiting,
-    Connecting(TcpStream),
-    Handshaking(Link),
-    Open(Link, Identity),
+    /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed.
+    /// If `hung_up`, the peer's host closed or refused it, as it does when a process ends.
+    Lost { peer: Peer, hung_up: bool },
 }
 
 impl Links {
@@ -109,6 +82,7 @@ impl Links {
             idle_limit: 2 * REVIEW,
             entries: BTreeMap::new(),
             routes: BTreeMap::new(),
+            last_heard_on: BTreeMap::new(),
             next_id: LinkId(0),
             deadlines: BTreeSet::new(),
             to_read: VecDeque::new(),
@@ -127,7 +101,24 @@ impl Links {
 
     /// Queues a frame for a node, and dials if need be. `encode` appends the frame's head and returns its payload.
     pub fn send(&mut self, to: NodeId, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
-        let link = self.link_to(to);
+        let link = self.link_to(Target::Node(to), None);
+        self.reply(link, encode);
+    }
+
+    /// Queues a frame on the link on which the peer was last heard, whichever side dialed it.
+    /// Without such a link, a node is dialed at `address`, and a gateway cannot be reached.
+    pub fn tell(&mut self, to: Peer, address: Option<SocketAddr>, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
+        let link = match (self.last_heard_on.get(&to), to) {
+            (Some(&link), _) => link,
+            (None, Peer::Node(node)) => self.link_to(Target::Node(node), address),
+            (None, Peer::Gateway(_)) => return,
+        };
+        self.reply(link, encode);
+    }
+
+    /// Queues a frame for whichever node listens at the address.
+    pub fn contact(&mut self, address: SocketAddr, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
+        let link = self.link_to(Target::Whoever(address), Some(address));
         self.reply(link, encode);
     }
 
@@ -144,14 +135,14 @@ impl Links {
 
     /// How much waits to be written to the node, beyond what its socket holds.
     pub fn queued_bytes(&self, to: NodeId) -> usize {
-        let entry = self.routes.get(&to).and_then(|route| self.entries.get(&route.link?));
+        let entry = self.routes.get(&Target::Node(to)).and_then(|route| self.entries.get(&route.link?));
         entry.map_or(0, |entry| entry.outbox.len())
     }
 
     /// Takes over a connection from the [`Listener`](crate::Listener).
     pub fn adopt(&mut self, accepted: Accepted) {
         let Accepted { mut link, identity, peer: from, early } = accepted;
-        let same_peer = |entry: &Entry| matches!(entry.side, Side::Accepted(peer) if peer == from);
+        let same_peer = |entry: &Entry| matches!(entry.side, Side::Accepted) && entry.peer() == Some(from);
         let mut others = self.entries.iter().filter(|(_, entry)| same_peer(entry)).map(|(&id, _)| id);
         if let Some(oldest) = others.next().filter(|_| others.count() + 1 >= MAX_LINKS_PER_PEER) {
             self.fail(oldest, &LinkError::Crowded);
@@ -161,13 +152,17 @@ impl Links {
         if revoked || self.register(self.next_id, &mut link.socket).is_err() {
             return;
         }
-        let id = self.insert(Side::Accepted(from), Phase::Open(link, identity), Instant::now() + REVIEW);
+        let phase = Phase::Open { link, identity, peer: from };
+        let id = self.insert(Side::Accepted, phase, Instant::now() + REVIEW);
+        self.last_heard_on.insert(from, id);
         self.events.extend(early.into_iter().map(|frame| LinkEvent::Request { link: id, from, frame }));
     }
 
-    /// Hangs up on a peer that has sent what it should not. No event reports that.
-    pub fn close(&mut self, link: LinkId) {
-        self.remove(link);
+    /// Hangs up on the peer that was heard just now, for a frame that made no sense.
+    pub fn expel(&mut self, peer: Peer, reason: &dyn fmt::Display) {
+        if let Some(&link) = self.last_heard_on.get(&peer) {
+            self.fail(link, &LinkError::BadFrame(reason.to_string()));
+        }
     }
 
     /// Returns whether the event was for one of these links.
@@ -180,7 +175,7 @@ impl Links {
         match &mut entry.phase {
             Phase::Waiting => {}
             Phase::Connecting(_) => self.attempt(id, Self::finish_connecting),
-            Phase::Handshaking(link) | Phase::Open(link, _) => {
+            Phase::Handshaking(link) | Phase::Open { link, .. } => {
                 if link.blocked && event.is_writable() {
                     link.blocked = false;
                     entry.want_write(id, &mut self.to_write);
@@ -238,27 +233,31 @@ impl Links {
     fn read(&mut self, id: LinkId) -> Result<(), LinkError> {
         let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
         entry.in_to_read = false;
-        let (Phase::Handshaking(link) | Phase::Open(link, _)) = &mut entry.phase else { return Ok(()) };
-        let (side, earlier) = (entry.side, self.events.len());
+        let (link, from) = match &mut entry.phase {
+            Phase::Waiting | Phase::Connecting(_) => return Ok(()),
+            Phase::Handshaking(link) => (link, None),
+            Phase::Open { link, peer, .. } => (link, Some(*peer)),
+        };
+        let earlier = self.events.len();
         let more = link.read(&mut self.buffers, |frame| {
-            self.events.push_back(match side {
-                Side::Dialed(from) => LinkEvent::Reply { from, frame },
-                Side::Accepted(from) => LinkEvent::Request { link: id, from, frame },
+            // Until the handshake is over nobody has been asked anything, and the speaker is not known.
+            self.events.push_back(match (entry.side, from.ok_or(LinkError::Garbled)?) {
+                (Side::Dialed(_), Peer::Node(from)) => LinkEvent::Reply { from, frame },
+                (_, from) => LinkEvent::Request { link: id, from, frame },
             });
-        });
-        let must_write = !link.session.unsent.is_empty();
-        if matches!(entry.phase, Phase::Handshaking(_)) && self.events.len() > earlier {
-            // Nobody has been asked anything yet, nor has the speaker been checked.
-            self.events.truncate(earlier);
-            return Err(LinkError::Garbled);
-        }
-        entry.readable = more? || entry.hung_up;
-        entry.idle_for = Duration::ZERO;
-        entry.want_read(id, &mut self.to_read);
-        if must_write {
+            Ok(())
+        })?;
+        if !link.session.unsent.is_empty() {
             entry.want_write(id, &mut self.to_write);
         }
-        self.finish_handshake(id)
+        entry.readable = more || entry.hung_up;
+        entry.want_read(id, &mut self.to_read);
+        let Some(from) = from else { return self.finish_handshake(id) };
+        if self.events.len() > earlier {
+            entry.idle_for = Duration::ZERO;
+            self.last_heard_on.insert(from, id);
+        }
+        Ok(())
     }
 
     fn write(&mut self, id: LinkId) -> Result<(), LinkError> {
@@ -267,7 +266,7 @@ impl Links {
         match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => {}
             Phase::Handshaking(link) => link.write_unsent()?,
-            Phase::Open(link, _) => link.write(&mut entry.outbox, &mut self.buffers)?,
+            Phase::Open { link, .. } => link.write(&mut entry.outbox, &mut self.buffers)?,
         }
         entry.want_read(id, &mut self.to_read);
         Ok(())
@@ -278,10 +277,10 @@ impl Links {
         match &mut entry.phase {
             Phase::Waiting => return self.start_connecting(id),
             Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::Silent),
-            Phase::Open(..) if entry.idle_for >= self.idle_limit && matches!(entry.side, Side::Dialed(_)) => {
+            Phase::Open { .. } if entry.idle_for >= self.idle_limit && matches!(entry.side, Side::Dialed(_)) => {
                 self.remove(id);
             }
-            Phase::Open(link, _) => {
+            Phase::Open { link, .. } => {
                 link.session.shrink();
                 entry.outbox.shrink();
                 entry.idle_for += REVIEW;
@@ -298,7 +297,7 @@ impl Links {
         }
         self.revocations = revocations;
         let revoked = |id: LinkId, entry: &Entry| match &entry.phase {
-            Phase::Open(_, peer) if self.endpoint.directory().is_revoked(peer) => Some((id, peer.clone())),
+            Phase::Open { identity, .. } if self.endpoint.directory().is_revoked(identity) => Some((id, identity.clone())),
             _ => None,
         };
         for (id, peer) in
@@ -323,38 +322,25 @@ impl Links {
             // The alert is a courtesy: the link is over whether or not it gets through.
             let _ = link.write_unsent();
         }
-        match entry.side {
-            Side::Dialed(node) => {
-                self.back_off(node, error);
-                self.events.push_back(LinkEvent::Down(node));
+        match (entry.side, &entry.phase) {
+            (Side::Dialed(target), _) => self.back_off(target, error),
+            (Side::Accepted, Phase::Open { identity, .. }) if error.needs_an_operator() => {
+                warn!(lane = ?self.lane, "cut off {identity}: {error}");
             }
-            Side::Accepted(from) => {
-                match &entry.phase {
-                    Phase::Open(_, peer) if error.needs_an_operator() => {
-                        warn!(lane = ?self.lane, "cut off {peer}: {error}")
-                    }
-                    _ => debug!(lane = ?self.lane, ?from, "link closed: {error}"),
-                }
-                self.events.push_back(LinkEvent::Closed { link: id, from });
-            }
+            (Side::Accepted, _) => debug!(lane = ?self.lane, "link closed: {error}"),
+        }
+        if let Side::Dialed(Target::Node(node)) = entry.side {
+            self.events.push_back(LinkEvent::Down(node));
+        }
+        if let Some(peer) = entry.peer().filter(|peer| !self.last_heard_on.contains_key(peer)) {
+            self.events.push_back(LinkEvent::Lost { peer, hung_up: error.is_hang_up() });
         }
     }
 
     fn insert(&mut self, side: Side, phase: Phase, deadline: Instant) -> LinkId {
         let id = self.next_id;
         self.next_id.0 += 1;
-        let entry = Entry {
-            side,
-            phase,
-            outbox: Outbox::default(),
-            deadline,
-            idle_for: Duration::ZERO,
-            readable: false,
-            hung_up: false,
-            in_to_read: false,
-            in_to_write: false,
-        };
-        self.entries.insert(id, Box::new(entry));
+        self.entries.insert(id, Box::new(Entry::new(side, phase, deadline)));
         self.deadlines.insert((deadline, id));
         id
     }
@@ -362,8 +348,11 @@ impl Links {
     fn remove(&mut self, id: LinkId) -> Option<Box<Entry>> {
         let entry = self.entries.remove(&id)?;
         self.deadlines.remove(&(entry.deadline, id));
-        if let Side::Dialed(node) = entry.side {
-            self.routes.entry(node).and_modify(|route| route.link = None);
+        if let Side::Dialed(target) = entry.side {
+            self.routes.entry(target).and_modify(|route| route.link = None);
+        }
+        if let Some(peer) = entry.peer().filter(|peer| self.last_heard_on.get(peer) == Some(&id)) {
+            self.last_heard_on.remove(&peer);
         }
         Some(entry)
     }
@@ -381,20 +370,3 @@ impl Links {
     }
 }
 
-impl Entry {
-    fn want_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {
-        // Only one end of a link may hold back, or each could wait for the other.
-        let throttled = matches!(self.side, Side::Accepted(_)) && self.outbox.len() > THROTTLE_BYTES;
-        if self.readable && !self.in_to_read && (self.hung_up || !throttled) {
-            self.in_to_read = true;
-            to_read.push_back(id);
-        }
-    }
-
-    fn want_write(&mut self, id: LinkId, to_write: &mut Vec<LinkId>) {
-        if !self.in_to_write {
-            self.in_to_write = true;
-            to_write.push(id);
-        }
-    }
-}

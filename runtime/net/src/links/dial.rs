@@ -3,6 +3,7 @@
 //! Nothing here tries again by itself. The next frame for the node starts the next attempt.
 
 use std::mem;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use paddock_types::{NodeId, Peer};
@@ -26,10 +27,19 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Long, because the peer's kernel has answered: it is busy or paused, and dialing again would not help.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The way to one node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Target {
+    Node(NodeId),
+    /// Any node of the cluster will do.
+    Whoever(SocketAddr),
+}
+
+/// The way to one target.
 #[derive(Default)]
 pub(super) struct Route {
     pub(super) link: Option<LinkId>,
+    /// Goes before the directory's.
+    address: Option<SocketAddr>,
     last_failure: Option<Failure>,
 }
 
@@ -40,18 +50,19 @@ struct Failure {
 }
 
 impl Links {
-    pub(super) fn link_to(&mut self, node: NodeId) -> LinkId {
-        let route = self.routes.entry(node).or_default();
+    pub(super) fn link_to(&mut self, target: Target, address: Option<SocketAddr>) -> LinkId {
+        let route = self.routes.entry(target).or_default();
+        route.address = address;
         if let Some(id) = route.link {
             return id;
         }
         let start = route.last_failure.map_or_else(Instant::now, |failure| failure.at + failure.backoff);
         route.link = Some(self.next_id);
-        self.insert(Side::Dialed(node), Phase::Waiting, start)
+        self.insert(Side::Dialed(target), Phase::Waiting, start)
     }
 
     pub(super) fn start_connecting(&mut self, id: LinkId) -> Result<(), LinkError> {
-        let address = self.endpoint.directory().address(self.dialed(id)).ok_or(LinkError::NoAddress)?;
+        let address = self.address_of(self.target(id)).ok_or(LinkError::NoAddress)?;
         let mut socket = socket::dial(self.endpoint.source(), address, self.lane)?;
         self.register(id, &mut socket)?;
         self.enter(id, Phase::Connecting(socket), CONNECT_TIMEOUT);
@@ -64,8 +75,7 @@ impl Links {
             return Err(error.into());
         }
         let session = Session::dialed(self.endpoint.tls().dialing(self.lane))?;
-        let inbox = Inbox::new(self.lane.max_frame_bytes(Peer::Node(self.dialed(id))));
-        self.enter(id, Phase::Handshaking(Link::new(socket, session, inbox)), HANDSHAKE_TIMEOUT);
+        self.enter(id, Phase::Handshaking(Link::new(socket, session, Inbox::default())), HANDSHAKE_TIMEOUT);
         Ok(())
     }
 
@@ -76,19 +86,21 @@ impl Links {
         }
         let Phase::Handshaking(link) = self.leave(id) else { unreachable!("checked above") };
         let identity = link.session.peer()?;
-        if identity.peer() != Some(Peer::Node(self.dialed(id))) {
-            return Err(LinkError::WrongNode(identity));
-        }
+        let peer = match (identity.peer(), self.target(id)) {
+            (Some(Peer::Node(node)), Target::Node(wanted)) if node == wanted => Peer::Node(node),
+            (Some(Peer::Node(node)), Target::Whoever(_)) => Peer::Node(node),
+            _ => return Err(LinkError::WrongNode(identity)),
+        };
         if self.endpoint.directory().is_revoked(&identity) {
             return Err(LinkError::Revoked(identity));
         }
-        self.enter(id, Phase::Open(link, identity), REVIEW);
+        self.enter(id, Phase::Open { link, identity, peer }, REVIEW);
         Ok(())
     }
 
-    pub(super) fn back_off(&mut self, node: NodeId, error: &LinkError) {
+    pub(super) fn back_off(&mut self, target: Target, error: &LinkError) {
         let now = Instant::now();
-        let route = self.routes.entry(node).or_default();
+        let route = self.routes.entry(target).or_default();
         let before = route.last_failure.filter(|failure| now - failure.at < FORGIVEN_AFTER);
         let before = before.map(|failure| failure.backoff);
         let backoff = match before {
@@ -97,7 +109,7 @@ impl Links {
             None => FIRST_BACKOFF,
         };
         route.last_failure = Some(Failure { at: now, backoff });
-        let address = self.endpoint.directory().address(node).map(tracing::field::display);
+        let address = self.address_of(target).map(tracing::field::display);
         if backoff == REFUSED_BACKOFF && before != Some(REFUSED_BACKOFF) {
             warn!(lane = ?self.lane, address, "cannot link to a node: {error}");
         } else if before.is_none() {
@@ -105,10 +117,17 @@ impl Links {
         }
     }
 
-    fn dialed(&self, id: LinkId) -> NodeId {
+    fn address_of(&self, target: Target) -> Option<SocketAddr> {
+        match target {
+            Target::Node(node) => self.routes[&target].address.or_else(|| self.endpoint.directory().address(node)),
+            Target::Whoever(address) => Some(address),
+        }
+    }
+
+    fn target(&self, id: LinkId) -> Target {
         match self.entries[&id].side {
-            Side::Dialed(node) => node,
-            Side::Accepted(_) => unreachable!("an accepted link is open from the start"),
+            Side::Dialed(target) => target,
+            Side::Accepted => unreachable!("an accepted link is open from the start"),
         }
     }
 

@@ -1,0 +1,25 @@
+use std::time::{Duration, Instant};
+
+use paddock_types::Time;
+
+/// The process's one clock, so that all its threads mean the same by a [`Time`].
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    origin: Instant,
+}
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub fn now(self) -> Time {
+        Time::ZERO + self.origin.elapsed()
+    }
+
+    /// How long a loop may sleep, given its core's deadline and its links' timeout. `None` is for ever.
+    pub fn timeout(self, deadline: Time, links: Option<Duration>) -> Option<Duration> {
+        let core = (deadline != Time::NEVER).then(|| deadline - self.now());
+        core.into_iter().chain(links).min()
+    }
+}

@@ -1,0 +1,193 @@
+//! The control thread: drives the group layer, and installs its views for the other threads.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use paddock_group::{Census, Control, EpochRecord, Exit, Message, News, Outcome, Output, Write};
+use paddock_membership::{Entry, Event, MemberState, ProposalId, View};
+use paddock_net::{Accepted, Lane, LinkEvent, Links};
+use paddock_types::{NodeId, Peer, Position, Time};
+use tokio::sync::oneshot;
+use tracing::{debug, info, warn};
+
+use crate::folder::Folder;
+use crate::handle::Shared;
+use crate::turns::Turns;
+use crate::{DaemonError, pulse};
+
+/// A gateway does not listen, so events can reach it only while it keeps its link.
+const IDLE_LIMIT: Duration = Duration::from_secs(120);
+/// Without a quorum nothing is ordered, and admins' requests must not pile up without end.
+const MAX_OPEN_ORDERS: usize = 4096;
+
+pub(crate) enum Mail {
+    Link(Box<Accepted>),
+    News(News),
+    Persisted,
+    Propose(Event),
+    Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
+    Offer(Vec<Arc<Entry>>),
+    Behind { position: Position, hint: Option<NodeId> },
+    Census(oneshot::Sender<Arc<Census>>),
+    Epochs(oneshot::Sender<Vec<EpochRecord>>),
+    Vouch,
+    Goodbye,
+}
+
+pub(crate) struct ControlThread {
+    shared: Arc<Shared>,
+    control: Control,
+    turns: Turns<Mail>,
+    links: Links,
+    /// `None` on a gateway, which keeps no file.
+    log: Option<mpsc::Sender<Write>>,
+    orders: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
+    /// Who waits for the census that is under way.
+    census: Vec<oneshot::Sender<Arc<Census>>>,
+    /// Who asked after it began, and so waits for the next.
+    next_census: Vec<oneshot::Sender<Arc<Census>>>,
+}
+
+impl ControlThread {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        control: Control,
+        turns: Turns<Mail>,
+        log: Option<mpsc::Sender<Write>>,
+    ) -> Result<Self, DaemonError> {
+        let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?.closing_idle_after(IDLE_LIMIT);
+        Ok(Self { shared, control, turns, links, log, orders: BTreeMap::new(), census: Vec::new(), next_census: Vec::new() })
+    }
+
+    /// Returns once the process has said goodbye.
+    pub(crate) fn run(mut self) -> Result<(), DaemonError> {
+        loop {
+            let exit = self.act();
+            self.links.flush();
+            match exit {
+                Some(Exit::Goodbye) => return Ok(()),
+                Some(exit) => return Err(DaemonError::Expelled(exit)),
+                None => {}
+            }
+            let (now, mail) = self.turns.next(&mut self.links, self.control.deadline())?;
+            mail.into_iter().for_each(|mail| self.open(now, mail));
+            while let Some(event) = self.links.poll() {
+                self.hear(now, event);
+            }
+        }
+    }
+
+    fn open(&mut self, now: Time, mail: Mail) {
+        match mail {
+            Mail::Link(accepted) => self.links.adopt(*accepted),
+            Mail::News(news) => self.control.news(now, news),
+            Mail::Persisted => self.control.persisted(now),
+            Mail::Propose(event) => _ = self.control.propose(now, event),
+            Mail::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
+            Mail::Order { id, event, answer } => {
+                let waiting = self.orders.entry(id).or_default();
+                if waiting.is_empty() {
+                    self.control.propose_as(now, id, event);
+                }
+                waiting.retain(|answer| !answer.is_closed());
+                waiting.push(answer);
+            }
+            Mail::Offer(entries) => self.control.offer(now, &entries),
+            Mail::Behind { position, hint } => self.control.behind(now, position, hint),
+            Mail::Census(answer) => self.next_census.push(answer),
+            Mail::Epochs(answer) => _ = answer.send(self.control.epochs()),
+            Mail::Vouch => self.control.vouch(now),
+            Mail::Goodbye => self.control.goodbye(now, self.shared.reports().store.map(|store| store.mark)),
+        }
+    }
+
+    fn hear(&mut self, now: Time, event: LinkEvent) {
+        let (from, frame) = match event {
+            LinkEvent::Request { from, frame, .. } => (from, frame),
+            LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
+            LinkEvent::Lost { peer, .. } => return self.control.disconnected(now, peer),
+            LinkEvent::Down(_) => return,
+        };
+        match Message::decode(&frame) {
+            Ok(message) => self.control.receive(now, from, message),
+            Err(error) => self.links.expel(from, &error),
+        }
+    }
+
+    fn act(&mut self) -> Option<Exit> {
+        loop {
+            let now = self.shared.clock.now();
+            if self.census.is_empty() && !self.next_census.is_empty() {
+                self.census = mem::take(&mut self.next_census);
+                self.control.request_census(now);
+            }
+            match self.control.poll(now)? {
+                Output::Send { to, message } => {
+                    let address = self.control.address_of(to).and_then(|address| address.parse().ok());
+                    self.links.tell(to, address, encode(&message));
+                }
+                Output::Contact { address, message } => {
+                    let address = address.parse().expect("contacts were addresses in the configuration");
+                    self.links.contact(address, encode(&message));
+                }
+                // If the log's thread is gone it has failed, and the process is ending.
+                Output::Persist(write) => _ = self.log.as_ref().expect("only a node persists").send(write),
+                Output::Install(view) => self.install(view),
+                Output::Ordered { id, position, outcome } => {
+                    for answer in self.orders.remove(&id).unwrap_or_default() {
+                        _ = answer.send((position, outcome.clone()));
+                    }
+                }
+                Output::Returned(_epoch) => {}
+                Output::Census(census) => self.census.drain(..).for_each(|answer| _ = answer.send(census.clone())),
+                Output::Pulse(notice) => self.shared.pulse.mailbox.post(pulse::Mail::Notice(notice)),
+                Output::Exit(exit) => return Some(exit),
+            }
+        }
+    }
+
+    fn install(&mut self, view: Arc<View>) {
+        // The group layer wants what it has said so far to leave before anybody acts on the view.
+        self.links.flush();
+        let before = self.shared.views.latest();
+        self.shared.views.install(Arc::clone(&view));
+        if before.as_ref().is_none_or(|before| before.epoch() != view.epoch()) {
+            self.log_epoch(before.as_deref(), &view);
+        }
+    }
+
+    fn log_epoch(&self, before: Option<&View>, view: &View) {
+        let own_state = |view: &View| view.member(NodeId::of(&self.shared.name)).map(|member| member.state);
+        let epoch = view.epoch().0;
+        match own_state(view).filter(|&state| before.is_some_and(|before| own_state(before) != Some(state))) {
+            Some(MemberState::Up) => info!(epoch, "this node is up"),
+            Some(MemberState::CatchingUp) => info!(epoch, "this node is catching up"),
+            Some(MemberState::Away) => info!(epoch, "this node is away"),
+            Some(MemberState::Out) => warn!(epoch, "this node is out"),
+            None => debug!(epoch, position = view.position().0, "installed an epoch"),
+        }
+    }
+}
+
+/// The log's thread: the control thread never waits for a disk. A failed write or sync ends the process.
+pub(crate) fn write_log(shared: &Shared, folder: &Folder, writes: &mpsc::Receiver<Write>) -> Result<(), DaemonError> {
+    for write in writes {
+        if write.replaces_file() {
+            folder.replace_log(&write.to_bytes())?;
+        } else {
+            folder.append_to_log(&write.to_bytes())?;
+        }
+        shared.control.mailbox.post(Mail::Persisted);
+    }
+    Ok(())
+}
+
+fn encode(message: &Message) -> impl FnOnce(&mut Vec<u8>) -> Bytes {
+    |frame| {
+        message.encode(frame);
+        Bytes::new()
+    }
+}

@@ -1,0 +1,96 @@
+//! Hands each connection that has proved itself to the thread that serves it, and answers enrolments.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use paddock_credentials::{Authority, Identity, Role, Serial, Token};
+use paddock_membership::View;
+use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
+use paddock_net::{Accepted, AdminStream, Directory, Doors, Lane};
+use paddock_types::{GatewayId, NodeId};
+use tokio::sync::mpsc;
+use tracing::info;
+
+use crate::handle::Shared;
+use crate::{control, pulse};
+
+const ADMIN_BACKLOG: usize = 256;
+const CONTACTS: usize = 7;
+
+pub(crate) struct NodeDoors {
+    shared: Arc<Shared>,
+    admin: mpsc::Sender<(AdminStream, Identity)>,
+}
+
+/// Connections whose credential is an admin's.
+pub struct AdminListener(mpsc::Receiver<(AdminStream, Identity)>);
+
+impl AdminListener {
+    /// A connection can outlive its credential, so check [`Handle::is_revoked`](crate::Handle::is_revoked) at each request.
+    pub async fn accept(&mut self) -> (AdminStream, Identity) {
+        match self.0.recv().await {
+            Some(connection) => connection,
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl NodeDoors {
+    pub(crate) fn new(shared: Arc<Shared>) -> (Self, AdminListener) {
+        let (admin, connections) = mpsc::channel(ADMIN_BACKLOG);
+        (Self { shared, admin }, AdminListener(connections))
+    }
+}
+
+impl Doors for NodeDoors {
+    fn link(&self, lane: Lane, accepted: Accepted) {
+        let accepted = Box::new(accepted);
+        match lane {
+            Lane::Control => self.shared.control.mailbox.offer(control::Mail::Link(accepted)),
+            Lane::Pulse => self.shared.pulse.mailbox.offer(pulse::Mail::Link(accepted)),
+            Lane::Data => {}
+        }
+    }
+
+    fn admin(&self, stream: AdminStream, admin: Identity) {
+        // A node with no view has nothing to tell. Hanging up sends the client to the next node.
+        if self.shared.views.latest().is_some() {
+            _ = self.admin.try_send((stream, admin));
+        }
+    }
+
+    fn enrol(&self, Request { proof, public_key }: Request) -> Result<Enrolled, Refusal> {
+        let authority = self.shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
+        let view = self.shared.views.latest().ok_or(Refusal::NotReady)?;
+        let (role, name, serial) = match proof {
+            Proof::Token { token, name } => (invited_as(authority, &view, &token, &name)?, name, Serial::now()),
+            Proof::Credential(identity) => (identity.role, identity.name, identity.serial),
+        };
+        let grant = authority.grant(role, &name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
+        info!("issued a credential to {role} {name}");
+        Ok(Enrolled { grant, contacts: self.contacts(&view) })
+    }
+}
+
+impl NodeDoors {
+    /// Running nodes, from as many zones as there are.
+    fn contacts(&self, view: &View) -> Vec<SocketAddr> {
+        let mut seen_in_zone = BTreeMap::<&str, usize>::new();
+        let mut present: Vec<_> = view.members().filter(|(_, member)| member.state.is_present()).collect();
+        present.sort_by_cached_key(|(_, member)| *seen_in_zone.entry(&member.zone).and_modify(|seen| *seen += 1).or_default());
+        present.iter().filter_map(|&(node, _)| self.shared.views.address(node)).take(CONTACTS).collect()
+    }
+}
+
+/// A token that names nobody must not let its bearer pose as a process that the cluster already knows.
+fn invited_as(authority: &Authority, view: &View, token: &Token, name: &str) -> Result<Role, Refusal> {
+    let invitation = authority.honour(token, SystemTime::now())?;
+    let taken = view.member(NodeId::of(name)).is_some() || view.gateway(GatewayId::of(name)).is_some();
+    match &invitation.name {
+        Some(invited) if invited != name => Err(Refusal::OtherName(invited.clone())),
+        None if taken => Err(Refusal::NameTaken(name.to_owned())),
+        _ => Ok(invitation.role),
+    }
+}

@@ -1,0 +1,51 @@
+//! Why a process does not start, or stops without being asked.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use paddock_credentials::{CredentialError, Identity, Role};
+
+#[derive(Debug, thiserror::Error)]
+pub enum DaemonError {
+    #[error("cannot use {path}: {source}")]
+    File { path: PathBuf, source: io::Error },
+    #[error("{path} is not a valid configuration: {source}")]
+    Config { path: PathBuf, source: Box<toml::de::Error> },
+    #[error("the configuration has no [{0}] section, which this command needs")]
+    MissingSection(Role),
+    #[error("other nodes cannot reach this one at {0}\n  next:  set `address` to this host's own address and a port")]
+    UnreachableAddress(SocketAddr),
+    #[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
+    NoContacts,
+    #[error(transparent)]
+    Credential(#[from] CredentialError),
+    #[error("a {needed} needs a {needed}'s credential, and this one is for {found}")]
+    WrongRole { needed: Role, found: Identity },
+    #[error("{0} is the authority of another cluster than the credential's")]
+    OtherAuthority(PathBuf),
+    #[error("the data folder {0} is in use by another process; stop that one first")]
+    FolderInUse(PathBuf),
+    #[error("refusing to found a cluster in {0}: it already holds a node's data")]
+    FolderNotEmpty(PathBuf),
+    #[error("cannot read the event log {path}: {source}")]
+    Log { path: PathBuf, source: paddock_group::FormatError },
+    #[error(transparent)]
+    Store(#[from] paddock_device::FileError),
+    #[error("the store's device failed, so the node stops: {0}")]
+    Device(io::Error),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Expelled(paddock_group::Exit),
+    #[error("the {0} thread broke one of its own rules; please report this, with the log")]
+    Panicked(String),
+    #[error("the operating system refused a thread, a socket or a signal: {0}")]
+    System(#[from] io::Error),
+}
+
+impl DaemonError {
+    pub(crate) fn file(path: impl Into<PathBuf>) -> impl FnOnce(io::Error) -> Self {
+        |source| Self::File { path: path.into(), source }
+    }
+}

@@ -1,0 +1,95 @@
+//! A node's data folder: the event log and the store, locked against any other process.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use paddock_membership::{Settings, State};
+
+use crate::{DaemonError, NodeConfig};
+
+const LOG: &str = "events";
+const NEW_LOG: &str = "events.new";
+const STORE: &str = "store";
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    /// Holds the lock, and syncs the names of new files.
+    handle: File,
+}
+
+/// Founds a cluster, by writing its first state into its first node's data folder.
+///
+/// Nothing else ever does: a node whose folder is empty joins through its contacts, so a lost disk
+/// cannot start a second cluster under the same credentials.
+pub fn init(node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
+    let folder = Folder::lock(&node.data)?;
+    if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
+        return Err(DaemonError::FolderNotEmpty(node.data.clone()));
+    }
+    folder.replace_log(&paddock_group::genesis(&State::genesis(settings)))
+}
+
+/// The file or device that holds the node's blocks.
+pub fn store_path(node: &NodeConfig) -> PathBuf {
+    node.device.clone().unwrap_or_else(|| node.data.join(STORE))
+}
+
+impl Folder {
+    /// Creates the folder if it is missing.
+    pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {
+        let handle = create(path).map_err(DaemonError::file(path))?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Err(TryLockError::WouldBlock) => Err(DaemonError::FolderInUse(path.into())),
+            Err(TryLockError::Error(source)) => Err(DaemonError::File { path: path.into(), source }),
+        }
+    }
+
+    pub(crate) fn log_path(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    /// Empty if there is no log.
+    pub(crate) fn read_log(&self) -> Result<Vec<u8>, DaemonError> {
+        let read = || {
+            // A process that was killed may have left bytes unsynced. They count as durable from here on.
+            File::open(self.log_path())?.sync_data()?;
+            self.handle.sync_all()?;
+            fs::read(self.log_path())
+        };
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            outcome => outcome.map_err(DaemonError::file(self.log_path())),
+        }
+    }
+
+    pub(crate) fn append_to_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
+        let log = OpenOptions::new().append(true).open(self.log_path());
+        log.and_then(|log| write_durably(log, bytes)).map_err(DaemonError::file(self.log_path()))
+    }
+
+    pub(crate) fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
+        let replace = || {
+            let path = self.path.join(NEW_LOG);
+            write_durably(OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?, bytes)?;
+            fs::rename(path, self.log_path())?;
+            self.handle.sync_all()
+        };
+        replace().map_err(DaemonError::file(self.log_path()))
+    }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    if !path.exists() {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        File::open(path.join(".."))?.sync_all()?;
+    }
+    File::open(path)
+}
+
+fn write_durably(mut file: File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all(bytes)?;
+    file.sync_data()
+}

@@ -1,0 +1,168 @@
+//! How the threads of a process, and the admin API, reach one another.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use mio::Registry;
+use paddock_credentials::{Authority, Identity};
+use paddock_group::{Census, EpochRecord, Outcome};
+use paddock_membership::{
+    Attachment, Entry, Event, GatewayReport, ProposalId, Report, Session, StoreReport, View,
+};
+use paddock_net::{Directory, Endpoint, Lane, Links};
+use paddock_types::{GatewayId, NodeId, Position};
+use tokio::sync::oneshot;
+
+use crate::turns::Thread;
+use crate::views::{Subscription, Views};
+use crate::{Clock, control, pulse};
+
+/// A guest that wakes after a pause should not have to wait for handshakes.
+const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);
+
+/// One exists only once the process has a view. No method blocks.
+#[derive(Clone)]
+pub struct Handle(pub(crate) Arc<Shared>);
+
+/// What every thread of a process can see.
+pub(crate) struct Shared {
+    pub(crate) name: String,
+    pub(crate) session: Session,
+    pub(crate) clock: Clock,
+    pub(crate) endpoint: Arc<Endpoint>,
+    pub(crate) authority: Option<Authority>,
+    pub(crate) views: Arc<Views>,
+    pub(crate) control: Arc<Thread<control::Mail>>,
+    pub(crate) pulse: Arc<Thread<pulse::Mail>>,
+    pub(crate) reports: Mutex<Reports>,
+    pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
+}
+
+/// The latest that each thread has said of itself.
+#[derive(Default)]
+pub(crate) struct Reports {
+    pub(crate) store: Option<StoreReport>,
+    gateways: Vec<GatewayReport>,
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("this node is stopping, or has too many requests waiting")]
+pub struct Unavailable;
+
+impl Handle {
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The gateway of this process, in this run.
+    pub fn attachment(&self) -> Attachment {
+        Attachment { gateway: GatewayId::of(&self.0.name), session: self.0.session }
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.0.clock
+    }
+
+    /// `None` unless this node keeps the cluster's signing key.
+    pub fn authority(&self) -> Option<&Authority> {
+        self.0.authority.as_ref()
+    }
+
+    pub fn is_revoked(&self, identity: &Identity) -> bool {
+        self.0.views.is_revoked(identity)
+    }
+
+    pub fn view(&self) -> Arc<View> {
+        self.0.views.latest().expect("a handle is made after the first view")
+    }
+
+    /// Waits for a view at `position` or later.
+    pub async fn view_at(&self, position: Position) -> Arc<View> {
+        if self.view().position() < position {
+            self.0.control.mailbox.offer(control::Mail::Behind { position, hint: None });
+        }
+        self.0.views.reach(position).await
+    }
+
+    /// `wake` is called whenever [`Subscription::changed`] has something new, and once at the start.
+    pub fn subscribe(&self, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
+        self.0.views.subscribe(wake)
+    }
+
+    /// A gateway worker's own links to the nodes.
+    pub fn data_links(&self, registry: &Registry) -> io::Result<Links> {
+        let links = Links::new(Arc::clone(&self.0.endpoint), Lane::Data, registry)?;
+        Ok(links.closing_idle_after(GATEWAY_IDLE_LIMIT))
+    }
+
+    /// The event is retried until it is ordered. Later views show what came of it.
+    pub fn propose(&self, event: Event) {
+        self.0.control.mailbox.post(control::Mail::Propose(event));
+    }
+
+    /// Waits, however long it takes, until the event is ordered and its view installed.
+    /// Asking again with the same `id`, at any node, yields the first outcome.
+    pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
+        self.ask(|answer| control::Mail::Order { id, event, answer }).await
+    }
+
+    /// Entries that a node's refusal brought.
+    pub fn offer(&self, entries: Vec<Arc<Entry>>) {
+        self.0.control.mailbox.offer(control::Mail::Offer(entries));
+    }
+
+    /// `hint` claims to have installed `position`: fetch it at once.
+    pub fn behind(&self, position: Position, hint: NodeId) {
+        self.0.control.mailbox.offer(control::Mail::Behind { position, hint: Some(hint) });
+    }
+
+    /// What the seats know, from a census that began after this call. Its times are of [`Self::clock`].
+    pub async fn census(&self) -> Result<Arc<Census>, Unavailable> {
+        self.ask(control::Mail::Census).await
+    }
+
+    /// This process's own record of the latest epochs.
+    pub async fn epochs(&self) -> Result<Vec<EpochRecord>, Unavailable> {
+        self.ask(control::Mail::Epochs).await
+    }
+
+    /// The operator's word that the disks of the waiting seats are not old (R3).
+    pub fn vouch(&self) {
+        self.0.control.mailbox.offer(control::Mail::Vouch);
+    }
+
+    /// Heartbeats carry the sum of the workers' latest reports.
+    pub fn report_gateway(&self, worker: usize, report: GatewayReport) {
+        let gateways = &mut self.0.reports().gateways;
+        gateways.resize(gateways.len().max(worker + 1), GatewayReport::default());
+        gateways[worker] = report;
+    }
+
+    /// For registering metrics. Their names get the prefix `paddock_`.
+    pub fn metrics(&self) -> MutexGuard<'_, prometheus_client::registry::Registry> {
+        self.0.metrics.lock().expect("no holder panics")
+    }
+
+    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> control::Mail) -> Result<T, Unavailable> {
+        let (answer, answered) = oneshot::channel();
+        self.0.control.mailbox.offer(mail(answer));
+        answered.await.map_err(|_| Unavailable)
+    }
+}
+
+impl Shared {
+    pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
+        self.reports.lock().expect("no holder panics")
+    }
+}
+
+impl Reports {
+    pub(crate) fn sum(&self) -> Report {
+        let gateway = GatewayReport {
+            hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
+            operations: self.gateways.iter().map(|report| report.operations).sum(),
+        };
+        Report { store: self.store, gateway }
+    }
+}

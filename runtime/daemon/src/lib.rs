@@ -1,0 +1,38 @@
+//! The threads that drive Paddock's cores: it gives them sockets, files and a clock, and decides nothing.
+//!
+//! | Thread    | Drives                                  | Lane    |
+//! |-----------|-----------------------------------------|---------|
+//! | main      | the port, admin API, metrics, signals   |         |
+//! | `control` | the group layer; `log` writes its file  | control |
+//! | `pulse`   | heartbeats and the lease                | pulse   |
+//! | `data`    | the replica and its store               | data    |
+//! | workers   | gateways and their NBD clients          | data    |
+//!
+//! Guest I/O never passes from one thread to another. What little else does goes through a [`Handle`].
+
+mod clock;
+mod config;
+mod control;
+mod doors;
+mod error;
+mod folder;
+mod gateway;
+mod handle;
+mod logging;
+mod mailbox;
+mod metrics;
+mod process;
+mod pulse;
+mod systemd;
+mod turns;
+mod views;
+
+pub use clock::Clock;
+pub use config::{Config, GatewayConfig, NodeConfig};
+pub use doors::AdminListener;
+pub use error::DaemonError;
+pub use folder::{init, store_path};
+pub use handle::{Handle, Unavailable};
+pub use logging::log_to_stderr;
+pub use process::{run_gateway, run_node};
+pub use views::Subscription;

@@ -1,0 +1,105 @@
+//! Prometheus metrics, over plain HTTP. They are read off the process's state at each scrape.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::Response;
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use paddock_membership::{MemberState, View};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::DaemonError;
+use crate::handle::Shared;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MAX_SCRAPES: usize = 64;
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
+    let mut registry = Registry::with_prefix("paddock");
+    registry.register("build", "The running program", Info::new(vec![("version", env!("CARGO_PKG_VERSION"))]));
+    registry.register_collector(Box::new(Readings(shared)));
+    registry
+}
+
+pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonError> {
+    TcpListener::bind(address).await.map_err(|source| DaemonError::Listen { address, source })
+}
+
+/// Anybody may ask, so each connection gets one answer, a little memory and a little time.
+pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
+    let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
+    while let Ok(permit) = Arc::clone(&scrapes).acquire_owned().await {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let shared = Arc::clone(&shared);
+        tokio::spawn(async move {
+            let service = service_fn(|_| async { Ok::<_, Infallible>(scrape(&shared)) });
+            let connection = http1::Builder::new().keep_alive(false).max_buf_size(16 << 10).serve_connection(TokioIo::new(stream), service);
+            _ = timeout(SCRAPE_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
+}
+
+fn scrape(shared: &Shared) -> Response<Full<Bytes>> {
+    let mut body = String::new();
+    text::encode(&mut body, &shared.metrics.lock().expect("no holder panics")).expect("a string takes any text");
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(OPEN_METRICS));
+    response
+}
+
+#[derive(Debug)]
+struct Readings(Weak<Shared>);
+
+impl Collector for Readings {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let Some(shared) = self.0.upgrade() else { return Ok(()) };
+        let mut page = Page(encoder);
+        let expires = shared.endpoint.identity().expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        page.gauge("credential_expiry_timestamp_seconds", "When this process's credential expires", expires.as_secs())?;
+        page.cluster(shared.views.latest().as_deref())
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn cluster(&mut self, view: Option<&View>) -> fmt::Result {
+        self.gauge("epoch", "The installed epoch", view.map_or(0, |view| view.epoch().0))?;
+        self.gauge("position", "The last installed entry of the event log", view.map_or(0, |view| view.position().0))?;
+        let mut family = self.0.encode_descriptor("nodes", "Members by state, in the installed epoch", None, MetricType::Gauge)?;
+        for (label, state) in [
+            ("up", MemberState::Up),
+            ("catching_up", MemberState::CatchingUp),
+            ("away", MemberState::Away),
+            ("out", MemberState::Out),
+        ] {
+            let count = view.map_or(0, |view| view.members().filter(|(_, member)| member.state == state).count());
+            family.encode_family(&[("state", label)])?.encode_gauge(&(count as u64))?;
+        }
+        Ok(())
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+}

@@ -1,0 +1,80 @@
+//! The pulse thread: heartbeats and the lease, on links of their own, so that load cannot starve them (R2).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paddock_group::{Beat, Notice, Pulse, PulseOutput};
+use paddock_net::{Accepted, Lane, LinkEvent, Links};
+use paddock_types::{Peer, Time};
+
+use crate::handle::Shared;
+use crate::turns::Turns;
+use crate::{DaemonError, control};
+
+pub(crate) enum Mail {
+    Link(Box<Accepted>),
+    Notice(Notice),
+}
+
+pub(crate) struct PulseThread {
+    shared: Arc<Shared>,
+    pulse: Pulse,
+    turns: Turns<Mail>,
+    links: Links,
+}
+
+impl PulseThread {
+    pub(crate) fn new(shared: Arc<Shared>, pulse: Pulse, turns: Turns<Mail>) -> Result<Self, DaemonError> {
+        let links = Links::new(shared.endpoint.clone(), Lane::Pulse, turns.registry())?;
+        Ok(Self { shared, pulse, turns, links })
+    }
+
+    pub(crate) fn run(mut self) -> Result<(), DaemonError> {
+        loop {
+            let (now, mail) = self.turns.next(&mut self.links, self.pulse.deadline())?;
+            self.pulse.set_report(self.shared.reports().sum());
+            for mail in mail {
+                match mail {
+                    Mail::Link(accepted) => self.links.adopt(*accepted),
+                    Mail::Notice(notice) => self.pulse.notice(now, notice),
+                }
+            }
+            while let Some(event) = self.links.poll() {
+                self.hear(event);
+            }
+            self.act(self.shared.clock.now());
+            self.links.flush();
+        }
+    }
+
+    fn hear(&mut self, event: LinkEvent) {
+        // Read after the frame was: a seat must never date a heartbeat earlier than it was sent.
+        let now = self.shared.clock.now();
+        let (from, frame) = match event {
+            LinkEvent::Request { from, frame, .. } => (from, frame),
+            LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
+            LinkEvent::Lost { peer, hung_up: true } => return self.pulse.closed(now, peer),
+            LinkEvent::Lost { hung_up: false, .. } | LinkEvent::Down(_) => return,
+        };
+        match Beat::decode(&frame) {
+            Ok(beat) => self.pulse.receive(now, from, beat),
+            Err(error) => self.links.expel(from, &error),
+        }
+    }
+
+    fn act(&mut self, now: Time) {
+        while let Some(output) = self.pulse.poll(now) {
+            match output {
+                PulseOutput::Send { to, beat } => {
+                    let address = self.pulse.address_of(to).and_then(|address| address.parse().ok());
+                    self.links.tell(to, address, |frame| {
+                        beat.encode(frame);
+                        Bytes::new()
+                    });
+                }
+                PulseOutput::Lease(_until) => {}
+                PulseOutput::Control(news) => self.shared.control.mailbox.post(control::Mail::News(news)),
+            }
+        }
+    }
+}

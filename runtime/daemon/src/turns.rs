@@ -1,0 +1,74 @@
+//! What the control, pulse and data threads have in common: sleep, wake, and show that they do.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use mio::{Events, Poll, Registry, Token};
+use paddock_net::Links;
+use paddock_types::Time;
+
+use crate::Clock;
+use crate::mailbox::Mailbox;
+
+const MAIL: Token = Token(0);
+
+/// The waiting half of a thread's loop.
+pub(crate) struct Turns<Mail> {
+    poll: Poll,
+    events: Events,
+    clock: Clock,
+    thread: Arc<Thread<Mail>>,
+}
+
+/// A thread, as the others see it.
+pub(crate) struct Thread<Mail> {
+    pub(crate) mailbox: Mailbox<Mail>,
+    /// When the present turn began, in microseconds; never, while the thread sleeps.
+    busy_since: AtomicU64,
+}
+
+impl<Mail> Turns<Mail> {
+    pub(crate) fn new(clock: Clock) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let mailbox = Mailbox::new(poll.registry(), MAIL)?;
+        let thread = Arc::new(Thread { mailbox, busy_since: AtomicU64::new(Time::NEVER.as_micros()) });
+        Ok(Self { poll, events: Events::with_capacity(256), clock, thread })
+    }
+
+    pub(crate) fn thread(&self) -> Arc<Thread<Mail>> {
+        Arc::clone(&self.thread)
+    }
+
+    pub(crate) fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Sleeps until there is work or `deadline` comes, and returns the time and the mail.
+    pub(crate) fn next(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Mail>)> {
+        self.thread.busy_since.store(Time::NEVER.as_micros(), Ordering::Relaxed);
+        let mut timeout = self.clock.timeout(deadline, links.timeout());
+        // A process that was paused wakes with an interruption. It must look again before it judges its timers.
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
+            if error.kind() != io::ErrorKind::Interrupted {
+                return Err(error);
+            }
+            timeout = Some(Duration::ZERO);
+        }
+        let now = self.clock.now();
+        self.thread.busy_since.store(now.as_micros(), Ordering::Relaxed);
+        let mut has_mail = false;
+        for event in &self.events {
+            has_mail |= !links.ready(event) && event.token() == MAIL;
+        }
+        Ok((now, if has_mail { self.thread.mailbox.take() } else { Vec::new() }))
+    }
+}
+
+impl<Mail> Thread<Mail> {
+    /// How long the present turn has lasted. Zero while the thread sleeps.
+    pub(crate) fn busy_for(&self, now: Time) -> Duration {
+        now - Time::from_micros(self.busy_since.load(Ordering::Relaxed))
+    }
+}
