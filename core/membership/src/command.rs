@@ -47,7 +47,11 @@ pub enum Command {
     AcceptLoss {
         slots: Vec<SlotId>,
     },
-    Revoke(Serial),
+    /// Revokes the holder's credentials with serials up to this one. Serials follow the clock.
+    Revoke {
+        holder: String,
+        through: u64,
+    },
     /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::Reservation`].
     BeginMaintenance {
         nodes: Vec<NodeId>,
@@ -58,7 +62,3 @@ pub enum Command {
         nodes: Vec<NodeId>,
     },
 }
-
-/// The serial number of a credential.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Serial(pub u128);

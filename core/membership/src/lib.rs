@@ -22,7 +22,7 @@ mod view;
 mod words;
 
 pub use apply::{Applied, Outcome};
-pub use command::{Command, Serial};
+pub use command::Command;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Session};
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, Lost, Proposal, ProposalId, Rebalance, Step, Used};

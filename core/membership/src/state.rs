@@ -7,9 +7,7 @@ use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId}
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{Disks, Members, Outcomes, Slots};
-use crate::{
-    Attachment, Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Serial, Slot,
-};
+use crate::{Attachment, Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +25,7 @@ pub struct State {
     pub(crate) layers: OrdMap<LayerId, Layer>,
     /// The last number given to a disk, a layer or a lineage.
     pub(crate) last_id: u64,
-    pub(crate) revoked: OrdSet<Serial>,
+    pub(crate) revoked: OrdMap<String, u64>,
     pub(crate) outcomes: Outcomes,
     pub(crate) seats: OrdSet<NodeId>,
 }
@@ -68,7 +66,7 @@ impl State {
             disks: Disks::default(),
             layers: OrdMap::new(),
             last_id: 0,
-            revoked: OrdSet::new(),
+            revoked: OrdMap::new(),
             outcomes: Outcomes::default(),
             seats: OrdSet::new(),
         }
@@ -217,12 +215,13 @@ impl State {
         self.layers.get(&layer)
     }
 
-    pub fn is_revoked(&self, serial: Serial) -> bool {
-        self.revoked.contains(&serial)
+    pub fn is_revoked(&self, holder: &str, serial: u64) -> bool {
+        self.revoked.get(holder).is_some_and(|&through| serial <= through)
     }
 
-    pub fn revoked(&self) -> impl Iterator<Item = Serial> {
-        self.revoked.iter().copied()
+    /// Each holder that has revoked credentials, with the highest serial among them.
+    pub fn revoked(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.revoked.iter().map(|(holder, &through)| (holder.as_str(), through))
     }
 
     /// How a recent command ended, for a proposer that skipped its entry by loading a snapshot.

@@ -28,9 +28,10 @@ pub enum Role {
     Admin,
 }
 
-/// When the holder enrolled, in microseconds since 1970.
+/// When the holder was invited, in microseconds since 1970.
 ///
-/// Renewal keeps it, so revoking a serial also revokes every renewal that a thief has made.
+/// Renewal keeps it. So revoking a holder's serials up to now also covers every renewal that a thief has
+/// made, and every token that is still about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
 
@@ -49,6 +50,11 @@ impl Identity {
             })
         };
         read().ok_or(CredentialError::NoIdentity)
+    }
+
+    /// The name under which the cluster's state records a revocation.
+    pub fn holder(&self) -> String {
+        self.role.holder(&self.name)
     }
 
     /// `None` for an admin, who follows no events.
@@ -74,6 +80,11 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Admin => "admin",
         }
+    }
+
+    /// See [`Identity::holder`].
+    pub fn holder(self, name: &str) -> String {
+        format!("{self}/{name}")
     }
 
     pub fn named(name: &str) -> Option<Self> {

@@ -10,7 +10,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, Fingerprint, Role};
+use crate::{Authority, Fingerprint, Role, Serial};
 
 const PREFIX: &str = "paddock1-";
 
@@ -29,6 +29,8 @@ pub struct Invitation {
     pub role: Role,
     /// The one name that may enrol, even if it is in use. Without it, any number of unused names may.
     pub name: Option<String>,
+    /// Of every credential that the token obtains: when it was made.
+    pub serial: Serial,
     pub expires: SystemTime,
     /// A node that keeps the authority.
     pub issuer: SocketAddr,

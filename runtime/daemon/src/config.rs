@@ -2,13 +2,12 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::DaemonError;
+use crate::{DaemonError, GatewayConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,7 +18,8 @@ pub struct Config {
     pub metrics: Option<SocketAddr>,
     pub source: Option<IpAddr>,
     pub node: Option<NodeConfig>,
-    pub gateway: Option<GatewayConfig>,
+    #[serde(default)]
+    pub nbd: GatewayConfig,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,14 +34,6 @@ pub struct NodeConfig {
     pub weight: u32,
     pub device: Option<PathBuf>,
     pub authority: Option<PathBuf>,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GatewayConfig {
-    pub socket: Option<PathBuf>,
-    pub listen: Option<SocketAddr>,
-    pub workers: Option<NonZeroUsize>,
 }
 
 impl Config {
@@ -62,9 +54,16 @@ impl Config {
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
-        let node = self.node.iter_mut().flat_map(|node| [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut()]);
-        let gateway = self.gateway.iter_mut().map(|gateway| gateway.socket.as_mut());
-        node.chain(gateway).flatten().chain([&mut self.credential])
+        let node = self
+            .node
+            .iter_mut()
+            .flat_map(|node| [Some(&mut node.data), node.device.as_mut(), node.authority.as_mut()]);
+        let tls = self
+            .nbd
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
+        node.flatten().chain(tls).chain(&mut self.nbd.socket).chain([&mut self.credential])
     }
 }
 

@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_group::{Census, Control, EpochRecord, Exit, Message, News, Outcome, Output, Write};
-use paddock_membership::{Entry, Event, MemberState, ProposalId, View};
+use paddock_group::{Census, Control, Exit, Message, News, Output, Write};
+use paddock_membership::{Entry, EpochRecord, Event, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_types::{NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
@@ -58,8 +58,18 @@ impl ControlThread {
         turns: Turns<Mail>,
         log: Option<mpsc::Sender<Write>>,
     ) -> Result<Self, DaemonError> {
-        let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?.closing_idle_after(IDLE_LIMIT);
-        Ok(Self { shared, control, turns, links, log, orders: BTreeMap::new(), census: Vec::new(), next_census: Vec::new() })
+        let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
+            .closing_idle_after(IDLE_LIMIT);
+        Ok(Self {
+            shared,
+            control,
+            turns,
+            links,
+            log,
+            orders: BTreeMap::new(),
+            census: Vec::new(),
+            next_census: Vec::new(),
+        })
     }
 
     /// Returns once the process has said goodbye.
@@ -142,7 +152,9 @@ impl ControlThread {
                     }
                 }
                 Output::Returned(_epoch) => {}
-                Output::Census(census) => self.census.drain(..).for_each(|answer| _ = answer.send(census.clone())),
+                Output::Census(census) => {
+                    self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))
+                }
                 Output::Pulse(notice) => self.shared.pulse.mailbox.post(pulse::Mail::Notice(notice)),
                 Output::Exit(exit) => return Some(exit),
             }
@@ -154,6 +166,9 @@ impl ControlThread {
         self.links.flush();
         let before = self.shared.views.latest();
         self.shared.views.install(Arc::clone(&view));
+        if before.as_ref().is_none_or(|before| before.revoked().ne(view.revoked())) {
+            self.shared.endpoint.revocations_changed();
+        }
         if before.as_ref().is_none_or(|before| before.epoch() != view.epoch()) {
             self.log_epoch(before.as_deref(), &view);
         }
@@ -173,7 +188,11 @@ impl ControlThread {
 }
 
 /// The log's thread: the control thread never waits for a disk. A failed write or sync ends the process.
-pub(crate) fn write_log(shared: &Shared, folder: &Folder, writes: &mpsc::Receiver<Write>) -> Result<(), DaemonError> {
+pub(crate) fn write_log(
+    shared: &Shared,
+    folder: &Folder,
+    writes: &mpsc::Receiver<Write>,
+) -> Result<(), DaemonError> {
     for write in writes {
         if write.replaces_file() {
             folder.replace_log(&write.to_bytes())?;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use paddock_credentials::{Authority, Identity, Role, Serial, Token};
+use paddock_credentials::{Authority, Identity, Invitation, Token};
 use paddock_membership::View;
 use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
 use paddock_net::{Accepted, AdminStream, Directory, Doors, Lane};
@@ -65,7 +65,10 @@ impl Doors for NodeDoors {
         let authority = self.shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
         let view = self.shared.views.latest().ok_or(Refusal::NotReady)?;
         let (role, name, serial) = match proof {
-            Proof::Token { token, name } => (invited_as(authority, &view, &token, &name)?, name, Serial::now()),
+            Proof::Token { token, name } => {
+                let invitation = check_token(authority, &view, &token, &name)?;
+                (invitation.role, name, invitation.serial)
+            }
             Proof::Credential(identity) => (identity.role, identity.name, identity.serial),
         };
         let grant = authority.grant(role, &name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
@@ -79,18 +82,26 @@ impl NodeDoors {
     fn contacts(&self, view: &View) -> Vec<SocketAddr> {
         let mut seen_in_zone = BTreeMap::<&str, usize>::new();
         let mut present: Vec<_> = view.members().filter(|(_, member)| member.state.is_present()).collect();
-        present.sort_by_cached_key(|(_, member)| *seen_in_zone.entry(&member.zone).and_modify(|seen| *seen += 1).or_default());
+        present.sort_by_cached_key(|(_, member)| {
+            *seen_in_zone.entry(&member.zone).and_modify(|seen| *seen += 1).or_default()
+        });
         present.iter().filter_map(|&(node, _)| self.shared.views.address(node)).take(CONTACTS).collect()
     }
 }
 
 /// A token that names nobody must not let its bearer pose as a process that the cluster already knows.
-fn invited_as(authority: &Authority, view: &View, token: &Token, name: &str) -> Result<Role, Refusal> {
+fn check_token<'a>(
+    authority: &Authority,
+    view: &View,
+    token: &'a Token,
+    name: &str,
+) -> Result<&'a Invitation, Refusal> {
     let invitation = authority.honour(token, SystemTime::now())?;
     let taken = view.member(NodeId::of(name)).is_some() || view.gateway(GatewayId::of(name)).is_some();
     match &invitation.name {
         Some(invited) if invited != name => Err(Refusal::OtherName(invited.clone())),
         None if taken => Err(Refusal::NameTaken(name.to_owned())),
-        _ => Ok(invitation.role),
+        _ if view.is_revoked(&invitation.role.holder(name), invitation.serial.0) => Err(Refusal::Revoked),
+        _ => Ok(invitation),
     }
 }

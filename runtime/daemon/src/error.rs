@@ -13,8 +13,10 @@ pub enum DaemonError {
     #[error("{path} is not a valid configuration: {source}")]
     Config { path: PathBuf, source: Box<toml::de::Error> },
     #[error("the configuration has no [{0}] section, which this command needs")]
-    MissingSection(Role),
-    #[error("other nodes cannot reach this one at {0}\n  next:  set `address` to this host's own address and a port")]
+    MissingSection(&'static str),
+    #[error(
+        "other nodes cannot reach this one at {0}\n  next:  set `address` to this host's own address and a port"
+    )]
     UnreachableAddress(SocketAddr),
     #[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
     NoContacts,

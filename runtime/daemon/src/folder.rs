@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use paddock_membership::{Settings, State};
+use paddock_membership::Settings;
+use paddock_types::NodeId;
 
 use crate::{DaemonError, NodeConfig};
 
@@ -23,12 +24,12 @@ pub(crate) struct Folder {
 ///
 /// Nothing else ever does: a node whose folder is empty joins through its contacts, so a lost disk
 /// cannot start a second cluster under the same credentials.
-pub fn init(node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
+pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), DaemonError> {
     let folder = Folder::lock(&node.data)?;
     if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
         return Err(DaemonError::FolderNotEmpty(node.data.clone()));
     }
-    folder.replace_log(&paddock_group::genesis(&State::genesis(settings)))
+    folder.replace_log(&paddock_group::genesis(settings, NodeId::of(name)))
 }
 
 /// The file or device that holds the node's blocks.
@@ -73,7 +74,10 @@ impl Folder {
     pub(crate) fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
         let replace = || {
             let path = self.path.join(NEW_LOG);
-            write_durably(OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?, bytes)?;
+            write_durably(
+                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?,
+                bytes,
+            )?;
             fs::rename(path, self.log_path())?;
             self.handle.sync_all()
         };

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use mio::Registry;
 use paddock_credentials::{Authority, Identity};
-use paddock_group::{Census, EpochRecord, Outcome};
+use paddock_group::Census;
 use paddock_membership::{
-    Attachment, Entry, Event, GatewayReport, ProposalId, Report, Session, StoreReport, View,
+    Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, Report, Session, StoreReport,
+    View,
 };
 use paddock_net::{Directory, Endpoint, Lane, Links};
-use paddock_types::{GatewayId, NodeId, Position};
+use paddock_types::{GatewayId, NodeId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::turns::Thread;
@@ -58,6 +59,10 @@ impl Handle {
     /// The gateway of this process, in this run.
     pub fn attachment(&self) -> Attachment {
         Attachment { gateway: GatewayId::of(&self.0.name), session: self.0.session }
+    }
+
+    pub fn now(&self) -> Time {
+        self.0.clock.now()
     }
 
     pub fn clock(&self) -> Clock {

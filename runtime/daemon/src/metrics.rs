@@ -32,7 +32,11 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     let mut registry = Registry::with_prefix("paddock");
-    registry.register("build", "The running program", Info::new(vec![("version", env!("CARGO_PKG_VERSION"))]));
+    registry.register(
+        "build",
+        "The running program",
+        Info::new(vec![("version", env!("CARGO_PKG_VERSION"))]),
+    );
     registry.register_collector(Box::new(Readings(shared)));
     registry
 }
@@ -52,7 +56,10 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
         let shared = Arc::clone(&shared);
         tokio::spawn(async move {
             let service = service_fn(|_| async { Ok::<_, Infallible>(scrape(&shared)) });
-            let connection = http1::Builder::new().keep_alive(false).max_buf_size(16 << 10).serve_connection(TokioIo::new(stream), service);
+            let connection = http1::Builder::new()
+                .keep_alive(false)
+                .max_buf_size(16 << 10)
+                .serve_connection(TokioIo::new(stream), service);
             _ = timeout(SCRAPE_TIMEOUT, connection).await;
             drop(permit);
         });
@@ -61,7 +68,8 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
 
 fn scrape(shared: &Shared) -> Response<Full<Bytes>> {
     let mut body = String::new();
-    text::encode(&mut body, &shared.metrics.lock().expect("no holder panics")).expect("a string takes any text");
+    text::encode(&mut body, &shared.metrics.lock().expect("no holder panics"))
+        .expect("a string takes any text");
     let mut response = Response::new(body.into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(OPEN_METRICS));
     response
@@ -74,8 +82,13 @@ impl Collector for Readings {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Some(shared) = self.0.upgrade() else { return Ok(()) };
         let mut page = Page(encoder);
-        let expires = shared.endpoint.identity().expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        page.gauge("credential_expiry_timestamp_seconds", "When this process's credential expires", expires.as_secs())?;
+        let expires =
+            shared.endpoint.identity().expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        page.gauge(
+            "credential_expiry_timestamp_seconds",
+            "When this process's credential expires",
+            expires.as_secs(),
+        )?;
         page.cluster(shared.views.latest().as_deref())
     }
 }
@@ -85,15 +98,25 @@ struct Page<'a>(DescriptorEncoder<'a>);
 impl Page<'_> {
     fn cluster(&mut self, view: Option<&View>) -> fmt::Result {
         self.gauge("epoch", "The installed epoch", view.map_or(0, |view| view.epoch().0))?;
-        self.gauge("position", "The last installed entry of the event log", view.map_or(0, |view| view.position().0))?;
-        let mut family = self.0.encode_descriptor("nodes", "Members by state, in the installed epoch", None, MetricType::Gauge)?;
+        self.gauge(
+            "position",
+            "The last installed entry of the event log",
+            view.map_or(0, |view| view.position().0),
+        )?;
+        let mut family = self.0.encode_descriptor(
+            "nodes",
+            "Members by state, in the installed epoch",
+            None,
+            MetricType::Gauge,
+        )?;
         for (label, state) in [
             ("up", MemberState::Up),
             ("catching_up", MemberState::CatchingUp),
             ("away", MemberState::Away),
             ("out", MemberState::Out),
         ] {
-            let count = view.map_or(0, |view| view.members().filter(|(_, member)| member.state == state).count());
+            let count =
+                view.map_or(0, |view| view.members().filter(|(_, member)| member.state == state).count());
             family.encode_family(&[("state", label)])?.encode_gauge(&(count as u64))?;
         }
         Ok(())

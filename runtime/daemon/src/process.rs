@@ -36,8 +36,11 @@ const LONELY_AFTER: Duration = Duration::from_secs(10);
 /// Runs a storage node until SIGTERM or SIGINT. The caller must then end the process.
 ///
 /// `admin` serves the admin API. Its future runs on the thread that answers the port, so it must not block.
-pub fn run_node<F: Future>(config: &Config, admin: impl FnOnce(Handle, AdminListener) -> F) -> Result<(), DaemonError> {
-    let node = config.node.as_ref().ok_or(DaemonError::MissingSection(Role::Node))?;
+pub fn run_node<F: Future>(
+    config: &Config,
+    admin: impl FnOnce(Handle, AdminListener) -> F,
+) -> Result<(), DaemonError> {
+    let node = config.node.as_ref().ok_or(DaemonError::MissingSection("node"))?;
     if node.address.ip().is_unspecified() || node.address.port() == 0 {
         return Err(DaemonError::UnreachableAddress(node.address));
     }
@@ -56,7 +59,9 @@ pub fn run_node<F: Future>(config: &Config, admin: impl FnOnce(Handle, AdminList
 
 /// Runs a gateway with no store until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run_gateway(config: &Config) -> Result<(), DaemonError> {
-    config.gateway.as_ref().ok_or(DaemonError::MissingSection(Role::Gateway))?;
+    if config.nbd.socket.is_none() && config.nbd.listen.is_none() {
+        return Err(DaemonError::MissingSection("nbd"));
+    }
     runtime()?.block_on(async {
         let mut ending = Ending::new()?;
         let credential = load_credential(config, Role::Gateway)?;
@@ -135,18 +140,30 @@ async fn start(
     if let Some(port) = metrics_port {
         tokio::spawn(metrics::serve(port, shared.clone()));
     }
-    tokio::spawn(follow_renewals(config.credential.clone(), Credential::load(&config.credential)?, shared.clone()));
+    tokio::spawn(follow_renewals(
+        config.credential.clone(),
+        Credential::load(&config.credential)?,
+        shared.clone(),
+    ));
     Ok(shared)
 }
 
-fn start_log(shared: &Arc<Shared>, folder: Folder, ending: &Ending) -> Result<blocking::Sender<paddock_group::Write>, DaemonError> {
+fn start_log(
+    shared: &Arc<Shared>,
+    folder: Folder,
+    ending: &Ending,
+) -> Result<blocking::Sender<paddock_group::Write>, DaemonError> {
     let (log, writes) = blocking::channel();
     let shared = Arc::clone(shared);
     ending.spawn("log", move || control::write_log(&shared, &folder, &writes))?;
     Ok(log)
 }
 
-fn group_config(config: &Config, node: Option<&NodeConfig>, credential: &Credential) -> paddock_group::Config {
+fn group_config(
+    config: &Config,
+    node: Option<&NodeConfig>,
+    credential: &Credential,
+) -> paddock_group::Config {
     let role = node.map_or(paddock_group::Role::Gateway, |node| paddock_group::Role::Node {
         zone: node.zone.clone().unwrap_or_default(),
         weight: node.weight,
@@ -174,7 +191,7 @@ async fn serve<F: Future>(
         outcome = ending.wait() => return outcome,
     }
     let handle = Handle(Arc::clone(&shared));
-    let gateways = config.gateway.as_ref().map(|gateway| Gateways::start(gateway, &handle)).transpose()?;
+    let gateways = Gateways::start(&config.nbd, &handle)?;
     systemd::ready();
     let chores = async {
         tokio::join!(admin(handle), systemd::feed_watchdog(|| shared.control.busy_for(shared.clock.now())));
@@ -186,9 +203,7 @@ async fn serve<F: Future>(
     }
 
     systemd::stopping();
-    if let Some(gateways) = gateways {
-        _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
-    }
+    _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
     shared.control.mailbox.post(control::Mail::Goodbye);
     timeout(GOODBYE_LIMIT, ending.wait()).await.unwrap_or(Ok(()))?;
     info!("stopped");
@@ -215,10 +230,16 @@ async fn follow_renewals(path: PathBuf, first: Credential, shared: Arc<Shared>) 
             continue;
         }
         match Credential::load(&path) {
-            Ok(new) if new.authority() == first.authority() && new.identity().peer() == first.identity().peer() => {
+            Ok(new)
+                if new.authority() == first.authority()
+                    && new.identity().peer() == first.identity().peer() =>
+            {
                 shared.endpoint.renew(&new);
             }
-            Ok(new) => warn!("keeping the old credential: the new one is for {}, or for another cluster", new.identity()),
+            Ok(new) => warn!(
+                "keeping the old credential: the new one is for {}, or for another cluster",
+                new.identity()
+            ),
             Err(error) => warn!("keeping the old credential: {error}"),
         }
     }
@@ -234,13 +255,23 @@ struct Ending {
 impl Ending {
     fn new() -> Result<Self, DaemonError> {
         let (report, reports) = mpsc::unbounded_channel();
-        Ok(Self { signals: [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?], report, reports })
+        Ok(Self {
+            signals: [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?],
+            report,
+            reports,
+        })
     }
 
-    fn spawn(&self, name: &str, run: impl FnOnce() -> Result<(), DaemonError> + Send + 'static) -> Result<(), DaemonError> {
+    fn spawn(
+        &self,
+        name: &str,
+        run: impl FnOnce() -> Result<(), DaemonError> + Send + 'static,
+    ) -> Result<(), DaemonError> {
         let (report, panicked) = (self.report.clone(), DaemonError::Panicked(name.to_owned()));
         let thread = thread::Builder::new().name(name.to_owned());
-        thread.spawn(move || report.send(panic::catch_unwind(panic::AssertUnwindSafe(run)).unwrap_or(Err(panicked))))?;
+        thread.spawn(move || {
+            report.send(panic::catch_unwind(panic::AssertUnwindSafe(run)).unwrap_or(Err(panicked)))
+        })?;
         Ok(())
     }
 

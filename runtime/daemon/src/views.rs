@@ -65,8 +65,8 @@ impl Directory for Views {
         self.latest()?.member(node)?.address.parse().ok()
     }
 
-    fn is_revoked(&self, _identity: &Identity) -> bool {
-        false
+    fn is_revoked(&self, identity: &Identity) -> bool {
+        self.latest().is_some_and(|view| view.is_revoked(&identity.holder(), identity.serial.0))
     }
 }
 
@@ -74,6 +74,7 @@ impl Subscription {
     /// The latest view, if there may be a newer one than at the last call. Otherwise it costs one load.
     pub fn changed(&self) -> Option<Arc<View>> {
         let changed = &self.subscriber.changed;
-        (changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel)).then(|| self.views.latest())?
+        (changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel))
+            .then(|| self.views.latest())?
     }
 }

@@ -41,8 +41,8 @@ pub enum Proof {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Enrolled {
     pub grant: Grant,
-    /// Some nodes, by name, through which to join.
-    pub contacts: Vec<(String, SocketAddr)>,
+    /// Some nodes through which to join.
+    pub contacts: Vec<SocketAddr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub enum Refusal {
     NotReady,
     #[error(transparent)]
     Token(#[from] TokenError),
+    #[error("the name was revoked after the token was made\n  next:  paddock token create")]
+    Revoked,
     #[error("the token is for {0} only")]
     OtherName(String),
     #[error(
@@ -84,7 +86,7 @@ struct Question {
 }
 
 /// Returns the credential, and nodes through which to join.
-pub fn enrol(token: &Token, name: &str) -> Result<(Credential, Vec<(String, SocketAddr)>), EnrolError> {
+pub fn enrol(token: &Token, name: &str) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     let config = pinned_client_config(token.authority);
     ask(token.invitation.issuer, config, ENROL, Some((token.clone(), name.to_owned())))
 }
@@ -99,7 +101,7 @@ fn ask(
     mut config: ClientConfig,
     protocol: &[u8],
     token: Option<(Token, String)>,
-) -> Result<(Credential, Vec<(String, SocketAddr)>), EnrolError> {
+) -> Result<(Credential, Vec<SocketAddr>), EnrolError> {
     config.alpn_protocols = vec![protocol.to_vec()];
     let application = Application::new()?;
     let question = Question { token, public_key: application.public_key() };

@@ -7,6 +7,8 @@ use bytes::{Buf, Bytes};
 
 use crate::LinkError;
 
+/// A peer that begins a longer frame is cut off.
+pub const MAX_FRAME_BYTES: usize = 2 << 20;
 const LENGTH_BYTES: usize = 4;
 /// A payload of a TLS record's size or more is encrypted from where it lies. A smaller one is copied,
 /// so that it shares a record with its neighbours.
@@ -82,15 +84,19 @@ impl Outbox {
 /// Puts frames together again, however TLS has cut them up.
 ///
 /// Each frame gets an allocation of its own, so a block that is kept for long pins nothing else.
+#[derive(Default)]
 pub(crate) struct Inbox {
-    max_frame_bytes: usize,
     length: [u8; LENGTH_BYTES],
     length_filled: usize,
     frame: Vec<u8>,
 }
 
 impl Inbox {
-    pub(crate) fn push(&mut self, mut bytes: &[u8], mut deliver: impl FnMut(Bytes)) -> Result<(), LinkError> {
+    pub(crate) fn push(
+        &mut self,
+        mut bytes: &[u8],
+        mut deliver: impl FnMut(Bytes) -> Result<(), LinkError>,
+    ) -> Result<(), LinkError> {
         while !bytes.is_empty() {
             let count = bytes.len().min(LENGTH_BYTES - self.length_filled);
             bytes.copy_to_slice(&mut self.length[self.length_filled..][..count]);
@@ -99,8 +105,8 @@ impl Inbox {
                 break;
             }
             let length = u32::from_le_bytes(self.length) as usize;
-            if length > self.max_frame_bytes {
-                return Err(LinkError::FrameTooLong { length, limit: self.max_frame_bytes });
+            if length > MAX_FRAME_BYTES {
+                return Err(LinkError::FrameTooLong { length });
             }
             let missing = length - self.frame.len();
             let (part, rest) = bytes.split_at(bytes.len().min(missing));
@@ -109,7 +115,7 @@ impl Inbox {
             bytes = rest;
             if self.frame.len() == length {
                 self.length_filled = 0;
-                deliver(mem::take(&mut self.frame).into());
+                deliver(mem::take(&mut self.frame).into())?;
             }
         }
         Ok(())
@@ -125,11 +131,15 @@ mod tests {
         let sizes = [0, 1, 3, 4096, COPY_BELOW_BYTES, 0, 300_000, 5, COPY_BELOW_BYTES - 1];
         let payloads = || (0u8..).zip(sizes.repeat(3)).map(|(fill, size)| Bytes::from(vec![fill; size]));
         for cut in [1, 3, 4, 5, 4099, usize::MAX] {
-            let (mut outbox, mut inbox, mut received) = (Outbox::default(), Inbox::new(300_000), Vec::new());
+            let (mut outbox, mut inbox, mut received) = (Outbox::default(), Inbox::default(), Vec::new());
             payloads().for_each(|payload| outbox.push(|_| payload));
             while outbox.len() > 0 {
                 let count = outbox.front().len().min(cut);
-                inbox.push(&outbox.front()[..count], |frame| received.push(frame)).unwrap();
+                let keep = |frame| {
+                    received.push(frame);
+                    Ok(())
+                };
+                inbox.push(&outbox.front()[..count], keep).unwrap();
                 outbox.advance(count);
             }
             assert!(received.into_iter().eq(payloads()), "cut every {cut} bytes");
@@ -138,9 +148,9 @@ mod tests {
 
     #[test]
     fn a_huge_length_is_refused_before_any_memory_is_set_aside() {
-        let mut inbox = Inbox::new(1000);
-        let refusal = inbox.push(&1001u32.to_le_bytes(), |_| panic!("no frame is complete"));
-        assert!(matches!(refusal, Err(LinkError::FrameTooLong { length: 1001, limit: 1000 })));
+        let mut inbox = Inbox::default();
+        let refusal = inbox.push(&u32::MAX.to_le_bytes(), |_| panic!("no frame is complete"));
+        assert!(matches!(refusal, Err(LinkError::FrameTooLong { .. })));
         assert_eq!(inbox.frame.capacity(), 0);
     }
 }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use paddock_types::Peer;
-
 const MIB: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,19 +27,11 @@ impl Lane {
         }
     }
 
-    pub fn max_frame_bytes(self, from: Peer) -> usize {
-        match (self, from) {
-            // A snapshot of the cluster's state is one frame.
-            (Self::Control, Peer::Node(_)) => 256 * MIB,
-            _ => 2 * MIB,
-        }
-    }
-
     /// A link with more than this waiting to be sent is given up.
     pub(crate) fn max_queued_bytes(self) -> usize {
         match self {
-            Self::Control => 256 * MIB,
-            Self::Pulse => MIB,
+            Self::Control => 64 * MIB,
+            Self::Pulse => 4 * MIB,
             Self::Data => 128 * MIB,
         }
     }

@@ -18,6 +18,7 @@ mod session;
 mod socket;
 
 pub use endpoint::{Directory, Endpoint};
+pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::LinkError;
 pub use links::{LinkEvent, LinkId, Links};

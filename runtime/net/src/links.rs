@@ -107,7 +107,12 @@ impl Links {
 
     /// Queues a frame on the link on which the peer was last heard, whichever side dialed it.
     /// Without such a link, a node is dialed at `address`, and a gateway cannot be reached.
-    pub fn tell(&mut self, to: Peer, address: Option<SocketAddr>, encode: impl FnOnce(&mut Vec<u8>) -> Bytes) {
+    pub fn tell(
+        &mut self,
+        to: Peer,
+        address: Option<SocketAddr>,
+        encode: impl FnOnce(&mut Vec<u8>) -> Bytes,
+    ) {
         let link = match (self.last_heard_on.get(&to), to) {
             (Some(&link), _) => link,
             (None, Peer::Node(node)) => self.link_to(Target::Node(node), address),
@@ -277,7 +282,9 @@ impl Links {
         match &mut entry.phase {
             Phase::Waiting => return self.start_connecting(id),
             Phase::Connecting(_) | Phase::Handshaking(_) => return Err(LinkError::Silent),
-            Phase::Open { .. } if entry.idle_for >= self.idle_limit && matches!(entry.side, Side::Dialed(_)) => {
+            Phase::Open { .. }
+                if entry.idle_for >= self.idle_limit && matches!(entry.side, Side::Dialed(_)) =>
+            {
                 self.remove(id);
             }
             Phase::Open { link, .. } => {
@@ -297,7 +304,9 @@ impl Links {
         }
         self.revocations = revocations;
         let revoked = |id: LinkId, entry: &Entry| match &entry.phase {
-            Phase::Open { identity, .. } if self.endpoint.directory().is_revoked(identity) => Some((id, identity.clone())),
+            Phase::Open { identity, .. } if self.endpoint.directory().is_revoked(identity) => {
+                Some((id, identity.clone()))
+            }
             _ => None,
         };
         for (id, peer) in
@@ -369,4 +378,3 @@ impl Links {
         self.registry.register(socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 }
-

@@ -175,8 +175,11 @@ async fn shake_hands(
     }
     let identity = session.peer()?;
     let peer = identity.peer().ok_or(LinkError::Anonymous)?;
-    let (mut inbox, mut early) = (Inbox::new(lane.max_frame_bytes(peer)), Vec::new());
-    inbox.push(&plain, |frame| early.push(frame))?;
+    let (mut inbox, mut early) = (Inbox::default(), Vec::new());
+    inbox.push(&plain, |frame| {
+        early.push(frame);
+        Ok(())
+    })?;
     socket::tune(&(&stream).into(), lane)?;
     let link = Link::new(mio::net::TcpStream::from_std(stream.into_std()?), session, inbox);
     Ok(Accepted { link, identity, peer, early })

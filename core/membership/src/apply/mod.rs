@@ -119,7 +119,10 @@ impl Change<'_> {
             Command::PauseRecovery(paused) => self.state.settings.recovery.paused = paused,
             Command::CapRecovery(cap) => self.state.settings.recovery.cap_bytes_per_second = cap,
             Command::AcceptLoss { ref slots } => self.accept_loss(slots)?,
-            Command::Revoke(serial) => drop(self.state.revoked.insert(serial)),
+            Command::Revoke { ref holder, through } => {
+                let highest = self.state.revoked.entry(holder.clone()).or_default();
+                *highest = through.max(*highest);
+            }
             Command::BeginMaintenance { ref nodes, lasts, grace } => self.reserve(nodes, lasts, grace)?,
             Command::EndMaintenance { ref nodes } => self.release(nodes)?,
         }

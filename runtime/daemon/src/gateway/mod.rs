@@ -1,8 +1,30 @@
 //! The threads that serve disks over NBD.
 
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::time::Instant;
 
-use crate::{DaemonError, GatewayConfig, Handle};
+use serde::{Deserialize, Serialize};
+
+use crate::{DaemonError, Handle};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayConfig {
+    pub socket: Option<PathBuf>,
+    pub listen: Option<SocketAddr>,
+    pub workers: Option<NonZeroUsize>,
+    pub tls: Option<NbdTls>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NbdTls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    pub client_authority: PathBuf,
+}
 
 pub(crate) struct Gateways;
 

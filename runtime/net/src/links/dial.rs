@@ -119,7 +119,9 @@ impl Links {
 
     fn address_of(&self, target: Target) -> Option<SocketAddr> {
         match target {
-            Target::Node(node) => self.routes[&target].address.or_else(|| self.endpoint.directory().address(node)),
+            Target::Node(node) => {
+                self.routes[&target].address.or_else(|| self.endpoint.directory().address(node))
+            }
             Target::Whoever(address) => Some(address),
         }
     }

@@ -41,7 +41,11 @@ pub(super) enum Phase {
     Waiting,
     Connecting(TcpStream),
     Handshaking(Link),
-    Open { link: Link, identity: Identity, peer: Peer },
+    Open {
+        link: Link,
+        identity: Identity,
+        peer: Peer,
+    },
 }
 
 impl Entry {
