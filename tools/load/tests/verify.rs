@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use paddock_load::verify::{self, Verdict};
-use paddock_load::{Anomaly, Client, Disks, Pace, Uri, Workload};
+use paddock_load::{Anomaly, Client, Disks, Mix, Pace, Uri, Workload};
 use tempfile::TempDir;
 
 const EXPORT_BYTES: u64 = 4 << 20;
@@ -80,7 +80,8 @@ fn a_load_rides_out_a_restart_and_counts_it_as_a_stall() {
     let mut disks = Disks::blank([server.uri()]);
     disks.options.reconnect = true;
     disks.options.overlap = false;
-    let load = disks.start(&Workload { pace: Pace::PerSecond(2000.0), ..Workload::default() }).unwrap();
+    let mix = Mix { zeroes: 5, ..Mix::default() };
+    let load = disks.start(&Workload { pace: Pace::PerSecond(2000.0), mix, ..Workload::default() }).unwrap();
     wait_until(|| load.report().writes > 100);
 
     server.kill();
@@ -185,7 +186,7 @@ impl Server {
             }
         });
         let uri = Uri::unix(self.path("proxy"), "").to_string();
-        let options = "--yes --duration 500ms --rate 2000 --span 2M --sizes 512,4K:8,16K --zeroes 5";
+        let options = "--yes --duration 500ms --rate 2000 --span 2M --sizes 512,4K:8,16K";
         let words = ["verify", &uri].into_iter().chain(options.split(' '));
         verify::run(&CommandLine::parse_from(words).args).unwrap()
     }
