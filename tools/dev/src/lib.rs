@@ -15,12 +15,16 @@
 
 mod cluster;
 mod error;
+mod limp;
 mod manifest;
+mod partition;
 mod process;
 mod provision;
 mod subnet;
 
 pub use cluster::{Cluster, Lifetime};
 pub use error::Error;
+pub use limp::Limp;
 pub use manifest::{Gateway, Manifest, Node, Process};
+pub use partition::{Partition, PartitionError};
 pub use provision::Options;

@@ -1,0 +1,43 @@
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+use paddock_load::Report;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("refused to overwrite the exports without confirmation\n  next:  add --yes if their data may go")]
+    NotConfirmed,
+    #[error("interrupted")]
+    Interrupted,
+    #[error("cannot {verb} {}: {source}", .path.display())]
+    File { verb: &'static str, path: PathBuf, source: io::Error },
+    #[error("cannot run {program}: {source}\n  next:  see docs/benchmarks.md for the packages to install")]
+    Launch { program: String, source: io::Error },
+    #[error("`{command}` failed ({status})\n  cause: {complaint}")]
+    Command { command: String, status: ExitStatus, complaint: String },
+    #[error("cannot understand what `{command}` printed: {source}")]
+    Output { command: String, source: serde_json::Error },
+    #[error("cannot read the metrics at {url}: {source}")]
+    Metrics { url: String, source: minreq::Error },
+    #[error("gave up waiting until {0}")]
+    TimedOut(&'static str),
+    #[error("the cluster names no leader")]
+    NoLeader,
+    #[error("the load failed while {phase}: {report}")]
+    Load { phase: &'static str, report: Box<Report> },
+    #[error("cannot handle or send a signal: {0}")]
+    Signal(#[source] io::Error),
+    #[error("{source}\n  logs:  {}", .logs.display())]
+    WithLogs { source: Box<Error>, logs: PathBuf },
+    #[error(transparent)]
+    Start(#[from] paddock_load::StartError),
+    #[error(transparent)]
+    Cluster(#[from] paddock_dev::Error),
+    #[error(transparent)]
+    Partition(#[from] paddock_dev::PartitionError),
+}
+
+pub(crate) fn cannot(verb: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |source| Error::File { verb, path: path.to_owned(), source }
+}

@@ -1,0 +1,161 @@
+//! The systems under test. Each lives in a scratch folder, on loopback, until it is dropped.
+
+mod ceph;
+mod floor;
+mod paddock;
+pub(crate) mod process;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+
+use paddock_load::Uri;
+use serde::Serialize;
+
+pub(crate) use self::ceph::Ceph;
+pub(crate) use self::floor::Floor;
+pub(crate) use self::paddock::Paddock;
+use crate::error::{Error, cannot};
+
+pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
+pub(crate) const OBJECT_BYTES: u64 = 4 << 20;
+
+/// Serves disks over NBD.
+pub(crate) trait System: Sync {
+    fn create_disks(&mut self) -> Result<Vec<Uri>, Error>;
+
+    /// Every process that is running.
+    fn members(&self) -> Result<Vec<Member>, Error>;
+}
+
+/// Keeps three copies in three zones.
+pub(crate) trait Replicated: System {
+    fn apply(&self, action: Action, members: &[Member]) -> Result<(), Error>;
+
+    /// Waits until everything has three good copies in the right place.
+    fn settle(&self) -> Result<(), Error>;
+
+    /// What each node has counted since it started, by its process id.
+    fn copied(&self) -> Result<BTreeMap<i32, Copied>, Error>;
+
+    /// How many copies of these blocks belong on these nodes.
+    fn copies_on(&self, nodes: &[Member], blocks: &BTreeSet<Block>) -> Result<u64, Error>;
+
+    fn as_paddock(&self) -> Option<&Paddock> {
+        None
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Member {
+    pub(crate) name: String,
+    pub(crate) pid: i32,
+    pub(crate) address: Ipv4Addr,
+    pub(crate) role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Node { zone: String },
+    Gateway,
+    Monitor,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action {
+    Stop,
+    Kill,
+    Start,
+    Pause,
+    Resume,
+}
+
+/// A 4 KiB block of the disk with this number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Block {
+    pub(crate) disk: usize,
+    pub(crate) offset: u64,
+}
+
+/// Bytes that went from node to node.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub(crate) struct Copied {
+    /// To nodes that missed writes, by catch-up or repair.
+    pub(crate) catch_up_bytes: u64,
+    /// To new holders.
+    pub(crate) moved_bytes: u64,
+}
+
+/// The size of a system and of its disks.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Shape {
+    pub(crate) nodes: usize,
+    pub(crate) zones: usize,
+    pub(crate) gateways: usize,
+    pub(crate) disks: usize,
+    pub(crate) disk_bytes: u64,
+}
+
+/// Where a benchmark sets its systems up.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Site {
+    /// Keep the data in a scratch folder under this one. The default is in memory
+    #[arg(long, default_value = "/dev/shm", value_name = "FOLDER")]
+    dir: PathBuf,
+    /// The build of Paddock to measure [default: this one]
+    #[arg(long, value_name = "PATH")]
+    program: Option<PathBuf>,
+}
+
+impl Site {
+    /// Runs `work` in a scratch folder. If it fails, the logs in that folder are kept.
+    pub(crate) fn with_scratch<T>(&self, work: impl FnOnce(&Path) -> Result<T, Error>) -> Result<T, Error> {
+        let scratch = tempfile::Builder::new().prefix("paddock-bench-").tempdir_in(&self.dir);
+        let scratch = scratch.map_err(cannot("create a folder in", &self.dir))?;
+        work(scratch.path()).map_err(|error| match error {
+            Error::Interrupted => error,
+            _ => {
+                let logs = scratch.keep();
+                remove_all_but_logs(&logs);
+                Error::WithLogs { source: error.into(), logs }
+            }
+        })
+    }
+
+    pub(crate) fn program(&self) -> Result<PathBuf, Error> {
+        let this = || std::env::current_exe().map_err(cannot("find", Path::new("this program")));
+        self.program.clone().map_or_else(this, Ok)
+    }
+}
+
+/// As far as it can: the error that led here matters more than any on the way.
+fn remove_all_but_logs(folder: &Path) {
+    for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.is_dir() && !path.is_symlink() {
+            remove_all_but_logs(&path);
+            let _ = fs::remove_dir(path);
+        } else if !path.to_string_lossy().ends_with("log") {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+fn disk_name(number: usize) -> String {
+    format!("vm-{}", number + 1)
+}
+
+/// Maps `items` on a few threads, since each mostly waits for a command. The order is kept.
+fn in_parallel<T: Sync, R: Send>(
+    items: &[T],
+    work: impl Fn(&T) -> Result<R, Error> + Sync,
+) -> Result<Vec<R>, Error> {
+    std::thread::scope(|scope| {
+        let work = &work;
+        let spawn =
+            |part| scope.spawn(move || <[T]>::iter(part).map(work).collect::<Result<Vec<R>, Error>>());
+        let threads: Vec<_> = items.chunks(items.len().div_ceil(16).max(1)).map(spawn).collect();
+        let parts = threads.into_iter().map(|thread| thread.join().expect("no command's thread panics"));
+        Ok(parts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
+    })
+}

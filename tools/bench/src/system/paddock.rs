@@ -1,0 +1,175 @@
+//! Paddock with its defaults, as a development cluster, driven by the commands an operator would use.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_load::Uri;
+use serde::Deserialize;
+
+use super::{
+    Action, Block, Copied, Member, OBJECT_BYTES, Replicated, Role, Shape, System, disk_name, in_parallel,
+    process,
+};
+use crate::{Error, interrupt};
+
+/// Objects this far apart share a slot, within each [`STRIPE_SET_BYTES`] of a disk.
+const STRIPE_BYTES: u64 = 16 * OBJECT_BYTES;
+const STRIPE_SET_BYTES: u64 = 64 << 30;
+
+pub(crate) struct Paddock {
+    cluster: Cluster,
+    program: PathBuf,
+    shape: Shape,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    leader: Option<String>,
+    nodes: NodeCounts,
+}
+
+#[derive(Deserialize)]
+struct NodeCounts {
+    up: usize,
+    out: usize,
+}
+
+#[derive(Deserialize)]
+struct Location {
+    holders: Vec<String>,
+}
+
+impl Paddock {
+    pub(crate) fn up(dir: &Path, program: PathBuf, shape: Shape) -> Result<Self, Error> {
+        let Shape { nodes, zones, gateways, .. } = shape;
+        let options = Options { nodes, zones, gateways, ..Options::default() };
+        Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })
+    }
+
+    pub(crate) fn leader(&self) -> Result<Member, Error> {
+        let leader = self.status()?.leader;
+        self.members()?
+            .into_iter()
+            .find(|member| Some(&member.name) == leader.as_ref())
+            .ok_or(Error::NoLeader)
+    }
+
+    /// Returns once they are all members.
+    pub(crate) fn add(&self, nodes: usize) -> Result<(), Error> {
+        let goal = self.status()?.nodes.up + nodes;
+        self.cluster.add(nodes)?;
+        interrupt::until("the new nodes have joined", || Ok(self.status()?.nodes.up >= goal))
+    }
+
+    /// Kills a node, and returns once the cluster has given it up.
+    pub(crate) fn lose(&self, node: &Member) -> Result<(), Error> {
+        let out = self.status()?.nodes.out;
+        self.run("settings --grace 1s")?;
+        self.cluster.kill(&[&node.name])?;
+        interrupt::until("the lost node is Out", || Ok(self.status()?.nodes.out > out))?;
+        self.run(&format!("settings --grace {}s", Options::default().grace.as_secs()))
+    }
+
+    /// Reboots every node, wave by wave.
+    pub(crate) fn roll(&self) -> Result<(), Error> {
+        let reboot = r#""$PADDOCK" dev stop --dir "$DIR" {} && "$PADDOCK" dev start --dir "$DIR" {}"#;
+        let mut command = self.command("maintenance roll --exec");
+        command.arg(reboot).env("PADDOCK", &self.program).env("DIR", self.cluster.dir());
+        process::run(&mut command).map(drop)
+    }
+
+    fn status(&self) -> Result<Status, Error> {
+        process::json(&mut self.command("--json status"))
+    }
+
+    fn run(&self, line: &str) -> Result<(), Error> {
+        process::run(&mut self.command(line)).map(drop)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.args(line.split(' ')).env("PADDOCK_CONFIG", self.cluster.admin_config());
+        command
+    }
+}
+
+impl System for Paddock {
+    fn create_disks(&mut self) -> Result<Vec<Uri>, Error> {
+        let names: Vec<_> = (0..self.shape.disks).map(disk_name).collect();
+        in_parallel(&names, |name| self.run(&format!("disk create {name} {}", self.shape.disk_bytes)))?;
+        let gateways = self.cluster.manifest()?.gateways;
+        Ok(gateways
+            .iter()
+            .cycle()
+            .zip(names)
+            .map(|(gateway, name)| Uri::unix(&gateway.socket, name))
+            .collect())
+    }
+
+    fn members(&self) -> Result<Vec<Member>, Error> {
+        let manifest = self.cluster.manifest()?;
+        let member =
+            |Process { name, pid, address, .. }, role| Some(Member { name, pid: pid?, address, role });
+        let nodes =
+            manifest.nodes.into_iter().map(|node| member(node.process, Role::Node { zone: node.zone }));
+        let gateways = manifest.gateways.into_iter().map(|gateway| member(gateway, Role::Gateway));
+        Ok(nodes.chain(gateways).flatten().collect())
+    }
+}
+
+impl Replicated for Paddock {
+    fn apply(&self, action: Action, members: &[Member]) -> Result<(), Error> {
+        let names: Vec<_> = members.iter().map(|member| &member.name).collect();
+        Ok(match action {
+            Action::Stop => self.cluster.stop(&names),
+            Action::Kill => self.cluster.kill(&names),
+            Action::Start => self.cluster.start(&names),
+            Action::Pause => self.cluster.pause(&names),
+            Action::Resume => self.cluster.resume(&names),
+        }?)
+    }
+
+    fn settle(&self) -> Result<(), Error> {
+        self.run(&format!("wait --timeout {}s", interrupt::PATIENCE.as_secs()))
+    }
+
+    fn copied(&self) -> Result<BTreeMap<i32, Copied>, Error> {
+        let nodes = self.cluster.manifest()?.nodes.into_iter().map(|node| node.process);
+        nodes
+            .filter_map(|node| Some((node.pid?, node.metrics)))
+            .map(|(pid, url)| Ok((pid, scrape(url)?)))
+            .collect()
+    }
+
+    fn copies_on(&self, nodes: &[Member], blocks: &BTreeSet<Block>) -> Result<u64, Error> {
+        let mut by_slot = BTreeMap::<Block, u64>::new();
+        for &Block { disk, offset } in blocks {
+            let first_in_slot =
+                offset - offset % STRIPE_SET_BYTES + offset % STRIPE_BYTES - offset % OBJECT_BYTES;
+            *by_slot.entry(Block { disk, offset: first_in_slot }).or_default() += 1;
+        }
+        let copies = in_parallel(&Vec::from_iter(by_slot), |&(Block { disk, offset }, blocks)| {
+            let line = format!("--json disk locate {} {offset}", disk_name(disk));
+            let Location { holders } = process::json(&mut self.command(&line))?;
+            Ok(blocks * nodes.iter().filter(|node| holders.contains(&node.name)).count() as u64)
+        })?;
+        Ok(copies.iter().sum())
+    }
+
+    fn as_paddock(&self) -> Option<&Paddock> {
+        Some(self)
+    }
+}
+
+fn scrape(url: String) -> Result<Copied, Error> {
+    let page = minreq::get(&url).with_timeout(30).send().map_err(|source| Error::Metrics { url, source })?;
+    let page = String::from_utf8_lossy(page.as_bytes());
+    let received = |reason| {
+        let name = format!(r#"paddock_merge_received_bytes_total{{reason="{reason}"}} "#);
+        let value = page.lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok());
+        value.unwrap_or_else(|| panic!("every node counts {name}"))
+    };
+    Ok(Copied { catch_up_bytes: received("catch_up") + received("repair"), moved_bytes: received("move") })
+}

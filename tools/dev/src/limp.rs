@@ -1,0 +1,46 @@
+//! Makes processes limp: alive enough to be missed by nobody, and too slow to be of use.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+/// The processes are paused for nine tenths of every period until this is dropped.
+#[derive(Debug)]
+pub struct Limp {
+    stop: Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Limp {
+    pub fn start(pids: impl IntoIterator<Item = i32>, period: Duration) -> io::Result<Self> {
+        let open = |pid| {
+            Ok(pidfd_open(Pid::from_raw(pid).ok_or(io::ErrorKind::InvalidInput)?, PidfdFlags::empty())?)
+        };
+        let processes = pids.into_iter().map(open).collect::<io::Result<Vec<OwnedFd>>>()?;
+        let (stop, stopped) = mpsc::channel();
+        let thread = thread::spawn(move || {
+            // A process that has ended no longer limps.
+            let send = |signal| processes.iter().for_each(|process| _ = pidfd_send_signal(process, signal));
+            let lasts = |span| stopped.recv_timeout(span) == Err(RecvTimeoutError::Timeout);
+            for (signal, tenths) in [(Signal::STOP, 9), (Signal::CONT, 1)].into_iter().cycle() {
+                send(signal);
+                if !lasts(period * tenths / 10) {
+                    return send(Signal::CONT);
+                }
+            }
+        });
+        Ok(Self { stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for Limp {
+    fn drop(&mut self) {
+        // These fail only if the thread has panicked, which has been reported.
+        let _ = self.stop.send(());
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
