@@ -1,5 +1,6 @@
 //! Disks are cut into objects, and objects into blocks.
 
+use std::iter;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,19 @@ impl BlockRange {
         let range = Self { start, end };
         assert!(range.is_valid(), "{range:?} is not part of an object");
         range
+    }
+
+    /// The fewest ranges, of at most `longest` blocks each, that cover exactly these ascending blocks.
+    pub fn covering(blocks: impl Iterator<Item = u16>, longest: u16) -> impl Iterator<Item = Self> {
+        let mut blocks = blocks.peekable();
+        iter::from_fn(move || {
+            let start = blocks.next()?;
+            let mut end = start + 1;
+            while end - start < longest && blocks.next_if_eq(&end).is_some() {
+                end += 1;
+            }
+            Some(Self::new(start, end))
+        })
     }
 
     /// Whether the range is a non-empty part of an object. One from the network need not be.

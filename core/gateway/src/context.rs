@@ -1,0 +1,33 @@
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use paddock_membership::{Event, View};
+use paddock_types::{Generation, Stamp, Time};
+
+use crate::{Output, Tuning};
+
+/// What every part of the gateway needs in order to act: the time, the view, and a way out.
+#[derive(Debug)]
+pub(crate) struct Context {
+    pub now: Time,
+    pub view: Arc<View>,
+    pub tuning: Tuning,
+    pub out: VecDeque<Output>,
+    /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
+    sequence: u64,
+}
+
+impl Context {
+    pub(crate) fn new(view: Arc<View>, tuning: Tuning) -> Self {
+        Self { now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }
+    }
+
+    pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {
+        self.sequence += 1;
+        Stamp { generation, sequence: self.sequence }
+    }
+
+    pub(crate) fn propose(&mut self, event: Event) {
+        self.out.push_back(Output::Propose(event));
+    }
+}

@@ -1,0 +1,338 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::sync::Arc;
+
+use paddock_membership::{Attachment, Disk, Entry, Event, GatewayReport, View};
+use paddock_types::{DiskId, NodeId, Position, Time};
+use paddock_wire::{Answer, Fence, Refusal, Reply, Request, Target};
+
+use crate::attachment::{Attached, Change, Opener};
+use crate::context::Context;
+use crate::guest::GuestRequest;
+use crate::links::Links;
+use crate::operation::{OperationId, Yield};
+use crate::operations::{News, Operations, Owner};
+use crate::sweep::{Sweep, SweepProgress};
+use crate::{ClientId, Export, Io, IoError, OpenError, Outcome, Tuning};
+
+/// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
+/// poll again by its [`deadline`](Self::deadline).
+///
+/// A process may run several, but must always take one disk to the same one: stamps are drawn here.
+#[derive(Debug)]
+pub struct Gateway {
+    me: Attachment,
+    cx: Context,
+    links: Links,
+    operations: Operations,
+    disks: BTreeMap<DiskId, Attached>,
+    /// Each client's disk. A fenced client is no longer here.
+    clients: BTreeMap<ClientId, DiskId>,
+    /// Clients that named a disk which this gateway has not heard of yet.
+    strangers: Vec<(String, Opener)>,
+    requests: BTreeMap<u64, GuestRequest>,
+    sweeps: BTreeMap<OperationId, DiskId>,
+    /// When each disk next needs [`Gateway::tend`].
+    timers: BTreeSet<(Time, DiskId)>,
+    submitted: u64,
+    /// The furthest position that a refusal has named.
+    heard_of: Position,
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Request { to: NodeId, request: Request },
+    Propose(Event),
+    /// A refusal brought these entries; the group layer should apply those that are next.
+    Learn(Vec<Arc<Entry>>),
+    /// `hint` has reached `position`; the group layer should fetch up to there at once.
+    Behind { position: Position, hint: NodeId },
+    Opened { client: ClientId, result: Result<Export, OpenError> },
+    Done { client: ClientId, tag: u64, result: Result<Outcome, IoError> },
+}
+
+impl Gateway {
+    pub fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
+        Self {
+            me,
+            cx: Context::new(view, tuning),
+            links: Links::default(),
+            operations: Operations::default(),
+            disks: BTreeMap::new(),
+            clients: BTreeMap::new(),
+            strangers: Vec::new(),
+            requests: BTreeMap::new(),
+            sweeps: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            submitted: 0,
+            heard_of: Position(0),
+        }
+    }
+
+    /// Attaches the disk, if need be, and answers with [`Output::Opened`].
+    pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
+        self.cx.now = now;
+        self.strangers.push((name.to_owned(), Opener { client, since: now, knocked: None }));
+        self.greet_strangers();
+    }
+
+    /// Answers with [`Output::Done`], even if the client has closed by then.
+    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
+        self.cx.now = now;
+        if let Err(error) = self.start(client, tag, &io) {
+            self.cx.out.push_back(Output::Done { client, tag, result: Err(error) });
+        }
+    }
+
+    /// Also withdraws an open that has not been answered.
+    pub fn close(&mut self, now: Time, client: ClientId) {
+        self.cx.now = now;
+        self.strangers.retain(|(_, opener)| opener.client != client);
+        if let Some(disk) = self.clients.remove(&client)
+            && let Some(attached) = self.disks.get_mut(&disk)
+        {
+            attached.clients.retain(|&other| other != client);
+            attached.openers.retain(|opener| opener.client != client);
+            self.tend(disk);
+        }
+    }
+
+    pub fn install(&mut self, now: Time, view: Arc<View>) {
+        self.cx.now = now;
+        let earlier = mem::replace(&mut self.cx.view, view);
+        assert!(earlier.position() <= self.cx.view.position(), "installed an older view");
+        let new_epoch = earlier.epoch() != self.cx.view.epoch();
+        if new_epoch {
+            self.links.install(&self.cx.view);
+            self.disks.values_mut().flat_map(|disk| &mut disk.sweep).for_each(|sweep| sweep.end_round(&mut self.links));
+        }
+        let concerned = |(&id, attached): (&DiskId, &Attached)| {
+            let steady = attached.generation().is_some() && !(new_epoch && attached.sweep.is_some());
+            (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
+        };
+        for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
+            self.tend(disk);
+        }
+        if new_epoch {
+            self.operations.enter_epoch(&mut self.cx, &mut self.links);
+        }
+        self.greet_strangers();
+    }
+
+    pub fn reply(&mut self, now: Time, from: NodeId, mut reply: Reply) {
+        self.cx.now = now;
+        if let Answer::Refused(Refusal::Stale(entries)) = &mut reply.answer
+            && reply.position > self.cx.view.position()
+        {
+            self.cx.out.extend((!entries.is_empty()).then(|| Output::Learn(mem::take(entries))));
+            if reply.position > self.heard_of {
+                self.heard_of = reply.position;
+                self.cx.out.push_back(Output::Behind { position: reply.position, hint: from });
+            }
+        }
+        let Some(id) = self.links.receive(&self.cx, from, &reply) else { return };
+        match self.sweeps.get(&id).copied() {
+            Some(disk) => {
+                if let Some(sweep) = self.disks.get_mut(&disk).and_then(|attached| attached.sweep.as_mut()) {
+                    sweep.accept(&self.cx, from, reply);
+                }
+                self.tend(disk);
+            }
+            None => self.operations.accept(&mut self.cx, &mut self.links, id, from, reply),
+        }
+    }
+
+    /// Whatever was sent to `node` and not answered is lost.
+    pub fn disconnected(&mut self, now: Time, node: NodeId) {
+        self.cx.now = now;
+        self.links.disconnect(&self.cx, node);
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<Output> {
+        self.cx.now = now;
+        while self.cx.out.is_empty() && self.work() {}
+        self.cx.out.pop_front()
+    }
+
+    pub fn deadline(&self) -> Time {
+        let strangers = self.strangers.iter().map(|(_, opener)| opener.since + self.cx.tuning.patience);
+        let timers = strangers.chain(self.timers.first().map(|&(at, _)| at));
+        timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
+    }
+
+    /// Whether stopping now would leave nothing attached, and no replica uninformed that could be told.
+    pub fn is_idle(&self) -> bool {
+        self.disks.is_empty() && self.links.is_quiet()
+    }
+
+    pub fn report(&self) -> GatewayReport {
+        let hints_owed = self.links.hints_owed(&self.cx.view).try_into().unwrap_or(u32::MAX);
+        GatewayReport { hints_owed, operations: self.submitted - self.requests.len() as u64 }
+    }
+
+    /// Does one thing that is due. Says whether there was one.
+    fn work(&mut self) -> bool {
+        if let Some(news) = self.operations.news.pop_front() {
+            self.hear(news);
+        } else if let Some(id) = self.links.woken.pop() {
+            match self.sweeps.get(&id) {
+                Some(&disk) => self.tend(disk),
+                None => self.operations.wake(&mut self.cx, &mut self.links, id),
+            }
+        } else if !self.operations.run_one(&mut self.cx, &mut self.links) {
+            if self.deadline() > self.cx.now {
+                return false;
+            }
+            self.tick();
+        }
+        true
+    }
+
+    fn tick(&mut self) {
+        self.links.tick(&mut self.cx);
+        self.greet_strangers();
+        while let Some(&(at, disk)) = self.timers.first()
+            && at <= self.cx.now
+        {
+            self.timers.pop_first();
+            self.tend(disk);
+        }
+    }
+
+    fn start(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
+        let disk = self.clients.get(&client).and_then(|&disk| self.cx.view.disk(disk)).ok_or(IoError::Fenced)?;
+        let attached = self.disks.get_mut(&disk.id).ok_or(IoError::Fenced)?;
+        let target = Target::Disk(Fence { disk: disk.id, generation: attached.generation().ok_or(IoError::Fenced)? });
+        let (request, pieces) = GuestRequest::split(client, tag, io, disk.size)?;
+        self.submitted += 1;
+        attached.operations += pieces.len();
+        for (part, piece) in pieces.into_iter().enumerate() {
+            self.operations.start(&self.cx, target, piece, Owner::Guest { request: self.submitted, part });
+        }
+        if request.is_complete() {
+            self.finish(request);
+        } else {
+            self.requests.insert(self.submitted, request);
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, request: GuestRequest) {
+        self.cx.out.push_back(Output::Done { client: request.client, tag: request.tag, result: request.finish() });
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::OutOfSpace(fence) => {
+                if let Some(attached) = self.disks.get_mut(&fence.disk) {
+                    attached.must_renew |= attached.generation() == Some(fence.generation);
+                    self.tend(fence.disk);
+                }
+            }
+            News::Ended { owner, target, result } => {
+                let succeeded = result.is_ok();
+                if let Owner::Guest { request, part } = owner {
+                    self.record(request, part, result);
+                }
+                if let Target::Disk(fence) = target {
+                    self.operation_ended(fence, owner, succeeded);
+                }
+            }
+        }
+    }
+
+    fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) {
+        let request = self.requests.get_mut(&number).expect("a request outlives its pieces");
+        request.record(part, result);
+        if request.is_complete()
+            && let Some(request) = self.requests.remove(&number)
+        {
+            self.finish(request);
+        }
+    }
+
+    fn operation_ended(&mut self, fence: Fence, owner: Owner, succeeded: bool) {
+        let attached = self.disks.get_mut(&fence.disk).expect("a disk is kept until its operations have ended");
+        attached.operations -= 1;
+        if let (Owner::Sweep, Some(sweep)) = (owner, &mut attached.sweep)
+            && sweep.fence == fence
+        {
+            sweep.rewritten(&self.cx, succeeded);
+        }
+        if matches!(owner, Owner::Sweep) || attached.clients.is_empty() {
+            self.tend(fence.disk);
+        }
+    }
+
+    fn greet_strangers(&mut self) {
+        for (name, opener) in mem::take(&mut self.strangers) {
+            if let Some(disk) = self.cx.view.disk_named(&name).map(|disk| disk.id) {
+                self.clients.insert(opener.client, disk);
+                self.disks.entry(disk).or_insert_with(|| Attached::new(name)).openers.push(opener);
+                self.tend(disk);
+            } else if self.cx.now - opener.since >= self.cx.tuning.patience {
+                let result = Err(OpenError::NotFound { name });
+                self.cx.out.push_back(Output::Opened { client: opener.client, result });
+            } else {
+                self.strangers.push((name, opener));
+            }
+        }
+    }
+
+    /// Brings one disk's attachment, operations and sweep into line with the view.
+    fn tend(&mut self, id: DiskId) {
+        let Some(mut attached) = self.disks.remove(&id) else { return };
+        let view = Arc::clone(&self.cx.view);
+        if let Some(change) = attached.observe(self.me, view.disk(id)) {
+            self.end_sweep(&mut attached);
+            let next = match change {
+                Change::Renewed(generation) => Some(Fence { disk: id, generation }),
+                Change::Fenced => None,
+            };
+            for client in attached.clients.extract_if(.., |_| next.is_none()) {
+                self.clients.remove(&client);
+            }
+            self.operations.leave_generation(&self.cx, &mut self.links, id, next);
+        }
+        match view.disk(id) {
+            Some(disk) => {
+                let wakes = [self.sweep(&mut attached, disk), attached.act(&mut self.cx, self.me, disk)];
+                self.timers.extend(wakes.into_iter().flatten().map(|at| (at, id)));
+            }
+            None => self.strangers.extend(attached.openers.drain(..).map(|opener| (attached.name.clone(), opener))),
+        }
+        if attached.is_unused() {
+            self.end_sweep(&mut attached);
+        } else {
+            self.disks.insert(id, attached);
+        }
+    }
+
+    fn sweep(&mut self, attached: &mut Attached, disk: &Disk) -> Option<Time> {
+        let in_use = !attached.clients.is_empty() || !attached.openers.is_empty();
+        if !disk.unswept || attached.generation().is_none() {
+            self.end_sweep(attached);
+            return None;
+        }
+        let sweep = attached.sweep.get_or_insert_with(|| {
+            let id = self.operations.new_id();
+            self.sweeps.insert(id, disk.id);
+            Sweep::new(id, disk)
+        });
+        match in_use.then(|| sweep.advance(&mut self.cx, &mut self.links))? {
+            SweepProgress::Pending(wake_at) => wake_at,
+            SweepProgress::Rewrite(piece) => {
+                attached.operations += 1;
+                self.operations.start(&self.cx, Target::Disk(sweep.fence), piece, Owner::Sweep);
+                None
+            }
+        }
+    }
+
+    fn end_sweep(&mut self, attached: &mut Attached) {
+        if let Some(mut sweep) = attached.sweep.take() {
+            sweep.end_round(&mut self.links);
+            self.sweeps.remove(&sweep.id);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Cuts a guest's request into pieces that each lie within one object, and puts their results together.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex};
+use paddock_wire::MAX_DATA_BLOCKS;
+use smallvec::SmallVec;
+
+use crate::operation::{Piece, Purpose, Yield};
+use crate::{ClientId, Extent, Io, IoError, Outcome};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const MAX_DATA_BYTES: usize = MAX_DATA_BLOCKS as usize * BLOCK_BYTES;
+/// Status takes locks, so one request looks at no more than this, however much it asks for.
+const MAX_STATUS_BYTES: u64 = 64 * OBJECT_BYTES;
+
+static ZEROES: [u8; MAX_DATA_BYTES] = [0; MAX_DATA_BYTES];
+
+/// A guest's request whose pieces are under way.
+#[derive(Debug)]
+pub(crate) struct GuestRequest {
+    pub client: ClientId,
+    pub tag: u64,
+    /// For each piece, which of its bytes the guest asked for, and its result.
+    parts: SmallVec<[Part; 1]>,
+    remaining: usize,
+    outcome: Outcome,
+}
+
+type Part = (Range<usize>, Option<Result<Yield, IoError>>);
+
+impl GuestRequest {
+    pub(crate) fn split(
+        client: ClientId,
+        tag: u64,
+        io: &Io,
+        disk_size: u64,
+    ) -> Result<(Self, SmallVec<[Piece; 1]>), IoError> {
+        let (offset, length, outcome) = match *io {
+            Io::Read { offset, length } => (offset, length.into(), Outcome::Data(SmallVec::new())),
+            Io::Write { offset, ref data } => (offset, data.len() as u64, Outcome::Done),
+            Io::Zero { offset, length } => (offset, length.into(), Outcome::Done),
+            Io::Status { offset, length } => (offset, length.into(), Outcome::Extents(Vec::new())),
+        };
+        let mut end = offset.checked_add(length).filter(|&end| end <= disk_size).ok_or(IoError::OutOfRange)?;
+        if let Io::Status { .. } = io {
+            end = end.min(offset + MAX_STATUS_BYTES);
+        }
+        let (mut pieces, mut parts, mut at) = (SmallVec::new(), SmallVec::<[Part; 1]>::new(), offset);
+        while at < end {
+            let bytes = at..piece_end(io, at, end);
+            let (piece, wanted) = piece(io, offset, bytes.clone());
+            pieces.push(piece);
+            parts.push((wanted, None));
+            at = bytes.end;
+        }
+        Ok((Self { client, tag, remaining: parts.len(), parts, outcome }, pieces))
+    }
+
+    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) {
+        let earlier = self.parts[part].1.replace(result);
+        assert!(earlier.is_none(), "a piece ended twice");
+        self.remaining -= 1;
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.remaining == 0
+    }
+
+    pub(crate) fn finish(mut self) -> Result<Outcome, IoError> {
+        for (wanted, result) in self.parts {
+            match (&mut self.outcome, result.expect("every piece has ended")?) {
+                (Outcome::Data(data), Yield::Blocks(blocks)) => append_data(data, &blocks, &wanted),
+                (Outcome::Extents(extents), Yield::Zeroes(zeroes)) => append_extents(extents, &zeroes, &wanted),
+                (Outcome::Done, Yield::Done) => {}
+                (outcome, result) => unreachable!("{result:?} is no part of {outcome:?}"),
+            }
+        }
+        Ok(self.outcome)
+    }
+}
+
+/// A block that is written in part is a piece of its own, so that only that block is read first.
+fn piece_end(io: &Io, start: u64, end: u64) -> u64 {
+    let (writes, carries_data) = match io {
+        Io::Read { .. } => (false, true),
+        Io::Write { .. } => (true, true),
+        Io::Zero { .. } => (true, false),
+        Io::Status { .. } => (false, false),
+    };
+    let block_start = start - start % BLOCK;
+    let mut limit = ObjectIndex::containing(start).offset() + OBJECT_BYTES;
+    if carries_data {
+        limit = limit.min(block_start + MAX_DATA_BYTES as u64);
+    }
+    if writes && (start != block_start || end - start < BLOCK) {
+        limit = block_start + BLOCK;
+    } else if writes {
+        limit = limit.min(end - end % BLOCK);
+    }
+    limit.min(end)
+}
+
+fn piece(io: &Io, request_offset: u64, bytes: Range<u64>) -> (Piece, Range<usize>) {
+    let small = |n: u64| usize::try_from(n).expect("a request fits in memory");
+    let block = |n: u64| u16::try_from(n).expect("a piece lies within one object");
+    let index = ObjectIndex::containing(bytes.start);
+    let within = bytes.start - index.offset()..bytes.end - index.offset();
+    let range = BlockRange::new(block(within.start / BLOCK), block(within.end.div_ceil(BLOCK)));
+    let (at, length) = (small(bytes.start % BLOCK), small(bytes.end - bytes.start));
+    let whole = length == range.bytes();
+    let purpose = match io {
+        Io::Read { .. } => Purpose::Read,
+        Io::Status { .. } => Purpose::Status,
+        Io::Zero { .. } if whole => Purpose::Zero,
+        Io::Zero { .. } => Purpose::Patch { at, data: Bytes::from_static(&ZEROES[..length]) },
+        Io::Write { data, .. } => {
+            let data = data.slice(small(bytes.start - request_offset)..small(bytes.end - request_offset));
+            if whole { Purpose::Write(data) } else { Purpose::Patch { at, data } }
+        }
+    };
+    (Piece { index, range, purpose }, at..at + length)
+}
+
+/// The part of `part` that lies in `wanted`, counted from the start of `part`.
+fn clip(part: Range<usize>, wanted: &Range<usize>) -> Option<Range<usize>> {
+    let (start, end) = (part.start.max(wanted.start), part.end.min(wanted.end));
+    (start < end).then(|| start - part.start..end - part.start)
+}
+
+fn append_data(out: &mut SmallVec<[Bytes; 1]>, blocks: &Blocks, wanted: &Range<usize>) {
+    let (mut at, mut data_at) = (0, 0);
+    for run in blocks.spans.chunk_by(|a, b| a.version.has_data() == b.version.has_data()) {
+        let length = run.iter().map(|span| usize::from(span.count) * BLOCK_BYTES).sum::<usize>();
+        let has_data = run[0].version.has_data();
+        out.extend(clip(at..at + length, wanted).map(|part| match has_data {
+            true => blocks.data.slice(data_at + part.start..data_at + part.end),
+            false => Bytes::from_static(&ZEROES[part]),
+        }));
+        at += length;
+        data_at += if has_data { length } else { 0 };
+    }
+}
+
+fn append_extents(out: &mut Vec<Extent>, zeroes: &[bool], wanted: &Range<usize>) {
+    for (at, &zero) in (0..).step_by(BLOCK_BYTES).zip(zeroes) {
+        let Some(part) = clip(at..at + BLOCK_BYTES, wanted) else { continue };
+        let length = u32::try_from(part.len()).expect("at most a block");
+        match out.last_mut() {
+            Some(last) if last.zero == zero => last.length += length,
+            _ => out.push(Extent { length, zero }),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What a front end asks of the gateway, and what it gets back.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+/// One opening of a disk. The front end picks these, and never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Export {
+    pub size: u64,
+    pub read_only: bool,
+}
+
+/// Guest I/O, of any alignment. Requests that overlap take effect in the order of their submission.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Io {
+    Read { offset: u64, length: u32 },
+    Write { offset: u64, data: Bytes },
+    Zero { offset: u64, length: u32 },
+    /// Which parts read as zeroes. The answer may cover only the start of the range.
+    Status { offset: u64, length: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The write is durable on a write quorum.
+    Done,
+    /// The bytes read, end to end.
+    Data(SmallVec<[Bytes; 1]>),
+    Extents(Vec<Extent>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub length: u32,
+    /// A read would return zeroes. Otherwise it may or may not.
+    pub zero: bool,
+}
+
+/// A write that fails may still have taken effect, but reads of it will agree with each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IoError {
+    #[error("the request reaches past the end of the disk")]
+    OutOfRange,
+    #[error("the cluster is full")]
+    NoSpace,
+    #[error("the disk is read-only")]
+    ReadOnly,
+    #[error("every copy of a block is damaged")]
+    Damaged,
+    #[error("the disk was taken over by another gateway, or removed")]
+    Fenced,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("there is no disk named {name}; `paddock disk list` shows the disks")]
+    NotFound { name: String },
+    #[error("disk {name} is in use on gateway {holder}; close it there first")]
+    InUse { name: String, holder: String },
+}

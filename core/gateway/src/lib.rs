@@ -1,0 +1,30 @@
+//! The gateway: turns a guest's I/O into quorum reads and writes (R5, R6, R8).
+//!
+//! A disk has one writer, so its gateway orders the writes itself and no replica is a primary. That
+//! is why no I/O ever waits for a failure to be detected: any two holders will do.
+//!
+//! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`), each of which becomes
+//! an `operation`. That takes its block `locks`, draws a stamp, and asks every holder in one `round`,
+//! over the `links`. A read also weighs its answers in a `tally`. Around them, `attachment` takes and
+//! gives back disks, and `sweep` cleans up after an attachment that ended without draining.
+//!
+//! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
+
+mod attachment;
+mod context;
+mod gateway;
+mod guest;
+mod io;
+mod links;
+mod locks;
+mod operation;
+mod operations;
+mod reading;
+mod round;
+mod sweep;
+mod tally;
+mod tuning;
+
+pub use gateway::{Gateway, Output};
+pub use io::{ClientId, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use tuning::Tuning;

@@ -1,0 +1,343 @@
+//! What the gateway knows of each replica: what it owes, how prompt it is, and what it has missed.
+//!
+//! A slow or absent replica never holds up the guest and never grows the gateway's memory. Past a
+//! bound its share of the writes is dropped, and it is later told in which slots to look for them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+use std::time::Duration;
+
+use paddock_membership::View;
+use paddock_types::{Epoch, NodeId, SlotId, Time};
+use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
+
+use crate::Output;
+use crate::context::Context;
+use crate::operation::OperationId;
+
+/// What a request costs beyond its data, so that small ones fill a window too.
+const REQUEST_BYTES: usize = 512;
+/// A node that was late once is likely to be late again, for a few times as long.
+const AVOID_FACTOR: u32 = 4;
+const HINTS_PER_REQUEST: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    links: BTreeMap<NodeId, Link>,
+    /// Unanswered requests. Ids rise with time, so the oldest comes first.
+    sent: BTreeMap<RequestId, Sent>,
+    next_id: RequestId,
+    /// Every request before this one is known to be overdue.
+    prompt_from: RequestId,
+    latency: Latency,
+    /// Links that need a ping or have hints to deliver.
+    chores: BTreeSet<NodeId>,
+    chores_at: Option<Time>,
+    /// Operations that have a reason to look at their round again.
+    pub woken: Vec<OperationId>,
+}
+
+#[derive(Debug, Default)]
+struct Link {
+    return_epoch: Epoch,
+    unanswered_bytes: usize,
+    /// When it last answered, or was asked something after owing nothing.
+    heard_at: Time,
+    /// It is unreachable or not serving, and gets only pings.
+    down: bool,
+    /// A request is overdue and nothing was answered since.
+    stuck: bool,
+    avoid_until: Time,
+    /// Operations that found the link closed to them.
+    waiting: BTreeSet<OperationId>,
+    hints: BTreeSet<SlotId>,
+    hinted_at: Time,
+    hints_in_flight: usize,
+}
+
+#[derive(Debug)]
+struct Sent {
+    node: NodeId,
+    at: Time,
+    bytes: usize,
+    errand: Errand,
+}
+
+/// Why a request was sent, which decides what its failure means.
+#[derive(Debug)]
+enum Errand {
+    Operation(OperationId),
+    /// A write that was acknowledged without this replica.
+    Straggler(SlotId),
+    Hints(Vec<SlotId>),
+    Ping,
+}
+
+/// How soon a replica is likely to answer, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Promptness {
+    Prompt,
+    Avoided,
+    Stuck,
+    Down,
+}
+
+/// What became of a request, short of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Pending,
+    Overdue,
+    Lost,
+}
+
+impl Links {
+    /// Sends a request for `operation`, unless the link is closed: then `operation` is woken when it opens.
+    pub(crate) fn send(&mut self, cx: &mut Context, node: NodeId, operation: OperationId, ask: Ask) -> Option<RequestId> {
+        let link = self.links.entry(node).or_default();
+        if link.unanswered_bytes > 0 && cx.now - link.heard_at > cx.tuning.silence {
+            link.down = true;
+        }
+        if link.down || link.unanswered_bytes >= cx.tuning.window_bytes {
+            link.waiting.insert(operation);
+            self.add_chore(cx, node);
+            return None;
+        }
+        Some(self.dispatch(cx, node, ask, Errand::Operation(operation)))
+    }
+
+    fn dispatch(&mut self, cx: &mut Context, node: NodeId, ask: Ask, errand: Errand) -> RequestId {
+        let bytes = REQUEST_BYTES
+            + match &ask {
+                Ask::Write { blocks, .. } => blocks.data.len(),
+                Ask::Read { range, with_data: true, .. } => range.bytes(),
+                _ => 0,
+            };
+        let link = self.links.entry(node).or_default();
+        if link.unanswered_bytes == 0 {
+            link.heard_at = cx.now;
+        }
+        link.unanswered_bytes += bytes;
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        self.sent.insert(id, Sent { node, at: cx.now, bytes, errand });
+        let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), ask };
+        cx.out.push_back(Output::Request { to: node, request });
+        id
+    }
+
+    /// Accounts for a reply, and names the operation that it is for.
+    pub(crate) fn receive(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
+        self.sent.get(&reply.id).filter(|sent| sent.node == node)?;
+        let sent = self.take(reply.id)?;
+        let link = self.links.entry(node).or_default();
+        let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
+        // A pause must not teach us that pauses are normal, but a lasting slowdown must.
+        self.latency.observe(took.min(hedge * 2));
+        if took > hedge {
+            link.avoid_until = link.avoid_until.max(cx.now + (took * AVOID_FACTOR).min(cx.tuning.avoid_max));
+        }
+        (link.heard_at, link.stuck) = (cx.now, false);
+        link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
+        if !link.down && link.unanswered_bytes <= cx.tuning.window_bytes / 2 {
+            self.woken.extend(mem::take(&mut link.waiting));
+        }
+        match sent.errand {
+            Errand::Operation(operation) => return Some(operation),
+            errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),
+            _ => {}
+        }
+        None
+    }
+
+    pub(crate) fn disconnect(&mut self, cx: &Context, node: NodeId) {
+        let Some(link) = self.links.get_mut(&node) else { return };
+        // A link that was closed for being idle says nothing about its node.
+        if link.unanswered_bytes > 0 {
+            link.down = true;
+            self.add_chore(cx, node);
+            self.lose_all(cx, node);
+        }
+    }
+
+    /// A node that has returned deserves a fresh start, and catches up without being told where.
+    pub(crate) fn install(&mut self, view: &View) {
+        for (&node, link) in &mut self.links {
+            let return_epoch = view.member(node).map(|member| member.return_epoch).unwrap_or_default();
+            if !view.is_present(node) {
+                link.hints.clear();
+                link.waiting.clear();
+            } else if mem::replace(&mut link.return_epoch, return_epoch) != return_epoch {
+                (link.down, link.stuck, link.heard_at) = (false, false, Time::NEVER);
+            }
+        }
+    }
+
+    pub(crate) fn promptness(&self, now: Time, node: NodeId) -> (Promptness, usize) {
+        let Some(link) = self.links.get(&node) else { return (Promptness::Prompt, 0) };
+        let promptness = match link {
+            Link { down: true, .. } => Promptness::Down,
+            Link { stuck: true, .. } => Promptness::Stuck,
+            _ if now < link.avoid_until => Promptness::Avoided,
+            _ => Promptness::Prompt,
+        };
+        (promptness, link.unanswered_bytes)
+    }
+
+    pub(crate) fn fate(&self, id: RequestId) -> Fate {
+        match self.sent.contains_key(&id) {
+            false => Fate::Lost,
+            true if id < self.prompt_from => Fate::Overdue,
+            true => Fate::Pending,
+        }
+    }
+
+    /// A write to `slot` was acknowledged without `node`. Unless `request` still gets there, the node is told.
+    pub(crate) fn leave_behind(&mut self, cx: &Context, node: NodeId, slot: SlotId, request: Option<RequestId>) {
+        match request.and_then(|id| self.sent.get_mut(&id)) {
+            Some(sent) => sent.errand = Errand::Straggler(slot),
+            None => self.hint(cx, node, [slot]),
+        }
+    }
+
+    pub(crate) fn stop_waiting(&mut self, node: NodeId, operation: OperationId) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.waiting.remove(&operation);
+        }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        let hedge = self.latency.hedge_delay(cx);
+        for (&id, sent) in self.sent.range(self.prompt_from..).take_while(|(_, sent)| sent.at + hedge <= cx.now) {
+            self.prompt_from = RequestId(id.0 + 1);
+            self.links.entry(sent.node).or_default().stuck = true;
+            if let Errand::Operation(operation) = sent.errand {
+                self.woken.push(operation);
+            }
+        }
+        while let Some((&id, sent)) = self.sent.first_key_value()
+            && sent.at + cx.tuning.forget <= cx.now
+        {
+            // Without this, a node that never answers would get a new window's worth every time.
+            let link = self.links.entry(sent.node).or_default();
+            link.down |= link.stuck;
+            self.lose(cx, id);
+        }
+        if self.chores_at.take_if(|at| *at <= cx.now).is_some() {
+            for node in mem::take(&mut self.chores) {
+                self.do_chores(cx, node);
+            }
+        }
+    }
+
+    pub(crate) fn deadline(&self, cx: &Context) -> Time {
+        let overdue = self.sent.range(self.prompt_from..).next().map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
+        let forgotten = self.sent.first_key_value().map(|(_, sent)| sent.at + cx.tuning.forget);
+        [overdue, forgotten, self.chores_at].into_iter().flatten().min().unwrap_or(Time::NEVER)
+    }
+
+    /// How many slots of present nodes may lack a write without their knowing.
+    pub(crate) fn hints_owed(&self, view: &View) -> usize {
+        let told = self.links.values().map(|link| link.hints.len() + link.hints_in_flight).sum::<usize>();
+        let stuck = |sent: &&Sent| self.links[&sent.node].stuck && view.is_present(sent.node);
+        let overdue = self.sent.range(..self.prompt_from).map(|(_, sent)| sent);
+        told + overdue.filter(|sent| matches!(sent.errand, Errand::Straggler(_))).filter(stuck).count()
+    }
+
+    /// Whether every node that is listening has got all that is meant for it.
+    pub(crate) fn is_quiet(&self) -> bool {
+        self.links.values().all(|link| link.down || link.stuck || link.unanswered_bytes == 0 && link.hints.is_empty())
+    }
+
+    fn do_chores(&mut self, cx: &mut Context, node: NodeId) {
+        let link = self.links.entry(node).or_default();
+        if !cx.view.is_present(node) || !link.down && link.hints.is_empty() {
+            return;
+        }
+        let gathered = cx.now - link.hinted_at;
+        // A node that is limping would only fall behind again, and copy the same hot blocks each time.
+        let settled = !link.stuck && link.avoid_until <= cx.now || gathered >= cx.tuning.hint_max;
+        if link.down {
+            self.dispatch(cx, node, Ask::Ping, Errand::Ping);
+        } else if link.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
+            let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| link.hints.pop_first()).collect();
+            link.hints_in_flight = slots.len();
+            self.dispatch(cx, node, Ask::Missed { slots: slots.clone() }, Errand::Hints(slots));
+        } else if link.stuck && link.unanswered_bytes == 0 {
+            self.dispatch(cx, node, Ask::Ping, Errand::Ping);
+        }
+        self.add_chore(cx, node);
+    }
+
+    fn add_chore(&mut self, cx: &Context, node: NodeId) {
+        self.chores.insert(node);
+        self.chores_at.get_or_insert(cx.now + cx.tuning.retry);
+    }
+
+    fn hint(&mut self, cx: &Context, node: NodeId, slots: impl IntoIterator<Item = SlotId>) {
+        if cx.view.is_present(node) {
+            let link = self.links.entry(node).or_default();
+            if link.hints.is_empty() {
+                link.hinted_at = cx.now;
+            }
+            link.hints.extend(slots);
+            self.add_chore(cx, node);
+        }
+    }
+
+    fn lose_all(&mut self, cx: &Context, node: NodeId) {
+        let lost: Vec<_> = self.sent.iter().filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
+        for id in lost {
+            self.lose(cx, id);
+        }
+    }
+
+    fn lose(&mut self, cx: &Context, id: RequestId) {
+        if let Some(sent) = self.take(id) {
+            self.fail(cx, sent.node, sent.errand);
+        }
+    }
+
+    fn take(&mut self, id: RequestId) -> Option<Sent> {
+        let sent = self.sent.remove(&id)?;
+        let link = self.links.entry(sent.node).or_default();
+        link.unanswered_bytes -= sent.bytes;
+        if let Errand::Hints(_) = sent.errand {
+            link.hints_in_flight = 0;
+        }
+        Some(sent)
+    }
+
+    fn fail(&mut self, cx: &Context, node: NodeId, errand: Errand) {
+        match errand {
+            Errand::Operation(operation) => self.woken.push(operation),
+            Errand::Straggler(slot) => self.hint(cx, node, [slot]),
+            Errand::Hints(slots) => self.hint(cx, node, slots),
+            Errand::Ping => {}
+        }
+    }
+}
+
+/// A running estimate of how long replies take, kept the way TCP times its retransmissions.
+#[derive(Debug, Default)]
+struct Latency {
+    mean_nanos: u64,
+    deviation_nanos: u64,
+}
+
+impl Latency {
+    /// Replies come in bursts, so the estimate must remember more than one burst.
+    const MEMORY: u64 = 64;
+
+    fn observe(&mut self, took: Duration) {
+        let nanos = u64::try_from(took.as_nanos()).unwrap_or(u64::MAX);
+        let blend = |old: u64, new: u64| old - old / Self::MEMORY + new / Self::MEMORY;
+        self.deviation_nanos = blend(self.deviation_nanos, nanos.abs_diff(self.mean_nanos));
+        self.mean_nanos = blend(self.mean_nanos, nanos);
+    }
+
+    fn hedge_delay(&self, cx: &Context) -> Duration {
+        // Whole microseconds, as `Time` has: a deadline that rounded down would come before its cause.
+        let usual = Duration::from_micros((self.mean_nanos + 4 * self.deviation_nanos) / 1000);
+        usual.clamp(cx.tuning.hedge_min, cx.tuning.hedge_max)
+    }
+}

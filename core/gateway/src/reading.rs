@@ -1,0 +1,172 @@
+//! A quorum read of one lineage: whom to ask, and when to ask one more (R6).
+//!
+//! It takes data from one holder and versions from a second. A holder that is late is not waited
+//! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
+
+use paddock_membership::MemberState;
+use paddock_types::{BlockRange, NodeId, ObjectIndex};
+use paddock_wire::{Answer, Ask, Reply, Target};
+use smallvec::SmallVec;
+
+use crate::IoError;
+use crate::context::Context;
+use crate::links::{Links, Promptness};
+use crate::round::Round;
+use crate::tally::{Finding, Remedy, Standard, Tally, Verdict};
+
+#[derive(Debug)]
+pub(crate) struct Reading {
+    pub round: Round,
+    question: Question,
+    tally: Tally,
+    asked_for_data: SmallVec<[NodeId; 2]>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Question {
+    pub target: Target,
+    pub index: ObjectIndex,
+    pub range: BlockRange,
+    pub with_data: bool,
+    pub caution: Caution,
+}
+
+/// What to do about a winner of an earlier generation (R8).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Caution {
+    /// Nothing: the disk is swept, or the layer sealed.
+    None,
+    /// Hear from every holder, or else rewrite it.
+    HearAll,
+    Rewrite,
+}
+
+type Holders = SmallVec<[(NodeId, Promptness); 4]>;
+
+impl Reading {
+    pub(crate) fn new(round: Round, question: Question) -> Self {
+        Self { round, question, tally: Tally::default(), asked_for_data: SmallVec::new() }
+    }
+
+    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+        let range = self.question.range;
+        let fits = |answer| match answer {
+            Answer::Blocks(blocks) if blocks.range() == range => Some(blocks),
+            _ => None,
+        };
+        if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
+            self.tally.record(node, blocks);
+        }
+    }
+
+    /// Asks whoever must be asked now. `None` until the read is decided.
+    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<Result<Finding, IoError>> {
+        if !self.round.slot.is_write_quorum(|node| self.tally.has_heard(node)) {
+            self.ask_for_quorum(cx, links);
+            return None;
+        }
+        match self.tally.judge(self.standard()) {
+            Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
+            Verdict::Found(finding) => return Some(Ok(finding)),
+            Verdict::NeedsData(holders) => self.ask_for_data(cx, links, |node| holders.contains(&node)),
+            Verdict::Damaged if self.has_heard_every_copy(cx) => return Some(Err(IoError::Damaged)),
+            Verdict::Damaged => self.ask_for_data(cx, links, |_| false),
+        }
+        None
+    }
+
+    fn standard(&self) -> Standard {
+        let heard_all = || self.round.slot.all_holders().all(|node| self.tally.has_heard(node));
+        let rewrite_before = match (self.question.target, self.question.caution) {
+            (Target::Sealed(_), _) | (_, Caution::None) => None,
+            (_, Caution::HearAll) if heard_all() => None,
+            (Target::Disk(fence), _) => Some(fence.generation),
+        };
+        Standard { slot: self.round.slot, with_data: self.question.with_data, rewrite_before }
+    }
+
+    /// Whether every holder not yet heard is about to answer, which costs less than a rewrite.
+    fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
+        let imminent = |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
+        self.question.caution == Caution::HearAll
+            && finding.remedies.contains(&Remedy::Rewrite)
+            && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
+    }
+
+    fn has_heard_every_copy(&self, cx: &Context) -> bool {
+        let gone = |node| {
+            cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
+                || !cx.view.trusts(node, self.round.slot_id())
+        };
+        self.round.slot.old_holders().into_iter().all(|node| self.tally.has_heard(node) || gone(node))
+    }
+
+    fn ask_for_quorum(&mut self, cx: &mut Context, links: &mut Links) {
+        let hopeful = |reading: &Self, links: &Links, node| {
+            reading.tally.has_heard(node) || reading.round.expects(links, node)
+        };
+        let enough = |reading: &Self, links: &Links| {
+            reading.question.caution != Caution::HearAll
+                && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
+        };
+        if enough(self, links) {
+            return;
+        }
+        for (node, _) in self.best_first(cx, links) {
+            let data_is_coming = self.asked_for_data.iter().any(|&asked| hopeful(self, links, asked));
+            self.ask(cx, links, node, self.question.with_data && !data_is_coming);
+            if enough(self, links) {
+                break;
+            }
+        }
+    }
+
+    /// Gets data on its way from a holder that `has_it`, or else from one that has not answered and may.
+    fn ask_for_data(&mut self, cx: &mut Context, links: &mut Links, has_it: impl Fn(NodeId) -> bool) {
+        let mut holders = self.best_first(cx, links);
+        holders.retain(|&mut (node, _)| has_it(node) || !self.tally.has_heard(node));
+        holders.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
+        let coming = |&(node, _): &(NodeId, _)| self.asked_for_data.contains(&node) && self.round.expects(links, node);
+        if holders.iter().any(coming) {
+            return;
+        }
+        for (node, _) in holders {
+            self.round.reopen(node);
+            if self.ask(cx, links, node, true) {
+                break;
+            }
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, with_data: bool) -> bool {
+        let Question { target, index, range, .. } = self.question;
+        let asked = self.round.ask(cx, links, node, || Ask::Read { target, index, range, with_data });
+        if asked {
+            self.asked_for_data.retain(|earlier| *earlier != node);
+            self.asked_for_data.extend(with_data.then_some(node));
+        }
+        asked
+    }
+
+    /// The holders that can answer a read, those likely to answer soonest first.
+    fn best_first(&self, cx: &Context, links: &Links) -> Holders {
+        let (slot, question) = (self.round.slot, self.question);
+        let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
+        // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
+        for (turn, node) in (question.index.0..).zip(slot.all_holders()) {
+            let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else { continue };
+            if slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id()) {
+                continue;
+            }
+            let (mut promptness, load) = links.promptness(cx.now, node);
+            if member.state == MemberState::CatchingUp {
+                promptness = promptness.max(Promptness::Avoided);
+            }
+            // In a move, the two holders that stay are a write quorum by themselves.
+            let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
+            ranked.push((promptness, role, load, turn % 3, node));
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()
+    }
+}

@@ -1,0 +1,172 @@
+//! One question put to a slot's holders, and who has answered it.
+//!
+//! A round belongs to one epoch. When the next is installed, its operation starts a new round, so a
+//! quorum is never made of answers from different epochs (R5).
+
+use std::time::Duration;
+
+use paddock_membership::Slot;
+use paddock_types::{Epoch, NodeId, SlotId, Time};
+use paddock_wire::{Answer, Ask, Refusal, Reply, RequestId};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::links::{Fate, Links};
+use crate::operation::OperationId;
+
+#[derive(Debug)]
+pub(crate) struct Round {
+    operation: OperationId,
+    epoch: Epoch,
+    slot_id: SlotId,
+    pub slot: Slot,
+    calls: SmallVec<[Call; 4]>,
+}
+
+/// The round's dealings with one holder.
+#[derive(Debug)]
+struct Call {
+    node: NodeId,
+    /// Replies to earlier requests were for another round, or for less than is wanted now.
+    first: Option<RequestId>,
+    state: CallState,
+    tries: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CallState {
+    Unasked,
+    /// The link is closed, and will wake the operation when it opens.
+    Waiting,
+    Asked { request: RequestId, again_at: Time },
+    Refused { full: bool, again_at: Time },
+    Answered,
+}
+
+impl Round {
+    /// `None` if the slot is gone, because what used it was removed.
+    pub(crate) fn new(cx: &Context, operation: OperationId, slot_id: SlotId) -> Option<Self> {
+        let slot = cx.view.slot(slot_id)?;
+        let call = |node| Call { node, first: None, state: CallState::Unasked, tries: 0 };
+        Some(Self { operation, epoch: cx.view.epoch(), slot_id, slot, calls: slot.all_holders().map(call).collect() })
+    }
+
+    pub(crate) fn slot_id(&self) -> SlotId {
+        self.slot_id
+    }
+
+    /// Asks `node`, unless it is absent, has answered, or was asked too recently. Says whether it did.
+    pub(crate) fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, ask: impl FnOnce() -> Ask) -> bool {
+        let operation = self.operation;
+        let call = self.call_mut(node);
+        let due = match call.state {
+            CallState::Unasked | CallState::Waiting => true,
+            CallState::Asked { request, again_at } => again_at <= cx.now || links.fate(request) == Fate::Lost,
+            CallState::Refused { again_at, .. } => again_at <= cx.now,
+            CallState::Answered => false,
+        };
+        if !due || !cx.view.is_present(node) {
+            return false;
+        }
+        let Some(request) = links.send(cx, node, operation, ask()) else {
+            call.state = CallState::Waiting;
+            return false;
+        };
+        call.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, call.tries) };
+        call.first.get_or_insert(request);
+        call.tries += 1;
+        true
+    }
+
+    pub(crate) fn ask_all(&mut self, cx: &mut Context, links: &mut Links, ask: impl Fn() -> Ask) {
+        for node in self.slot.all_holders() {
+            self.ask(cx, links, node, &ask);
+        }
+    }
+
+    /// Lets a holder that has answered be asked something more.
+    pub(crate) fn reopen(&mut self, node: NodeId) {
+        let call = self.call_mut(node);
+        if call.state == CallState::Answered {
+            *call = Call { node, first: None, state: CallState::Unasked, tries: 0 };
+        }
+    }
+
+    /// The reply's answer, if it counts in this round and `fits` the question.
+    pub(crate) fn accept<T>(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        reply: Reply,
+        fits: impl FnOnce(Answer) -> Option<T>,
+    ) -> Option<T> {
+        let call = self.calls.iter_mut().find(|call| call.node == node)?;
+        if call.first.is_none_or(|first| reply.id < first) || call.state == CallState::Answered {
+            return None;
+        }
+        let full = reply.answer == Answer::Refused(Refusal::Full);
+        let answer = (reply.epoch == self.epoch).then(|| fits(reply.answer)).flatten();
+        call.state = match answer {
+            Some(_) => CallState::Answered,
+            None => CallState::Refused { full, again_at: cx.now + backoff(cx.tuning.retry, call.tries - 1) },
+        };
+        answer
+    }
+
+    pub(crate) fn has_answered(&self, node: NodeId) -> bool {
+        self.state(node) == CallState::Answered
+    }
+
+    pub(crate) fn all_have_answered(&self) -> bool {
+        self.calls.iter().all(|call| call.state == CallState::Answered)
+    }
+
+    pub(crate) fn is_full(&self, node: NodeId) -> bool {
+        matches!(self.state(node), CallState::Refused { full: true, .. })
+    }
+
+    /// Whether an answer from `node` is on its way, and not yet late.
+    pub(crate) fn expects(&self, links: &Links, node: NodeId) -> bool {
+        matches!(self.state(node), CallState::Asked { request, .. } if links.fate(request) == Fate::Pending)
+    }
+
+    /// When a holder may next be asked again. Only an overdue request needs a timer: the links wake
+    /// the operation when one becomes overdue, and most rounds are over before that.
+    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
+        let again_at = |call: &Call| match call.state {
+            CallState::Asked { request, again_at } if links.fate(request) != Fate::Pending => Some(again_at),
+            CallState::Refused { again_at, .. } => Some(again_at),
+            _ => None,
+        };
+        self.calls.iter().filter_map(again_at).filter(|&at| at > now).min()
+    }
+
+    /// Ends a round that wrote something: whoever has not stored it will get it late, or be told.
+    pub(crate) fn leave_stragglers(&self, cx: &Context, links: &mut Links) {
+        for call in &self.calls {
+            match call.state {
+                CallState::Answered => {}
+                CallState::Asked { request, .. } => links.leave_behind(cx, call.node, self.slot_id, Some(request)),
+                _ => links.leave_behind(cx, call.node, self.slot_id, None),
+            }
+        }
+    }
+
+    pub(crate) fn end(&self, links: &mut Links) {
+        for call in self.calls.iter().filter(|call| call.state == CallState::Waiting) {
+            links.stop_waiting(call.node, self.operation);
+        }
+    }
+
+    fn state(&self, node: NodeId) -> CallState {
+        self.calls.iter().find(|call| call.node == node).expect("only holders are asked").state
+    }
+
+    fn call_mut(&mut self, node: NodeId) -> &mut Call {
+        self.calls.iter_mut().find(|call| call.node == node).expect("only holders are asked")
+    }
+}
+
+fn backoff(first: Duration, tries: u32) -> Duration {
+    first * (1 << tries.min(3))
+}

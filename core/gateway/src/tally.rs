@@ -1,0 +1,116 @@
+//! Weighs the answers to a read: which version wins, and what must be written before it is returned (R6, R8).
+
+use paddock_membership::Slot;
+use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Version};
+use smallvec::SmallVec;
+
+/// What each holder has said of one range of blocks, all under one epoch.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    answers: SmallVec<[(NodeId, Blocks); 3]>,
+}
+
+/// What a read found.
+#[derive(Debug)]
+pub(crate) struct Finding {
+    /// The winning version of each block, with its data if that was wanted.
+    pub blocks: Blocks,
+    /// One for each block, or none at all if every block is settled.
+    pub remedies: Vec<Remedy>,
+}
+
+/// What makes sure that no later read contradicts this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Remedy {
+    None,
+    /// Less than a write quorum has reported the winner (R6).
+    WriteBack,
+    /// A holder that was not heard may have a higher stamp from a dead writer. A fresh one buries it (R8).
+    Rewrite,
+}
+
+/// What the answers are held against.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Standard {
+    pub slot: Slot,
+    pub with_data: bool,
+    /// A winner of an earlier generation than this must be rewritten.
+    pub rewrite_before: Option<Generation>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Verdict {
+    Found(Finding),
+    /// These holders have a winning version whose data nobody has sent.
+    NeedsData(SmallVec<[NodeId; 4]>),
+    /// No holder that has answered has a good copy of a winner.
+    Damaged,
+}
+
+impl Tally {
+    pub(crate) fn record(&mut self, node: NodeId, blocks: Blocks) {
+        self.answers.retain(|(earlier, _)| *earlier != node);
+        self.answers.push((node, blocks));
+    }
+
+    pub(crate) fn has_heard(&self, node: NodeId) -> bool {
+        self.answers.iter().any(|(heard, _)| *heard == node)
+    }
+
+    /// Must not be called before a write quorum has answered.
+    pub(crate) fn judge(&self, standard: Standard) -> Verdict {
+        assert!(standard.slot.is_write_quorum(|node| self.has_heard(node)), "judged a read without a quorum");
+        match self.unanimous(standard) {
+            Some(blocks) => Verdict::Found(Finding { blocks: blocks.clone(), remedies: Vec::new() }),
+            None => self.judge_each_block(standard),
+        }
+    }
+
+    /// The common case, which copies nothing.
+    fn unanimous(&self, standard: Standard) -> Option<&Blocks> {
+        let mut answers = self.answers.iter().map(|(_, blocks)| blocks);
+        let chosen = answers.clone().find(|blocks| !standard.with_data || blocks.is_complete())?;
+        let settled = |version: Version| version.content != Content::Damaged && !standard.must_rewrite(version);
+        let agreed = answers.all(|blocks| blocks.spans == chosen.spans);
+        (agreed && chosen.spans.iter().all(|span| settled(span.version))).then_some(chosen)
+    }
+
+    fn judge_each_block(&self, standard: Standard) -> Verdict {
+        let range = self.answers[0].1.range();
+        let mut copies: Vec<_> = self.answers.iter().map(|(node, blocks)| (*node, blocks.iter())).collect();
+        let (mut found, mut remedies) = (BlocksBuilder::new(range.start), Vec::new());
+        for _ in range.iter() {
+            let said: SmallVec<[_; 4]> = copies
+                .iter_mut()
+                .filter_map(|(node, blocks)| blocks.next().map(|(_, version, data)| (*node, version, data)))
+                .collect();
+            let winner = said.iter().map(|&(_, version, _)| version).max().expect("answers cover the range");
+            let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
+            let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
+            if standard.with_data && winner.content == Content::Damaged {
+                return Verdict::Damaged;
+            }
+            if standard.with_data && winner.has_data() && data.is_none() {
+                return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
+            }
+            found.push(winner, data);
+            remedies.push(if standard.must_rewrite(winner) {
+                Remedy::Rewrite
+            } else if standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node)) {
+                Remedy::None
+            } else {
+                Remedy::WriteBack
+            });
+        }
+        if remedies.iter().all(|&remedy| remedy == Remedy::None) {
+            remedies.clear();
+        }
+        Verdict::Found(Finding { blocks: found.finish(), remedies })
+    }
+}
+
+impl Standard {
+    fn must_rewrite(self, winner: Version) -> bool {
+        self.rewrite_before.is_some_and(|generation| winner.stamp.generation < generation)
+    }
+}

@@ -1,0 +1,47 @@
+use std::time::Duration;
+
+/// The gateway's bounds and timers. No promise depends on any of them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A holder is late after a few times the usual latency, but never sooner or later than these.
+    pub hedge_min: Duration,
+    pub hedge_max: Duration,
+    /// A late holder is avoided for a few times as long as it was late, and at most this long.
+    pub avoid_max: Duration,
+    /// A holder that answers nothing for this long gets only pings until it does.
+    pub silence: Duration,
+    /// The time between pings, and between tries at a holder that refused.
+    pub retry: Duration,
+    /// An unanswered request is sent again after this long, then after twice as long, and so on.
+    pub resend: Duration,
+    /// An unanswered request is forgotten after this long.
+    pub forget: Duration,
+    /// The most unanswered bytes for one holder. Past it, the holder's share waits or is dropped.
+    pub window_bytes: usize,
+    /// Hints gather this long, and wait at most `hint_max` for their holder to be prompt again.
+    pub hint_min: Duration,
+    pub hint_max: Duration,
+    /// How long a refusal to open waits for what may be on its way: a disk's creation, a client's close.
+    pub patience: Duration,
+    /// An event that has had no effect after this long is proposed again.
+    pub repropose: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            hedge_min: Duration::from_millis(1),
+            hedge_max: Duration::from_millis(40),
+            avoid_max: Duration::from_secs(5),
+            silence: Duration::from_millis(250),
+            retry: Duration::from_millis(25),
+            resend: Duration::from_millis(500),
+            forget: Duration::from_secs(10),
+            window_bytes: 32 << 20,
+            hint_min: Duration::from_millis(250),
+            hint_max: Duration::from_secs(10),
+            patience: Duration::from_millis(400),
+            repropose: Duration::from_secs(1),
+        }
+    }
+}

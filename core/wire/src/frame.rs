@@ -1,0 +1,106 @@
+//! A frame is a version byte, the message in postcard's encoding, and then any block data as it is.
+
+use bytes::Bytes;
+use paddock_types::{BlockRange, Blocks};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Answer, Ask, Query, Reply, Request, Summary};
+
+/// 1: the first.
+const VERSION: u8 = 1;
+
+/// The most block data that one message carries: 1 MiB.
+pub const MAX_DATA_BLOCKS: u16 = 256;
+pub const MAX_FRAME_BYTES: usize = 2 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    #[error("the peer speaks version {0} of the data protocol, and this build only version {VERSION}")]
+    Version(u8),
+    #[error("a frame cannot be decoded: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("a frame's ranges, versions and data do not fit together")]
+    Malformed,
+}
+
+impl Request {
+    /// Appends the frame's head to `head`, and returns the data that must follow it.
+    pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
+        encode_head(self, head);
+        match &self.ask {
+            Ask::Write { blocks, .. } => blocks.data.clone(),
+            _ => Bytes::new(),
+        }
+    }
+
+    pub fn decode(frame: Bytes) -> Result<Self, WireError> {
+        let (mut request, data) = decode_head::<Self>(frame)?;
+        let fits = |range: BlockRange, with_data| range.is_valid() && (!with_data || range.count() <= MAX_DATA_BLOCKS);
+        let well_formed = match &mut request.ask {
+            Ask::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
+            _ if !data.is_empty() => false,
+            Ask::Read { range, with_data, .. } | Ask::Merge(Query::Blocks { range, with_data, .. }) => {
+                fits(*range, *with_data)
+            }
+            Ask::Merge(Query::Summary { first, last, .. }) => first.slot == last.slot && first <= last,
+            _ => true,
+        };
+        well_formed.then_some(request).ok_or(WireError::Malformed)
+    }
+}
+
+impl Reply {
+    /// Appends the frame's head to `head`, and returns the data that must follow it.
+    pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
+        encode_head(self, head);
+        self.data()
+    }
+
+    pub fn decode(frame: Bytes) -> Result<Self, WireError> {
+        let (mut reply, data) = decode_head::<Self>(frame)?;
+        let well_formed = match &mut reply.answer {
+            Answer::Blocks(blocks) => attach(blocks, data),
+            _ if !data.is_empty() => false,
+            Answer::Summary(Summary::Objects(parts) | Summary::Groups(parts)) => {
+                parts.is_sorted_by(|a, b| (a.layer, a.index) < (b.layer, b.index))
+            }
+            _ => true,
+        };
+        well_formed.then_some(reply).ok_or(WireError::Malformed)
+    }
+
+    /// The length of the reply's frame.
+    pub fn frame_bytes(&self) -> usize {
+        let head = postcard::experimental::serialized_size(self).expect("every message can be encoded");
+        size_of_val(&VERSION) + head + self.data().len()
+    }
+
+    fn data(&self) -> Bytes {
+        match &self.answer {
+            Answer::Blocks(blocks) => blocks.data.clone(),
+            _ => Bytes::new(),
+        }
+    }
+}
+
+fn encode_head(message: &impl Serialize, head: &mut Vec<u8>) {
+    head.push(VERSION);
+    postcard::to_io(message, head).expect("writing to memory cannot fail");
+}
+
+fn decode_head<T: DeserializeOwned>(frame: Bytes) -> Result<(T, Bytes), WireError> {
+    match frame.split_first() {
+        Some((&VERSION, rest)) => {
+            let (message, data) = postcard::take_from_bytes(rest)?;
+            Ok((message, frame.slice_ref(data)))
+        }
+        Some((&version, _)) => Err(WireError::Version(version)),
+        None => Err(WireError::Malformed),
+    }
+}
+
+fn attach(blocks: &mut Blocks, data: Bytes) -> bool {
+    blocks.data = data;
+    blocks.is_valid()
+}

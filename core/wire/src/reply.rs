@@ -1,0 +1,71 @@
+use std::sync::Arc;
+
+use paddock_membership::Entry;
+use paddock_types::{Blocks, Digest, Epoch, LayerId, OBJECT_BLOCKS, ObjectIndex, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
+
+/// An object's blocks are compared in runs before they are compared one by one.
+pub const RUN_BLOCKS: u16 = 32;
+pub const RUNS: usize = (OBJECT_BLOCKS / RUN_BLOCKS) as usize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: RequestId,
+    /// The epoch under which the answer was given. Answers of different epochs never add up to a quorum.
+    pub epoch: Epoch,
+    /// How far the replica had come: no stamp in the answer is of a later generation.
+    pub position: Position,
+    pub answer: Answer,
+}
+
+/// Any answer to a merge query but a refusal also says that the replica is a trusted old holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// A write is durable, a hint is noted, or a ping is heard.
+    Done,
+    Blocks(Blocks),
+    Objects(ObjectPage),
+    Summary(Summary),
+    Runs(Box<[Digest; RUNS]>),
+    Refused(Refusal),
+}
+
+/// Some of one layer's objects in one slot, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectPage {
+    pub objects: Vec<(ObjectIndex, Digest)>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<ObjectIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Summary {
+    Same,
+    /// Every object in the range.
+    Objects(Vec<Part>),
+    /// Too many objects to list: each part sums up those after the part before it.
+    Groups(Vec<Part>),
+}
+
+/// An object, or a group of objects that ends with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub layer: LayerId,
+    pub index: ObjectIndex,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The request's epoch or generation is over. The first such refusal brings the entries that say so.
+    Stale(Vec<Arc<Entry>>),
+    /// The node answers nothing now: it has no lease, or has not yet returned.
+    NotServing,
+    /// The node cannot vouch for this slot now.
+    NotReady,
+    Full,
+    /// No correct peer sends this request.
+    Invalid,
+}

@@ -1,0 +1,67 @@
+use paddock_types::{
+    BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, ObjectId, ObjectIndex, Position, SlotId,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub id: RequestId,
+    pub epoch: Epoch,
+    /// How far the sender has come, so that a refusal can bring the entries it lacks.
+    pub position: Position,
+    pub ask: Ask,
+}
+
+/// Pairs a reply with its request. One sender never uses an id twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ask {
+    /// Store these versions in the disk's top layer, durably. A write made for a read may use the
+    /// space that the store keeps back, so that a full cluster can still be read.
+    Write { fence: Fence, index: ObjectIndex, blocks: Blocks, for_read: bool },
+    /// The highest durable version of each block, among the layers of the target's lineage.
+    Read { target: Target, index: ObjectIndex, range: BlockRange, with_data: bool },
+    /// The digests of the top layer's objects in one slot, for the sweep (R8).
+    Survey { fence: Fence, slot: SlotId, from: ObjectIndex },
+    /// A hint: writes to these slots were acknowledged without you.
+    Missed { slots: Vec<SlotId> },
+    /// Are you serving?
+    Ping,
+    /// A page of a merge. Only nodes may ask for one.
+    Merge(Query),
+}
+
+/// Names the attachment that guest I/O belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub disk: DiskId,
+    pub generation: Generation,
+}
+
+/// What a read looks at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Disk(Fence),
+    /// A sealed layer never changes, so anyone may read it, under no generation.
+    Sealed(LayerId),
+}
+
+/// The steps of a merge, from coarse to fine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// How do the objects from `first` to `last`, all of one slot, differ from this digest?
+    Summary { first: ObjectId, last: ObjectId, digest: Digest },
+    /// The digest of each run of an object's blocks.
+    Runs { object: ObjectId },
+    Blocks { object: ObjectId, range: BlockRange, with_data: bool },
+}
+
+impl Query {
+    pub fn slot(self) -> SlotId {
+        match self {
+            Self::Summary { first: object, .. } | Self::Runs { object } | Self::Blocks { object, .. } => object.slot,
+        }
+    }
+}
