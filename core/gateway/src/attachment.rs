@@ -80,7 +80,9 @@ impl Attached {
         let stage = match self.stage {
             Stage::Detached => return None,
             Stage::Attaching(replaces) if latest == Some(replaces) => return None,
-            Stage::Serving(generation) | Stage::Detaching(generation) if mine == Some(generation) => return None,
+            Stage::Serving(generation) | Stage::Detaching(generation) if mine == Some(generation) => {
+                return None;
+            }
             _ => mine.map_or(Stage::Detached, Stage::Serving),
         };
         (self.must_renew, self.knocked) = (false, None);
@@ -96,8 +98,12 @@ impl Attached {
             Stage::Detached | Stage::Attaching(_) => self.acquire(cx, me, disk),
         };
         self.proposed = match (self.proposed.take(), event) {
-            (Some((earlier, again_at)), Some(event)) if earlier == event && cx.now < again_at => Some((event, again_at)),
-            (_, event) => event.inspect(|event| cx.propose(event.clone())).map(|event| (event, cx.now + cx.tuning.repropose)),
+            (Some((earlier, again_at)), Some(event)) if earlier == event && cx.now < again_at => {
+                Some((event, again_at))
+            }
+            (_, event) => event
+                .inspect(|event| cx.propose(event.clone()))
+                .map(|event| (event, cx.now + cx.tuning.repropose)),
         };
         let answer_at = self.knocked.map(|(_, at)| at).filter(|&at| at > cx.now);
         self.proposed.iter().map(|&(_, again_at)| again_at).chain(answer_at).min()
@@ -122,17 +128,27 @@ impl Attached {
                 cx.out.push_back(Output::Opened { client: opener.client, result });
             } else {
                 new_knock |= knocked.is_none();
-                self.openers.push(Opener { knocked: knocked.or(Some((disk.generation, disk.knocks))), ..opener });
+                self.openers
+                    .push(Opener { knocked: knocked.or(Some((disk.generation, disk.knocks))), ..opener });
             }
         }
         self.proposed.take_if(|_| new_knock);
         (!self.openers.is_empty()).then_some(Event::Knock { disk: disk.id, generation: disk.generation })
     }
 
-    fn serve(&mut self, cx: &mut Context, me: Attachment, disk: &Disk, generation: Generation) -> Option<Event> {
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        me: Attachment,
+        disk: &Disk,
+        generation: Generation,
+    ) -> Option<Event> {
         for Opener { client, .. } in self.openers.drain(..) {
             self.clients.push(client);
-            cx.out.push_back(Output::Opened { client, result: Ok(Export { size: disk.size, read_only: false }) });
+            cx.out.push_back(Output::Opened {
+                client,
+                result: Ok(Export { size: disk.size, read_only: false }),
+            });
         }
         if self.must_renew {
             return Some(Event::Attach { disk: disk.id, to: me, replaces: generation });

@@ -41,14 +41,27 @@ pub struct Gateway {
 
 #[derive(Clone, Debug)]
 pub enum Output {
-    Request { to: NodeId, request: Request },
+    Request {
+        to: NodeId,
+        request: Request,
+    },
     Propose(Event),
     /// A refusal brought these entries; the group layer should apply those that are next.
     Learn(Vec<Arc<Entry>>),
     /// `hint` has reached `position`; the group layer should fetch up to there at once.
-    Behind { position: Position, hint: NodeId },
-    Opened { client: ClientId, result: Result<Export, OpenError> },
-    Done { client: ClientId, tag: u64, result: Result<Outcome, IoError> },
+    Behind {
+        position: Position,
+        hint: NodeId,
+    },
+    Opened {
+        client: ClientId,
+        result: Result<Export, OpenError>,
+    },
+    Done {
+        client: ClientId,
+        tag: u64,
+        result: Result<Outcome, IoError>,
+    },
 }
 
 impl Gateway {
@@ -103,8 +116,11 @@ impl Gateway {
         assert!(earlier.position() <= self.cx.view.position(), "installed an older view");
         let new_epoch = earlier.epoch() != self.cx.view.epoch();
         if new_epoch {
-            self.links.install(&self.cx.view);
-            self.disks.values_mut().flat_map(|disk| &mut disk.sweep).for_each(|sweep| sweep.end_round(&mut self.links));
+            self.links.install(&self.cx);
+            self.disks
+                .values_mut()
+                .flat_map(|disk| &mut disk.sweep)
+                .for_each(|sweep| sweep.end_round(&mut self.links));
         }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
             let steady = attached.generation().is_some() && !(new_epoch && attached.sweep.is_some());
@@ -200,9 +216,11 @@ impl Gateway {
     }
 
     fn start(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
-        let disk = self.clients.get(&client).and_then(|&disk| self.cx.view.disk(disk)).ok_or(IoError::Fenced)?;
+        let disk =
+            self.clients.get(&client).and_then(|&disk| self.cx.view.disk(disk)).ok_or(IoError::Fenced)?;
         let attached = self.disks.get_mut(&disk.id).ok_or(IoError::Fenced)?;
-        let target = Target::Disk(Fence { disk: disk.id, generation: attached.generation().ok_or(IoError::Fenced)? });
+        let target =
+            Target::Disk(Fence { disk: disk.id, generation: attached.generation().ok_or(IoError::Fenced)? });
         let (request, pieces) = GuestRequest::split(client, tag, io, disk.size)?;
         self.submitted += 1;
         attached.operations += pieces.len();
@@ -218,7 +236,11 @@ impl Gateway {
     }
 
     fn finish(&mut self, request: GuestRequest) {
-        self.cx.out.push_back(Output::Done { client: request.client, tag: request.tag, result: request.finish() });
+        self.cx.out.push_back(Output::Done {
+            client: request.client,
+            tag: request.tag,
+            result: request.finish(),
+        });
     }
 
     fn hear(&mut self, news: News) {
@@ -252,7 +274,8 @@ impl Gateway {
     }
 
     fn operation_ended(&mut self, fence: Fence, owner: Owner, succeeded: bool) {
-        let attached = self.disks.get_mut(&fence.disk).expect("a disk is kept until its operations have ended");
+        let attached =
+            self.disks.get_mut(&fence.disk).expect("a disk is kept until its operations have ended");
         attached.operations -= 1;
         if let (Owner::Sweep, Some(sweep)) = (owner, &mut attached.sweep)
             && sweep.fence == fence
@@ -299,7 +322,12 @@ impl Gateway {
                 let wakes = [self.sweep(&mut attached, disk), attached.act(&mut self.cx, self.me, disk)];
                 self.timers.extend(wakes.into_iter().flatten().map(|at| (at, id)));
             }
-            None => self.strangers.extend(attached.openers.drain(..).map(|opener| (attached.name.clone(), opener))),
+            None => {
+                for opener in attached.openers.drain(..) {
+                    self.clients.remove(&opener.client);
+                    self.strangers.push((attached.name.clone(), opener));
+                }
+            }
         }
         if attached.is_unused() {
             self.end_sweep(&mut attached);

@@ -43,7 +43,8 @@ impl GuestRequest {
             Io::Zero { offset, length } => (offset, length.into(), Outcome::Done),
             Io::Status { offset, length } => (offset, length.into(), Outcome::Extents(Vec::new())),
         };
-        let mut end = offset.checked_add(length).filter(|&end| end <= disk_size).ok_or(IoError::OutOfRange)?;
+        let mut end =
+            offset.checked_add(length).filter(|&end| end <= disk_size).ok_or(IoError::OutOfRange)?;
         if let Io::Status { .. } = io {
             end = end.min(offset + MAX_STATUS_BYTES);
         }
@@ -72,7 +73,9 @@ impl GuestRequest {
         for (wanted, result) in self.parts {
             match (&mut self.outcome, result.expect("every piece has ended")?) {
                 (Outcome::Data(data), Yield::Blocks(blocks)) => append_data(data, &blocks, &wanted),
-                (Outcome::Extents(extents), Yield::Zeroes(zeroes)) => append_extents(extents, &zeroes, &wanted),
+                (Outcome::Extents(extents), Yield::Zeroes(zeroes)) => {
+                    append_extents(extents, &zeroes, &wanted)
+                }
                 (Outcome::Done, Yield::Done) => {}
                 (outcome, result) => unreachable!("{result:?} is no part of {outcome:?}"),
             }

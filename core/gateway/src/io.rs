@@ -1,6 +1,7 @@
 //! What a front end asks of the gateway, and what it gets back.
 
 use bytes::Bytes;
+use paddock_membership::State;
 use smallvec::SmallVec;
 
 /// One opening of a disk. The front end picks these, and never reuses one.
@@ -13,14 +14,33 @@ pub struct Export {
     pub read_only: bool,
 }
 
+impl Export {
+    /// What opening `name` would give, without attaching it.
+    pub fn of(state: &State, name: &str) -> Option<Self> {
+        state.disk_named(name).map(|disk| Self { size: disk.size, read_only: false })
+    }
+}
+
 /// Guest I/O, of any alignment. Requests that overlap take effect in the order of their submission.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Io {
-    Read { offset: u64, length: u32 },
-    Write { offset: u64, data: Bytes },
-    Zero { offset: u64, length: u32 },
+    Read {
+        offset: u64,
+        length: u32,
+    },
+    Write {
+        offset: u64,
+        data: Bytes,
+    },
+    Zero {
+        offset: u64,
+        length: u32,
+    },
     /// Which parts read as zeroes. The answer may cover only the start of the range.
-    Status { offset: u64, length: u32 },
+    Status {
+        offset: u64,
+        length: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

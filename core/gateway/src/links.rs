@@ -92,7 +92,13 @@ pub(crate) enum Fate {
 
 impl Links {
     /// Sends a request for `operation`, unless the link is closed: then `operation` is woken when it opens.
-    pub(crate) fn send(&mut self, cx: &mut Context, node: NodeId, operation: OperationId, ask: Ask) -> Option<RequestId> {
+    pub(crate) fn send(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        operation: OperationId,
+        ask: Ask,
+    ) -> Option<RequestId> {
         let link = self.links.entry(node).or_default();
         if link.unanswered_bytes > 0 && cx.now - link.heard_at > cx.tuning.silence {
             link.down = true;
@@ -160,14 +166,14 @@ impl Links {
     }
 
     /// A node that has returned deserves a fresh start, and catches up without being told where.
-    pub(crate) fn install(&mut self, view: &View) {
+    pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
         for (&node, link) in &mut self.links {
             let return_epoch = view.member(node).map(|member| member.return_epoch).unwrap_or_default();
             if !view.is_present(node) {
                 link.hints.clear();
                 link.waiting.clear();
             } else if mem::replace(&mut link.return_epoch, return_epoch) != return_epoch {
-                (link.down, link.stuck, link.heard_at) = (false, false, Time::NEVER);
+                (link.down, link.stuck, link.heard_at) = (false, false, *now);
             }
         }
     }
@@ -192,7 +198,13 @@ impl Links {
     }
 
     /// A write to `slot` was acknowledged without `node`. Unless `request` still gets there, the node is told.
-    pub(crate) fn leave_behind(&mut self, cx: &Context, node: NodeId, slot: SlotId, request: Option<RequestId>) {
+    pub(crate) fn leave_behind(
+        &mut self,
+        cx: &Context,
+        node: NodeId,
+        slot: SlotId,
+        request: Option<RequestId>,
+    ) {
         match request.and_then(|id| self.sent.get_mut(&id)) {
             Some(sent) => sent.errand = Errand::Straggler(slot),
             None => self.hint(cx, node, [slot]),
@@ -207,7 +219,9 @@ impl Links {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let hedge = self.latency.hedge_delay(cx);
-        for (&id, sent) in self.sent.range(self.prompt_from..).take_while(|(_, sent)| sent.at + hedge <= cx.now) {
+        for (&id, sent) in
+            self.sent.range(self.prompt_from..).take_while(|(_, sent)| sent.at + hedge <= cx.now)
+        {
             self.prompt_from = RequestId(id.0 + 1);
             self.links.entry(sent.node).or_default().stuck = true;
             if let Errand::Operation(operation) = sent.errand {
@@ -230,7 +244,11 @@ impl Links {
     }
 
     pub(crate) fn deadline(&self, cx: &Context) -> Time {
-        let overdue = self.sent.range(self.prompt_from..).next().map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
+        let overdue = self
+            .sent
+            .range(self.prompt_from..)
+            .next()
+            .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
         let forgotten = self.sent.first_key_value().map(|(_, sent)| sent.at + cx.tuning.forget);
         [overdue, forgotten, self.chores_at].into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
@@ -245,7 +263,9 @@ impl Links {
 
     /// Whether every node that is listening has got all that is meant for it.
     pub(crate) fn is_quiet(&self) -> bool {
-        self.links.values().all(|link| link.down || link.stuck || link.unanswered_bytes == 0 && link.hints.is_empty())
+        self.links
+            .values()
+            .all(|link| link.down || link.stuck || link.unanswered_bytes == 0 && link.hints.is_empty())
     }
 
     fn do_chores(&mut self, cx: &mut Context, node: NodeId) {
@@ -285,7 +305,8 @@ impl Links {
     }
 
     fn lose_all(&mut self, cx: &Context, node: NodeId) {
-        let lost: Vec<_> = self.sent.iter().filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
+        let lost: Vec<_> =
+            self.sent.iter().filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
         for id in lost {
             self.lose(cx, id);
         }

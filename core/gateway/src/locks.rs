@@ -34,7 +34,10 @@ impl Claim {
     fn must_wait_for(&self, earlier: &[Claim]) -> bool {
         let exclusive = |claim: &Claim| claim.access == Access::Exclusive;
         // Newest first: on a hot block, the claim just ahead is the one in the way.
-        earlier.iter().rev().any(|other| other.range.overlaps(self.range) && (exclusive(self) || exclusive(other)))
+        earlier
+            .iter()
+            .rev()
+            .any(|other| other.range.overlaps(self.range) && (exclusive(self) || exclusive(other)))
     }
 }
 
@@ -91,7 +94,9 @@ mod tests {
     #[test]
     fn reads_share_a_block_but_never_overtake_a_waiting_write() {
         let mut locks = Locks::default();
-        let mut claim = |id, start, end, access| locks.claim(OBJECT, OperationId(id), BlockRange::new(start, end), access);
+        let mut claim = |id, start, end, access| {
+            locks.claim(OBJECT, OperationId(id), BlockRange::new(start, end), access)
+        };
         assert!(claim(1, 0, 4, Access::Shared));
         assert!(claim(2, 2, 3, Access::Shared));
         assert!(!claim(3, 2, 8, Access::Exclusive));

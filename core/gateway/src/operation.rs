@@ -7,7 +7,9 @@ use std::iter;
 
 use bytes::{Bytes, BytesMut};
 use paddock_placement::slot_of;
-use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version};
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version,
+};
 use paddock_wire::{Answer, Ask, Fence, Reply, Target};
 
 use crate::IoError;
@@ -45,7 +47,10 @@ pub(crate) enum Purpose {
     Write(Bytes),
     Zero,
     /// Changes part of one block: a read, then a write.
-    Patch { at: usize, data: Bytes },
+    Patch {
+        at: usize,
+        data: Bytes,
+    },
     /// Gives a fresh stamp to each block that lacks one of this generation, for the sweep.
     Rewrite,
 }
@@ -59,12 +64,24 @@ pub(crate) enum Yield {
 }
 
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "an operation is boxed whole, which saves a read a second allocation"
+)]
 enum Phase {
     Locking,
     /// Reading `layer`'s lineage. `above` is what the lineages above it hold, if this is a clone's base.
-    Reading { reading: Reading, layer: LayerId, above: Option<Finding> },
+    Reading {
+        reading: Reading,
+        layer: LayerId,
+        above: Option<Finding>,
+    },
     /// `found` is what a read returns once this write has made it safe to.
-    Writing { round: Round, blocks: Blocks, found: Option<Blocks> },
+    Writing {
+        round: Round,
+        blocks: Blocks,
+        found: Option<Blocks>,
+    },
     OutOfSpace,
 }
 
@@ -100,7 +117,9 @@ impl Operation {
 
     pub(crate) fn round(&self) -> Option<&Round> {
         match &self.phase {
-            Phase::Reading { reading: Reading { round, .. }, .. } | Phase::Writing { round, .. } => Some(round),
+            Phase::Reading { reading: Reading { round, .. }, .. } | Phase::Writing { round, .. } => {
+                Some(round)
+            }
             Phase::Locking | Phase::OutOfSpace => None,
         }
     }
@@ -148,11 +167,14 @@ impl Operation {
             let Some(finding) = reading.advance(cx, links) else { return Progress::Pending };
             reading.round.end(links);
             let (layer, above) = (*layer, above.take());
-            if let Some(result) = finding.and_then(|finding| self.found(cx, layer, above, finding)).transpose() {
+            if let Some(result) =
+                finding.and_then(|finding| self.found(cx, layer, above, finding)).transpose()
+            {
                 return Progress::Ended(result);
             }
         }
-        let (Phase::Writing { round, blocks, found }, Target::Disk(fence)) = (&mut self.phase, self.target) else {
+        let (Phase::Writing { round, blocks, found }, Target::Disk(fence)) = (&mut self.phase, self.target)
+        else {
             return Progress::Pending;
         };
         if round.slot.is_write_quorum(|node| round.has_answered(node)) {
@@ -189,17 +211,27 @@ impl Operation {
             Purpose::Status => return Ok(Some(Yield::Zeroes(sure_zeroes(&finding, self.is_sealed())))),
             Purpose::Patch { at, data } => (patch(&finding.blocks, *at, data, self.draw_stamp(cx)), None),
             // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
-            _ if finding.remedies.is_empty() || self.is_sealed() => return Ok(Some(Yield::Blocks(finding.blocks))),
+            _ if finding.remedies.is_empty() || self.is_sealed() => {
+                return Ok(Some(Yield::Blocks(finding.blocks)));
+            }
             _ => (remedy(&finding, self.draw_stamp(cx)), Some(finding.blocks)),
         };
         self.write(cx, blocks, found).map(|()| None)
     }
 
-    fn read(&mut self, cx: &Context, target: Target, layer: LayerId, above: Option<Finding>) -> Result<(), IoError> {
+    fn read(
+        &mut self,
+        cx: &Context,
+        target: Target,
+        layer: LayerId,
+        above: Option<Finding>,
+    ) -> Result<(), IoError> {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
-        let question = Question { target, index, range, with_data: !matches!(purpose, Purpose::Status), caution };
-        self.phase = Phase::Reading { reading: Reading::new(self.new_round(cx, layer)?, question), layer, above };
+        let question =
+            Question { target, index, range, with_data: !matches!(purpose, Purpose::Status), caution };
+        self.phase =
+            Phase::Reading { reading: Reading::new(self.new_round(cx, layer)?, question), layer, above };
         Ok(())
     }
 

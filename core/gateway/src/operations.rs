@@ -53,7 +53,14 @@ impl Operations {
         self.running.insert(id, Box::new((operation, owner)));
     }
 
-    pub(crate) fn accept(&mut self, cx: &mut Context, links: &mut Links, id: OperationId, node: NodeId, reply: Reply) {
+    pub(crate) fn accept(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        id: OperationId,
+        node: NodeId,
+        reply: Reply,
+    ) {
         self.step(cx, links, id, |operation, cx, _| {
             operation.accept(cx, node, reply);
             Ok(())
@@ -72,9 +79,17 @@ impl Operations {
 
     /// Ends the generation of `disk`'s operations. They start again, in their order, under `next`; or fail, if
     /// there is none. Starting again is safe because a generation that replaces a busy one is unswept.
-    pub(crate) fn leave_generation(&mut self, cx: &Context, links: &mut Links, disk: DiskId, next: Option<Fence>) {
-        let of_disk = |operation: &Operation| matches!(operation.target, Target::Disk(fence) if fence.disk == disk);
-        let ended: Vec<_> = self.running.extract_if(.., |_, running| of_disk(&running.0)).map(|(_, ended)| *ended).collect();
+    pub(crate) fn leave_generation(
+        &mut self,
+        cx: &Context,
+        links: &mut Links,
+        disk: DiskId,
+        next: Option<Fence>,
+    ) {
+        let of_disk =
+            |operation: &Operation| matches!(operation.target, Target::Disk(fence) if fence.disk == disk);
+        let ended: Vec<_> =
+            self.running.extract_if(.., |_, running| of_disk(&running.0)).map(|(_, ended)| *ended).collect();
         self.locks.clear(disk);
         for (operation, owner) in ended {
             operation.round().inspect(|round| round.end(links));
@@ -131,7 +146,9 @@ impl Operations {
                 self.news.push_back(News::Ended { owner: *owner, target, result });
                 self.running.remove(&id);
             }
-            _ => self.timers.extend(operation.round().and_then(|round| round.wake_at(cx.now, links)).map(|at| (at, id))),
+            _ => self
+                .timers
+                .extend(operation.round().and_then(|round| round.wake_at(cx.now, links)).map(|at| (at, id))),
         }
     }
 }

@@ -60,7 +60,11 @@ impl Reading {
     }
 
     /// Asks whoever must be asked now. `None` until the read is decided.
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<Result<Finding, IoError>> {
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+    ) -> Option<Result<Finding, IoError>> {
         if !self.round.slot.is_write_quorum(|node| self.tally.has_heard(node)) {
             self.ask_for_quorum(cx, links);
             return None;
@@ -87,7 +91,8 @@ impl Reading {
 
     /// Whether every holder not yet heard is about to answer, which costs less than a rewrite.
     fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
-        let imminent = |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
+        let imminent =
+            |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
         self.question.caution == Caution::HearAll
             && finding.remedies.contains(&Remedy::Rewrite)
             && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
@@ -126,7 +131,8 @@ impl Reading {
         let mut holders = self.best_first(cx, links);
         holders.retain(|&mut (node, _)| has_it(node) || !self.tally.has_heard(node));
         holders.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
-        let coming = |&(node, _): &(NodeId, _)| self.asked_for_data.contains(&node) && self.round.expects(links, node);
+        let coming =
+            |&(node, _): &(NodeId, _)| self.asked_for_data.contains(&node) && self.round.expects(links, node);
         if holders.iter().any(coming) {
             return;
         }
@@ -154,7 +160,9 @@ impl Reading {
         let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
         // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
         for (turn, node) in (question.index.0..).zip(slot.all_holders()) {
-            let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else { continue };
+            let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
+                continue;
+            };
             if slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id()) {
                 continue;
             }

@@ -38,8 +38,14 @@ enum CallState {
     Unasked,
     /// The link is closed, and will wake the operation when it opens.
     Waiting,
-    Asked { request: RequestId, again_at: Time },
-    Refused { full: bool, again_at: Time },
+    Asked {
+        request: RequestId,
+        again_at: Time,
+    },
+    Refused {
+        full: bool,
+        again_at: Time,
+    },
     Answered,
 }
 
@@ -48,7 +54,13 @@ impl Round {
     pub(crate) fn new(cx: &Context, operation: OperationId, slot_id: SlotId) -> Option<Self> {
         let slot = cx.view.slot(slot_id)?;
         let call = |node| Call { node, first: None, state: CallState::Unasked, tries: 0 };
-        Some(Self { operation, epoch: cx.view.epoch(), slot_id, slot, calls: slot.all_holders().map(call).collect() })
+        Some(Self {
+            operation,
+            epoch: cx.view.epoch(),
+            slot_id,
+            slot,
+            calls: slot.all_holders().map(call).collect(),
+        })
     }
 
     pub(crate) fn slot_id(&self) -> SlotId {
@@ -56,7 +68,13 @@ impl Round {
     }
 
     /// Asks `node`, unless it is absent, has answered, or was asked too recently. Says whether it did.
-    pub(crate) fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, ask: impl FnOnce() -> Ask) -> bool {
+    pub(crate) fn ask(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        node: NodeId,
+        ask: impl FnOnce() -> Ask,
+    ) -> bool {
         let operation = self.operation;
         let call = self.call_mut(node);
         let due = match call.state {
@@ -146,7 +164,9 @@ impl Round {
         for call in &self.calls {
             match call.state {
                 CallState::Answered => {}
-                CallState::Asked { request, .. } => links.leave_behind(cx, call.node, self.slot_id, Some(request)),
+                CallState::Asked { request, .. } => {
+                    links.leave_behind(cx, call.node, self.slot_id, Some(request))
+                }
                 _ => links.leave_behind(cx, call.node, self.slot_id, None),
             }
         }

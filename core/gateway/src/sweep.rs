@@ -72,8 +72,14 @@ impl Sweep {
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let (Some(round), Some(step)) = (&mut self.round, self.steps.last()) else { return };
         let fits = |answer: Answer| match (step, &answer) {
-            (Step::Survey { from, .. }, Answer::Objects(page)) if page.next.is_none_or(|next| next > *from) => Some(answer),
-            (Step::Audit { .. }, Answer::Blocks(blocks)) if blocks.range() == BlockRange::OBJECT => Some(answer),
+            (Step::Survey { from, .. }, Answer::Objects(page))
+                if page.next.is_none_or(|next| next > *from) =>
+            {
+                Some(answer)
+            }
+            (Step::Audit { .. }, Answer::Blocks(blocks)) if blocks.range() == BlockRange::OBJECT => {
+                Some(answer)
+            }
             _ => None,
         };
         self.answers.extend(round.accept(cx, node, reply, fits));
@@ -92,7 +98,9 @@ impl Sweep {
         while let Some(&step) = self.steps.last() {
             let (slot, ask) = match step {
                 Step::Rewrite { .. } if self.rewriting => return SweepProgress::Pending(None),
-                Step::Rewrite { .. } if cx.now < self.resume_at => return SweepProgress::Pending(Some(self.resume_at)),
+                Step::Rewrite { .. } if cx.now < self.resume_at => {
+                    return SweepProgress::Pending(Some(self.resume_at));
+                }
                 Step::Rewrite { index, range } => {
                     self.rewriting = true;
                     return SweepProgress::Rewrite(Piece { index, range, purpose: Purpose::Rewrite });
@@ -130,12 +138,17 @@ impl Sweep {
             Step::Survey { slot, .. } => {
                 let next = pages.iter().filter_map(|page| page.next).min();
                 self.steps.extend(next.map(|from| Step::Survey { slot, from }));
-                let differing = differing_objects(&pages).into_iter().filter(|&index| next.is_none_or(|next| index < next));
+                let differing = differing_objects(&pages)
+                    .into_iter()
+                    .filter(|&index| next.is_none_or(|next| index < next));
                 self.steps.extend(differing.map(|index| Step::Audit { index }));
             }
             Step::Audit { index } => {
                 let doubtful = doubtful_blocks(&copies, self.fence);
-                self.steps.extend(BlockRange::covering(doubtful, MAX_DATA_BLOCKS).map(|range| Step::Rewrite { index, range }));
+                self.steps.extend(
+                    BlockRange::covering(doubtful, MAX_DATA_BLOCKS)
+                        .map(|range| Step::Rewrite { index, range }),
+                );
             }
             Step::Rewrite { .. } => {}
         }
@@ -147,7 +160,11 @@ fn differing_objects(pages: &[&ObjectPage]) -> BTreeSet<ObjectIndex> {
     for &(index, digest) in pages.iter().flat_map(|page| &page.objects) {
         *holders_with.entry((index, digest.bits())).or_insert(0) += 1;
     }
-    holders_with.into_iter().filter(|&(_, holders)| holders < pages.len()).map(|((index, _), _)| index).collect()
+    holders_with
+        .into_iter()
+        .filter(|&(_, holders)| holders < pages.len())
+        .map(|((index, _), _)| index)
+        .collect()
 }
 
 /// A stamp of this generation passes even if only one holder has it yet: its write is never abandoned,
@@ -155,7 +172,8 @@ fn differing_objects(pages: &[&ObjectPage]) -> BTreeSet<ObjectIndex> {
 fn doubtful_blocks<'a>(copies: &[&'a Blocks], fence: Fence) -> impl Iterator<Item = u16> + use<'a> {
     let mut copies: Vec<_> = copies.iter().map(|blocks| blocks.versions()).collect();
     let next_block = move || {
-        let stamps = copies.iter_mut().filter_map(Iterator::next).map(|version| (version.stamp, version.stamp));
+        let stamps =
+            copies.iter_mut().filter_map(Iterator::next).map(|version| (version.stamp, version.stamp));
         stamps.reduce(|(low, high), (stamp, _)| (low.min(stamp), high.max(stamp)))
     };
     let doubtful = move |(block, (low, high)): (u16, (_, Stamp))| {

@@ -70,7 +70,8 @@ impl Tally {
     fn unanimous(&self, standard: Standard) -> Option<&Blocks> {
         let mut answers = self.answers.iter().map(|(_, blocks)| blocks);
         let chosen = answers.clone().find(|blocks| !standard.with_data || blocks.is_complete())?;
-        let settled = |version: Version| version.content != Content::Damaged && !standard.must_rewrite(version);
+        let settled =
+            |version: Version| version.content != Content::Damaged && !standard.must_rewrite(version);
         let agreed = answers.all(|blocks| blocks.spans == chosen.spans);
         (agreed && chosen.spans.iter().all(|span| settled(span.version))).then_some(chosen)
     }

@@ -36,7 +36,9 @@ impl Request {
 
     pub fn decode(frame: Bytes) -> Result<Self, WireError> {
         let (mut request, data) = decode_head::<Self>(frame)?;
-        let fits = |range: BlockRange, with_data| range.is_valid() && (!with_data || range.count() <= MAX_DATA_BLOCKS);
+        let fits = |range: BlockRange, with_data: bool| {
+            range.is_valid() && (!with_data || range.count() <= MAX_DATA_BLOCKS)
+        };
         let well_formed = match &mut request.ask {
             Ask::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
             _ if !data.is_empty() => false,

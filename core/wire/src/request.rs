@@ -52,16 +52,28 @@ pub enum Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// How do the objects from `first` to `last`, all of one slot, differ from this digest?
-    Summary { first: ObjectId, last: ObjectId, digest: Digest },
+    Summary {
+        first: ObjectId,
+        last: ObjectId,
+        digest: Digest,
+    },
     /// The digest of each run of an object's blocks.
-    Runs { object: ObjectId },
-    Blocks { object: ObjectId, range: BlockRange, with_data: bool },
+    Runs {
+        object: ObjectId,
+    },
+    Blocks {
+        object: ObjectId,
+        range: BlockRange,
+        with_data: bool,
+    },
 }
 
 impl Query {
     pub fn slot(self) -> SlotId {
         match self {
-            Self::Summary { first: object, .. } | Self::Runs { object } | Self::Blocks { object, .. } => object.slot,
+            Self::Summary { first: object, .. } | Self::Runs { object } | Self::Blocks { object, .. } => {
+                object.slot
+            }
         }
     }
 }

@@ -1,0 +1,131 @@
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_membership::{Event, View};
+use paddock_store::{Done, Op, OpError, Store};
+use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time};
+use paddock_wire::RequestId;
+use slab::Slab;
+use smallvec::smallvec;
+
+use crate::merge::Local;
+use crate::service::Admitted;
+use crate::{Counters, Output, Tuning};
+
+/// A node counts as serving guests for this long after the last one.
+const GUEST_MEMORY: Duration = Duration::from_secs(1);
+
+/// What every part of the replica needs in order to act: the time, the view, the store, and a way out.
+pub(crate) struct Context {
+    pub me: NodeId,
+    pub now: Time,
+    pub view: Arc<View>,
+    pub tuning: Tuning,
+    pub store: Store,
+    pub counters: Counters,
+    pub out: VecDeque<Output>,
+    /// When a guest last read or wrote.
+    pub guest_seen: Option<Time>,
+    jobs: Slab<Job>,
+    heard_of: Position,
+    requests: u64,
+}
+
+/// Who waits for one of the store's operations.
+#[derive(Debug)]
+pub(crate) enum Job {
+    Answer(Admitted),
+    Merge(Local),
+    Scrub(SlotId),
+    Standing,
+    Nobody,
+}
+
+pub(crate) type StoreResult = Result<Done, OpError>;
+
+impl Context {
+    pub(crate) fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
+        let (counters, out, jobs) = Default::default();
+        Self {
+            me,
+            now,
+            view,
+            tuning,
+            store,
+            counters,
+            out,
+            guest_seen: None,
+            jobs,
+            heard_of: Position(0),
+            requests: 0,
+        }
+    }
+
+    pub(crate) fn submit(&mut self, job: Job, op: Op) {
+        self.store.submit(self.jobs.insert(job) as u64, op);
+    }
+
+    pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
+        let (token, result) = self.store.poll_done()?;
+        Some((self.jobs.remove(token.try_into().expect("tokens are our own")), result))
+    }
+
+    /// This node's tenure of the slot, as an old or new holder.
+    pub(crate) fn tenure(&self, slot: SlotId) -> Option<Epoch> {
+        self.view.slot(slot)?.tenure(self.me)
+    }
+
+    /// Must come before every other use of a slot: what an earlier tenure left there is not ours to use (R11).
+    pub(crate) fn take_up(&mut self, slot: SlotId, tenure: Epoch) {
+        if self.store.tenure(slot) != Some(tenure) {
+            self.submit(Job::Nobody, Op::BeginTenure { slot, tenure });
+        }
+    }
+
+    /// Never repeats, so a reply to a merge from before a return finds nobody waiting.
+    pub(crate) fn new_request_id(&mut self) -> RequestId {
+        self.requests += 1;
+        RequestId(self.requests)
+    }
+
+    /// How fast background work may go: it yields to guests while there are any.
+    pub(crate) fn background_bytes_per_second(&self) -> u64 {
+        let busy = self.guest_seen.is_some_and(|at| self.now - at < GUEST_MEMORY);
+        if busy { self.tuning.busy_bytes_per_second } else { self.tuning.idle_bytes_per_second }
+    }
+
+    pub(crate) fn propose(&mut self, event: Event) {
+        self.out.push_back(Output::Propose(event));
+    }
+
+    /// Has the group layer fetch events at once. A peer's word is only the reason to look (R4).
+    pub(crate) fn fall_behind(&mut self, position: Position) {
+        let position = position.min(self.view.position().next());
+        if position > self.heard_of {
+            self.heard_of = position;
+            self.out.push_back(Output::Behind(position));
+        }
+    }
+}
+
+pub(crate) fn whole_slot(slot: SlotId) -> RangeInclusive<ObjectId> {
+    *whole_layer(slot, LayerId(0)).start()..=*whole_layer(slot, LayerId(u64::MAX)).end()
+}
+
+pub(crate) fn whole_layer(slot: SlotId, layer: LayerId) -> RangeInclusive<ObjectId> {
+    ObjectId { slot, layer, index: ObjectIndex(0) }..=ObjectId { slot, layer, index: ObjectIndex(u32::MAX) }
+}
+
+/// The first id after `object`'s, in the store's order. `None` only after the last id of its slot.
+pub(crate) fn after(object: ObjectId) -> Option<ObjectId> {
+    match object.index.0.checked_add(1) {
+        Some(index) => Some(ObjectId { index: ObjectIndex(index), ..object }),
+        None => Some(*whole_layer(object.slot, LayerId(object.layer.0.checked_add(1)?)).start()),
+    }
+}
+
+pub(crate) fn read_one_layer(object: ObjectId, range: BlockRange, with_data: bool) -> Op {
+    Op::Read { slot: object.slot, layers: smallvec![object.layer], index: object.index, range, with_data }
+}

@@ -1,0 +1,53 @@
+//! The fence: an older epoch or generation is refused, and a newer one waits until it is installed (R4).
+
+use std::cmp::Ordering;
+
+use paddock_membership::{Disk, View};
+use paddock_types::{Epoch, GatewayId, Peer};
+use paddock_wire::{Fence, Refusal};
+
+/// Why a request does not go to the store now.
+#[derive(Debug)]
+pub(crate) enum Halt {
+    /// The sender's epoch or generation is over.
+    Stale,
+    /// This node lacks events that the sender has.
+    Behind,
+    /// This node is about to be able to answer.
+    Wait,
+    Refuse(Refusal),
+}
+
+pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Halt> {
+    match epoch.cmp(&view.epoch()) {
+        Ordering::Less => Err(Halt::Stale),
+        Ordering::Equal => Ok(()),
+        Ordering::Greater => Err(Halt::Behind),
+    }
+}
+
+pub(crate) fn check_generation(view: &View, fence: Fence) -> Result<&Disk, Halt> {
+    if fence.generation.position() > view.position() {
+        return Err(Halt::Behind);
+    }
+    let disk = view.disk(fence.disk).ok_or(Halt::Stale)?;
+    match fence.generation.cmp(&disk.generation) {
+        Ordering::Less => Err(Halt::Stale),
+        Ordering::Equal => Ok(disk),
+        Ordering::Greater => Err(Halt::Refuse(Refusal::Invalid)),
+    }
+}
+
+/// Generations are no secret, so knowing one must not be enough to write under it.
+pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), Halt> {
+    let gateway = match peer {
+        Peer::Gateway(gateway) => Some(gateway),
+        Peer::Node(node) => view.member(node).map(|member| GatewayId::of(&member.name)),
+    };
+    match disk.attachment {
+        Some(holder) if Some(holder.gateway) == gateway => Ok(()),
+        Some(_) => Err(Halt::Refuse(Refusal::Invalid)),
+        // The third copy of an acknowledged write, overtaken by the detach. A hint will bring it.
+        None => Err(Halt::Stale),
+    }
+}

@@ -1,0 +1,25 @@
+//! A replica: one node's copies of its slots (R4, R7, R9 to R11).
+//!
+//! It answers gateways and other holders (`service`), but only while its `standing` allows, and
+//! behind the `fence` of epochs and generations. In the background, the `merge` brings in what it
+//! lacks, `scrub` looks for damage, and `reclaim` frees what it no longer holds.
+//!
+//! This crate does not know how events are ordered, how a gateway forms its quorums, or how the
+//! store lays out its bytes.
+
+mod context;
+mod counters;
+mod fence;
+mod merge;
+mod reclaim;
+mod replica;
+mod scrub;
+mod service;
+mod standing;
+mod tuning;
+
+pub use counters::{Counters, MergeBytes};
+pub use replica::{Output, Replica};
+pub use scrub::ScrubProgress;
+pub use service::Caller;
+pub use tuning::Tuning;

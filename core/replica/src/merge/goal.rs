@@ -1,0 +1,135 @@
+//! Why a slot is being merged, and from how many sources that takes (R9, R10, R11).
+
+use std::ops::RangeInclusive;
+
+use paddock_membership::{MemberState, Slot};
+use paddock_types::{Epoch, NodeId, ObjectId, SlotId};
+use smallvec::SmallVec;
+
+use super::pass::PassId;
+use super::sources::Sources;
+use crate::context::{Context, whole_slot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scope {
+    Object(ObjectId),
+    Slot(SlotId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Aim {
+    /// Catch up on one object, because a read is waiting for it.
+    Read,
+    /// Get what was written during an absence. Both other holders have it, so one source is enough.
+    CatchUp,
+    /// Get back what the store lost. Each write may be on just one other holder, so it takes both.
+    Rebuild,
+    /// Get a newcomer its copy. Each write is on two of the three old holders, so it takes two.
+    Fill,
+    /// Get a write that a gateway says we missed, or a good copy of a damaged block.
+    Repair,
+    /// Compare with this holder, in case a hint was lost.
+    Patrol(NodeId),
+}
+
+/// Each urgency has its own passes and its own pace, so that none waits behind a lesser one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Read,
+    /// The slot is short of a copy.
+    Copy,
+    Move,
+}
+
+/// All of a goal's passes begin after it does, and so under its return epoch or its move's, or later.
+#[derive(Debug)]
+pub(super) struct Goal {
+    pub aim: Aim,
+    pub tenure: Epoch,
+    /// The sources of the passes that have ended well.
+    pub merged: SmallVec<[NodeId; 3]>,
+    pub running: SmallVec<[(NodeId, PassId); 2]>,
+    pub saw_damage: bool,
+    /// A hint came too late for this goal's passes.
+    pub repair_after: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Next {
+    Reached,
+    Pass(NodeId),
+    /// For a pass to end, or its source to be late.
+    AwaitPass,
+    AwaitSource,
+}
+
+impl Scope {
+    pub(super) fn slot(self) -> SlotId {
+        match self {
+            Self::Object(object) => object.slot,
+            Self::Slot(slot) => slot,
+        }
+    }
+
+    pub(super) fn objects(self) -> RangeInclusive<ObjectId> {
+        match self {
+            Self::Object(object) => object..=object,
+            Self::Slot(slot) => whole_slot(slot),
+        }
+    }
+}
+
+impl Aim {
+    pub(super) fn urgency(self) -> Urgency {
+        match self {
+            Self::Read => Urgency::Read,
+            Self::CatchUp | Self::Rebuild | Self::Repair | Self::Patrol(_) => Urgency::Copy,
+            Self::Fill => Urgency::Move,
+        }
+    }
+}
+
+impl Goal {
+    pub(super) fn new(aim: Aim, tenure: Epoch) -> Self {
+        let (merged, running) = Default::default();
+        Self { aim, tenure, merged, running, saw_damage: false, repair_after: false }
+    }
+
+    /// Sources are merged one after another, so that each block comes from one of them. Only when one
+    /// is late does the next start beside it.
+    pub(super) fn next(&self, cx: &Context, id: SlotId, slot: Slot, sources: &Sources) -> Next {
+        let eligible = |node: NodeId| match self.aim {
+            Aim::Patrol(peer) => node == peer && cx.view.is_source(node, id),
+            Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),
+            _ => cx.view.is_source(node, id),
+        };
+        let others = slot.old_holders().into_iter().filter(|&node| node != cx.me);
+        let (merged, unmerged): (SmallVec<[_; 3]>, SmallVec<[_; 3]>) =
+            others.partition(|node| self.merged.contains(node));
+        let candidates = || unmerged.iter().copied().filter(|&node| eligible(node));
+        let none_prompt = candidates().all(|node| sources.is_late(cx, node));
+        let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+        let reached = match self.aim {
+            // The second source is for slack: it covers a disk that was rolled back too little to notice.
+            Aim::Read | Aim::CatchUp | Aim::Repair => !self.merged.is_empty() && none_prompt,
+            Aim::Patrol(_) => none_prompt,
+            Aim::Rebuild if slot.loss_accepted => unmerged.iter().all(|&node| is_out(node)),
+            Aim::Rebuild => merged.len() == 2,
+            // The only good copy of a damaged block may be the third, which the handover may delete.
+            Aim::Fill => merged.len() >= 2 && (!self.saw_damage || candidates().next().is_none()),
+        };
+        if reached {
+            return Next::Reached;
+        }
+        if self.running.iter().any(|&(node, _)| !sources.is_late(cx, node)) {
+            return Next::AwaitPass;
+        }
+        let idle = |node: &NodeId| {
+            self.running.iter().all(|(running, _)| running != node) && !sources.is_shunned(cx, *node)
+        };
+        // The slot breaks ties, so that the first source, which sends the data, is not always the same node.
+        let rank =
+            |&node: &NodeId| (sources.is_late(cx, node), sources.load(node), (node.0 ^ id.0).reverse_bits());
+        candidates().filter(idle).min_by_key(rank).map_or(Next::AwaitSource, Next::Pass)
+    }
+}

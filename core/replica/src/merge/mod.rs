@@ -1,0 +1,170 @@
+//! One merge for catch-up, repair and moves.
+//!
+//! A `goal` says why a slot is merged and how many sources that takes. Each source is one `pass`,
+//! which `compare`s from coarse to fine and copies only newer blocks, at the `pace` that guests
+//! leave room for. A goal that is reached becomes one of the `notices` to the cluster.
+//!
+//! A [`Merge`] lasts for one return epoch, so nothing done before a return counts after it.
+
+pub(crate) mod compare;
+mod goal;
+mod notices;
+mod pace;
+mod pass;
+mod patrol;
+mod sources;
+mod work;
+
+use std::collections::BTreeSet;
+
+use paddock_types::{Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time};
+use paddock_wire::Reply;
+
+use self::goal::{Aim, Scope};
+use self::notices::Notices;
+pub(crate) use self::pass::Local;
+use self::patrol::Patrol;
+use self::work::{Ended, Work};
+use crate::context::{Context, StoreResult, whole_slot};
+
+#[derive(Debug)]
+pub(crate) struct Merge {
+    pub return_epoch: Epoch,
+    /// The slots for which this node vouches only object by object (R9).
+    behind: BTreeSet<SlotId>,
+    /// The objects of those slots that have been merged ahead of the rest.
+    ahead: BTreeSet<ObjectId>,
+    work: Work,
+    notices: Notices,
+    patrol: Patrol,
+    reviewed: Option<Epoch>,
+}
+
+impl Merge {
+    pub(crate) fn new(cx: &mut Context, return_epoch: Epoch) -> Self {
+        let (behind, ahead, work, notices) = Default::default();
+        let mut merge =
+            Self { return_epoch, behind, ahead, work, notices, patrol: Patrol::new(cx), reviewed: None };
+        // A slot that came to this node since its return has missed nothing that a live holder could not.
+        let missed = |&slot: &SlotId| cx.tenure(slot).is_some_and(|tenure| tenure < return_epoch);
+        merge.behind = cx.view.slots_of(cx.me).filter(missed).collect();
+        for &slot in merge.behind.iter().filter(|&&slot| cx.view.trusts(cx.me, slot)) {
+            merge.work.set(cx, Scope::Slot(slot), Aim::CatchUp);
+        }
+        merge.install(cx);
+        merge
+    }
+
+    /// Takes up the rebuilds and moves that the view gives this node.
+    pub(crate) fn install(&mut self, cx: &mut Context) {
+        self.notices.review(cx);
+        if self.reviewed.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
+            for slot in cx.view.distrusted_slots(cx.me).filter(|&slot| !self.notices.has_rebuilt(slot)) {
+                self.work.set(cx, Scope::Slot(slot), Aim::Rebuild);
+            }
+            for (slot, moving) in cx.view.moves().filter(|(_, moving)| moving.newcomer == cx.me) {
+                if !moving.filled && !self.notices.has_filled(slot, moving.epoch) {
+                    self.work.set(cx, Scope::Slot(slot), Aim::Fill);
+                }
+            }
+            self.work.enter_epoch(cx);
+            self.review_catch_up(cx);
+        }
+        self.work.release_replies(cx);
+    }
+
+    pub(crate) fn is_behind(&self, slot: SlotId) -> bool {
+        self.behind.contains(&slot)
+    }
+
+    /// Whether this node may vouch for the object. If not, it starts to merge it at once.
+    pub(crate) fn has_caught_up(
+        &mut self,
+        cx: &Context,
+        slot: SlotId,
+        layers: &[LayerId],
+        index: ObjectIndex,
+    ) -> bool {
+        let objects = layers.iter().map(|&layer| ObjectId { slot, layer, index });
+        let stale = objects.filter(|object| self.behind.contains(&slot) && !self.ahead.contains(object));
+        stale.map(|object| self.work.set(cx, Scope::Object(object), Aim::Read)).count() == 0
+    }
+
+    pub(crate) fn repair(&mut self, cx: &Context, slot: SlotId) {
+        self.work.repair(cx, slot);
+    }
+
+    /// Looks for a good copy of any of these blocks that is damaged, and says how many are.
+    pub(crate) fn mend(&mut self, cx: &mut Context, slot: SlotId, blocks: &Blocks) -> u64 {
+        let damaged = blocks.spans.iter().filter(|span| span.version.content == Content::Damaged);
+        let count = damaged.map(|span| u64::from(span.count)).sum();
+        if count > 0 {
+            cx.counters.damaged_blocks += count;
+            self.repair(cx, slot);
+        }
+        count
+    }
+
+    pub(crate) fn reply(&mut self, cx: &mut Context, from: NodeId, reply: Reply) {
+        self.work.reply(cx, from, reply);
+    }
+
+    pub(crate) fn disconnected(&mut self, cx: &Context, node: NodeId) {
+        self.work.disconnected(cx, node);
+    }
+
+    pub(crate) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
+        self.work.store_done(cx, local, result);
+    }
+
+    /// Does all that is due. Says whether this node can now vouch for more than before.
+    pub(crate) fn run(&mut self, cx: &mut Context) -> bool {
+        if self.patrol.due <= cx.now {
+            for (peer, slot) in self.patrol.visit(cx) {
+                self.work.patrol(cx, slot, peer);
+            }
+        }
+        let mut vouches_for_more = false;
+        while let Some(ended) = self.work.run(cx) {
+            vouches_for_more |= self.conclude(cx, ended);
+        }
+        self.notices.tick(cx, self.return_epoch);
+        vouches_for_more
+    }
+
+    pub(crate) fn deadline(&self, cx: &Context) -> Time {
+        self.work.deadline(cx).min(self.notices.deadline()).min(self.patrol.due)
+    }
+
+    /// The slots in which this node knows that it lacks something, moves aside.
+    pub(crate) fn slots_behind(&self) -> usize {
+        self.work.slots_short_of_a_copy()
+    }
+
+    fn conclude(&mut self, cx: &Context, Ended { scope, aim, tenure, reached }: Ended) -> bool {
+        let slot = scope.slot();
+        match (scope, aim) {
+            (Scope::Object(object), _) if reached && self.is_behind(slot) => {
+                return self.ahead.insert(object);
+            }
+            (Scope::Object(_), _) => return false,
+            (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
+            (_, Aim::Rebuild) if reached => self.notices.rebuilt(cx, slot),
+            _ => {}
+        }
+        // A goal ends unreached only when its tenure does, and then nothing is left to be behind on.
+        let caught_up = matches!(aim, Aim::CatchUp | Aim::Rebuild) && self.behind.remove(&slot);
+        if caught_up {
+            self.ahead.extract_if(whole_slot(slot), |_| true).for_each(drop);
+            self.review_catch_up(cx);
+        }
+        caught_up
+    }
+
+    /// A slot that has too few trusted copies left to catch up from does not keep the node from `Up` (R9).
+    fn review_catch_up(&mut self, cx: &Context) {
+        if self.behind.iter().all(|&slot| cx.view.is_lost(slot)) {
+            self.notices.caught_up(cx);
+        }
+    }
+}

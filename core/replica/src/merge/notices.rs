@@ -1,0 +1,89 @@
+//! Tells the cluster what the merges have achieved, in batches, until the view shows that it has heard.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_membership::{Event, MemberState};
+use paddock_types::{Epoch, SlotId, Time};
+
+use crate::context::Context;
+
+const SLOTS_PER_NOTICE: usize = 16_384;
+
+#[derive(Debug, Default)]
+pub(super) struct Notices {
+    rebuilt: BTreeSet<SlotId>,
+    filled: BTreeMap<SlotId, Epoch>,
+    caught_up: bool,
+    due: Option<Time>,
+}
+
+impl Notices {
+    pub(super) fn rebuilt(&mut self, cx: &Context, slot: SlotId) {
+        self.rebuilt.insert(slot);
+        self.soon(cx);
+    }
+
+    pub(super) fn filled(&mut self, cx: &Context, slot: SlotId, move_epoch: Epoch) {
+        self.filled.insert(slot, move_epoch);
+        self.soon(cx);
+    }
+
+    pub(super) fn caught_up(&mut self, cx: &Context) {
+        if !self.caught_up {
+            self.caught_up = true;
+            self.soon(cx);
+        }
+    }
+
+    pub(super) fn has_rebuilt(&self, slot: SlotId) -> bool {
+        self.rebuilt.contains(&slot)
+    }
+
+    pub(super) fn has_filled(&self, slot: SlotId, move_epoch: Epoch) -> bool {
+        self.filled.get(&slot) == Some(&move_epoch)
+    }
+
+    /// Drops what the view shows, or has overtaken.
+    pub(super) fn review(&mut self, cx: &Context) {
+        self.rebuilt.retain(|&slot| !cx.view.trusts(cx.me, slot));
+        self.filled.retain(|&slot, &mut epoch| {
+            cx.view
+                .slot(slot)
+                .and_then(|slot| slot.moving)
+                .is_some_and(|moving| moving.epoch == epoch && !moving.filled)
+        });
+    }
+
+    pub(super) fn tick(&mut self, cx: &mut Context, return_epoch: Epoch) {
+        if self.due.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        self.review(cx);
+        let (node, mut events) = (cx.me, Vec::new());
+        for slots in Vec::from_iter(self.rebuilt.iter().copied()).chunks(SLOTS_PER_NOTICE) {
+            events.push(Event::Rebuilt { node, return_epoch, slots: slots.to_vec() });
+        }
+        if !self.filled.is_empty() {
+            events.push(Event::Filled {
+                node,
+                return_epoch,
+                moves: self.filled.clone().into_iter().collect(),
+            });
+        }
+        if self.caught_up
+            && cx.view.member(node).is_some_and(|member| member.state == MemberState::CatchingUp)
+        {
+            events.push(Event::CaughtUp { node, return_epoch });
+        }
+        self.due = (!events.is_empty()).then(|| cx.now + cx.tuning.resend);
+        events.into_iter().for_each(|event| cx.propose(event));
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+
+    fn soon(&mut self, cx: &Context) {
+        self.due = Some(self.deadline().min(cx.now + cx.tuning.notice_delay));
+    }
+}

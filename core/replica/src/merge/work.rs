@@ -1,0 +1,252 @@
+//! Schedules goals and their passes: a few at a time, the most urgent first, and never stuck behind a late source.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use paddock_types::{Epoch, NodeId, SlotId, Time};
+use paddock_wire::Reply;
+
+use super::goal::{Aim, Goal, Next, Scope, Urgency};
+use super::pace::Pace;
+use super::pass::{Failure, Local, Pass, PassId};
+use super::sources::{Asked, Sources};
+use crate::context::{Context, StoreResult};
+
+/// Passes from late sources make room for others, up to this many times the usual number.
+const LATE_PASS_FACTOR: usize = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Work {
+    goals: BTreeMap<Scope, Goal>,
+    /// Goals to look at now, which may start a pass without waiting for room: they have had their turn.
+    stirred: BTreeSet<Scope>,
+    /// Goals that wait for room.
+    queued: BTreeMap<Urgency, BTreeSet<Scope>>,
+    /// Goals that wait for a source, or for space, and when they are all queued again.
+    parked: BTreeSet<Scope>,
+    unpark_at: Option<Time>,
+    passes: BTreeMap<PassId, Pass>,
+    sources: Sources,
+    pace: Pace,
+    /// Replies from sources that are ahead of this node. Their stamps may be of generations it has not installed (R4).
+    early: Vec<(Asked, Reply)>,
+    ended: VecDeque<Ended>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ended {
+    pub scope: Scope,
+    pub aim: Aim,
+    pub tenure: Epoch,
+    pub reached: bool,
+}
+
+impl Work {
+    /// Makes `aim` the scope's goal, unless it already is.
+    pub(super) fn set(&mut self, cx: &Context, scope: Scope, aim: Aim) {
+        let Some(tenure) = cx.tenure(scope.slot()) else { return };
+        if self.goals.get(&scope).is_none_or(|goal| (goal.aim, goal.tenure) != (aim, tenure)) {
+            let earlier = self.remove(scope);
+            // A goal that gives way to another of the same tenure is part of it. One of an earlier tenure is over.
+            self.ended.extend(
+                earlier.filter(|goal| goal.tenure != tenure).map(|goal| Ended::of(scope, &goal, false)),
+            );
+            self.goals.insert(scope, Goal::new(aim, tenure));
+            self.queued.entry(aim.urgency()).or_default().insert(scope);
+        }
+    }
+
+    pub(super) fn repair(&mut self, cx: &Context, slot: SlotId) {
+        match self.goals.get_mut(&Scope::Slot(slot)).filter(|goal| !matches!(goal.aim, Aim::Patrol(_))) {
+            Some(goal) => goal.repair_after |= !goal.merged.is_empty() || !goal.running.is_empty(),
+            None => self.set(cx, Scope::Slot(slot), Aim::Repair),
+        }
+    }
+
+    pub(super) fn patrol(&mut self, cx: &Context, slot: SlotId, peer: NodeId) {
+        if !self.goals.contains_key(&Scope::Slot(slot)) {
+            self.set(cx, Scope::Slot(slot), Aim::Patrol(peer));
+        }
+    }
+
+    pub(super) fn enter_epoch(&mut self, cx: &Context) {
+        let void: Vec<_> =
+            self.passes.iter().filter(|(_, pass)| pass.check(cx).is_err()).map(|(&id, _)| id).collect();
+        void.into_iter().for_each(|id| self.settle(cx, id, Err(Failure::Void)));
+        self.unpark();
+    }
+
+    pub(super) fn reply(&mut self, cx: &mut Context, from: NodeId, reply: Reply) {
+        let Some(asked) = self.sources.answered(cx, from, reply.id) else { return };
+        let received = &mut cx.counters.merge_received_bytes;
+        *match asked.aim {
+            Aim::Read | Aim::CatchUp => &mut received.catch_up,
+            Aim::Rebuild | Aim::Repair | Aim::Patrol(_) => &mut received.repair,
+            Aim::Fill => &mut received.moves,
+        } += reply.frame_bytes() as u64;
+        self.take_reply(cx, asked, reply);
+    }
+
+    pub(super) fn release_replies(&mut self, cx: &mut Context) {
+        for (asked, reply) in mem::take(&mut self.early) {
+            self.take_reply(cx, asked, reply);
+        }
+    }
+
+    pub(super) fn disconnected(&mut self, cx: &Context, node: NodeId) {
+        for asked in self.sources.disconnect(cx, node) {
+            self.settle(cx, asked.pass, Err(Failure::Source));
+        }
+    }
+
+    pub(super) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
+        let id = local.pass;
+        if let Some(result) = self.passes.get_mut(&id).map(|pass| pass.store_done(cx, local, result)) {
+            self.settle(cx, id, result);
+        }
+    }
+
+    /// Does what is due, until a goal ends or nothing is.
+    pub(super) fn run(&mut self, cx: &mut Context) -> Option<Ended> {
+        while let Some(Asked { pass, query, .. }) = self.sources.expire_one(cx) {
+            self.passes.get_mut(&pass).into_iter().for_each(|pass| pass.ask_again(query));
+        }
+        if self.sources.newly_late(cx) {
+            self.stirred.extend(self.passes.values().map(|pass| pass.scope));
+        }
+        if self.unpark_at.is_some_and(|at| at <= cx.now) {
+            self.unpark();
+        }
+        while self.ended.is_empty()
+            && let Some(scope) = self.stirred.pop_first().or_else(|| self.dequeue(cx))
+        {
+            self.pursue(cx, scope);
+        }
+        self.ended.pop_front().or_else(|| {
+            self.ask(cx);
+            None
+        })
+    }
+
+    pub(super) fn deadline(&self, cx: &Context) -> Time {
+        let asking = self.passes.values().filter(|pass| pass.wants_to_ask(cx));
+        let paced = asking.map(|pass| self.pace.ready_at(cx, pass.aim.urgency()));
+        paced.chain(self.unpark_at).fold(self.sources.deadline(cx), Time::min)
+    }
+
+    pub(super) fn slots_short_of_a_copy(&self) -> usize {
+        self.goals
+            .values()
+            .filter(|goal| matches!(goal.aim, Aim::CatchUp | Aim::Rebuild | Aim::Repair))
+            .count()
+    }
+
+    fn take_reply(&mut self, cx: &mut Context, asked: Asked, reply: Reply) {
+        let Some(pass) = self.passes.get_mut(&asked.pass) else { return };
+        if reply.position > cx.view.position() {
+            cx.fall_behind(reply.position);
+            self.early.push((asked, reply));
+        } else {
+            let result = pass.answered(cx, asked.query, reply);
+            self.settle(cx, asked.pass, result);
+        }
+    }
+
+    /// Ends a pass if it has failed or is complete, and tells its goal.
+    fn settle(&mut self, cx: &Context, id: PassId, result: Result<(), Failure>) {
+        if result.is_ok() && self.passes.get(&id).is_some_and(|pass| !pass.is_complete()) {
+            return;
+        }
+        let Some(pass) = self.passes.remove(&id) else { return };
+        let goal = self.goals.get_mut(&pass.scope).expect("a goal's passes end with it");
+        goal.running.retain(|&mut (_, running)| running != id);
+        goal.saw_damage |= pass.saw_damage;
+        match result {
+            Ok(()) => goal.merged.push(pass.source),
+            Err(Failure::Source) => self.sources.shun(cx, pass.source),
+            Err(Failure::Store) => return self.park(cx, pass.scope, cx.tuning.resend),
+            Err(Failure::Void) => {}
+        }
+        self.stirred.insert(pass.scope);
+    }
+
+    fn dequeue(&mut self, cx: &Context) -> Option<Scope> {
+        let has_room = |urgency: Urgency| {
+            let running = || self.passes.values().filter(|pass| pass.aim.urgency() == urgency);
+            running().filter(|pass| !self.sources.is_late(cx, pass.source)).count() < cx.tuning.passes
+                && running().count() < cx.tuning.passes * LATE_PASS_FACTOR
+        };
+        self.queued
+            .iter_mut()
+            .find(|(urgency, queue)| !queue.is_empty() && has_room(**urgency))?
+            .1
+            .pop_first()
+    }
+
+    fn pursue(&mut self, cx: &mut Context, scope: Scope) {
+        let Some(goal) = self.goals.get_mut(&scope) else { return };
+        let slot = cx.view.slot(scope.slot()).filter(|slot| slot.tenure(cx.me) == Some(goal.tenure));
+        match slot.map(|slot| goal.next(cx, scope.slot(), slot, &self.sources)) {
+            Some(Next::Pass(source)) => {
+                let id = PassId(cx.new_request_id().0);
+                goal.running.push((source, id));
+                self.passes.insert(id, Pass::begin(cx, id, scope, goal.aim, source, goal.tenure));
+                // Nothing else will say so if this source is already late, and another is not.
+                self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
+            }
+            Some(Next::AwaitPass) => {}
+            Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
+            next @ (Some(Next::Reached) | None) => {
+                let goal = self.remove(scope).expect("the goal was just looked at");
+                self.ended.push_back(Ended::of(scope, &goal, next.is_some()));
+                if goal.repair_after {
+                    self.set(cx, scope, Aim::Repair);
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        for urgency in [Urgency::Read, Urgency::Copy, Urgency::Move] {
+            for (&id, pass) in self.passes.iter_mut().filter(|(_, pass)| pass.aim.urgency() == urgency) {
+                while pass.wants_to_ask(cx) && self.pace.ready_at(cx, urgency) <= cx.now {
+                    let query = pass.next_query();
+                    self.pace.charge(cx, urgency, query);
+                    self.sources.ask(cx, pass.source, id, pass.aim, query);
+                }
+            }
+        }
+    }
+
+    fn park(&mut self, cx: &Context, scope: Scope, wait: Duration) {
+        self.parked.insert(scope);
+        self.unpark_at = Some(self.unpark_at.unwrap_or(Time::NEVER).min(cx.now + wait));
+    }
+
+    fn unpark(&mut self) {
+        self.unpark_at = None;
+        for scope in mem::take(&mut self.parked) {
+            match self.goals.get(&scope) {
+                Some(goal) if goal.running.is_empty() => {
+                    self.queued.entry(goal.aim.urgency()).or_default().insert(scope)
+                }
+                _ => self.stirred.insert(scope),
+            };
+        }
+    }
+
+    fn remove(&mut self, scope: Scope) -> Option<Goal> {
+        let goal = self.goals.remove(&scope)?;
+        for (_, pass) in &goal.running {
+            self.passes.remove(pass);
+        }
+        Some(goal)
+    }
+}
+
+impl Ended {
+    fn of(scope: Scope, goal: &Goal, reached: bool) -> Self {
+        Self { scope, aim: goal.aim, tenure: goal.tenure, reached }
+    }
+}

@@ -1,0 +1,70 @@
+//! Frees what this node no longer holds: slots that were handed over, and layers that were deleted.
+
+use std::time::Duration;
+
+use paddock_store::Op;
+use paddock_types::{LayerId, SlotId, Time};
+
+use crate::context::{Context, Job, whole_layer, whole_slot};
+
+/// The search goes in slices, with room between them for guests.
+const SLOTS_PER_SLICE: usize = 128;
+const BETWEEN_SLICES: Duration = Duration::from_millis(2);
+
+#[derive(Debug, Default)]
+pub(crate) struct Reclaim {
+    /// The slots that this search has still to look at.
+    slots: Vec<SlotId>,
+    /// An event has come since this search began.
+    wanted: bool,
+    due: Option<Time>,
+}
+
+impl Reclaim {
+    pub(crate) fn install(&mut self, cx: &Context) {
+        self.wanted = true;
+        self.due.get_or_insert(cx.now + cx.tuning.reclaim_delay);
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.due.unwrap_or(Time::NEVER)
+    }
+
+    /// Only for a node that has returned: a view from before its return may be older than its store.
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if self.due.take_if(|at| *at <= cx.now).is_none() {
+            return;
+        }
+        if self.slots.is_empty() {
+            (self.slots, self.wanted) = (cx.store.slots().map(|(slot, _)| slot).collect(), false);
+        }
+        for slot in self.slots.drain(self.slots.len().saturating_sub(SLOTS_PER_SLICE)..) {
+            reclaim(cx, slot);
+        }
+        let wait = if self.slots.is_empty() {
+            self.wanted.then_some(cx.tuning.reclaim_delay)
+        } else {
+            Some(BETWEEN_SLICES)
+        };
+        self.due = wait.map(|wait| cx.now + wait);
+    }
+}
+
+fn reclaim(cx: &mut Context, slot: SlotId) {
+    let Some(tenure) = cx.store.tenure(slot) else { return };
+    if cx.tenure(slot) != Some(tenure) {
+        return cx.submit(Job::Nobody, Op::DropSlot { slot, tenure });
+    }
+    let mut from = LayerId(0);
+    while let Some(layer) = first_layer(cx, slot, from) {
+        if cx.view.layer(layer).is_none() {
+            cx.submit(Job::Nobody, Op::DropLayer { slot, layer });
+        }
+        from = LayerId(layer.0 + 1);
+    }
+}
+
+fn first_layer(cx: &Context, slot: SlotId, from: LayerId) -> Option<LayerId> {
+    let rest = *whole_layer(slot, from).start()..=*whole_slot(slot).end();
+    cx.store.objects(rest).next().map(|(object, _)| object.layer)
+}

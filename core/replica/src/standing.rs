@@ -1,0 +1,82 @@
+//! Whether this node may answer at all (R2, R10).
+//!
+//! Every start, every absence and every loss of stamps makes a return epoch, before which the node
+//! answers nothing and writes nothing. The mark that it reports is thus the mark that it found.
+
+use paddock_store::{Losses, Op};
+use paddock_types::{Epoch, Time};
+
+use crate::Output;
+use crate::context::{Context, Job};
+
+#[derive(Debug)]
+pub(crate) struct Standing {
+    stage: Stage,
+    pub lease_until: Time,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Stage {
+    /// Waiting for the store to finish what it has, or a heartbeat could carry a higher mark than the
+    /// return does, and make an intact store look rolled back.
+    Quiescing,
+    Returning(Losses),
+    Booting(Epoch),
+    Admitted(Epoch),
+}
+
+impl Standing {
+    pub(crate) fn new(cx: &mut Context) -> Self {
+        Self { stage: Self::quiesce(cx), lease_until: Time::ZERO }
+    }
+
+    /// The epoch of this process's return, while that is its latest and the store is whole.
+    pub(crate) fn return_epoch(&self, cx: &Context) -> Option<Epoch> {
+        let Stage::Admitted(epoch) = self.stage else { return None };
+        let member = cx.view.member(cx.me)?;
+        (member.state.is_present() && member.return_epoch == epoch && cx.store.lost() == Losses::None)
+            .then_some(epoch)
+    }
+
+    pub(crate) fn has_lease(&self, cx: &Context) -> bool {
+        cx.now < self.lease_until
+    }
+
+    /// Starts a new return if the last one no longer holds.
+    pub(crate) fn review(&mut self, cx: &mut Context) {
+        if matches!(self.stage, Stage::Admitted(epoch) if epoch <= cx.view.epoch())
+            && self.return_epoch(cx).is_none()
+        {
+            self.stage = Self::quiesce(cx);
+        }
+    }
+
+    pub(crate) fn returned(&mut self, cx: &mut Context, epoch: Epoch) {
+        let Stage::Returning(reported) = &self.stage else { return };
+        // Booting forgets losses, so it must not forget one that the cluster was never told of.
+        self.stage = if *reported == cx.store.lost() {
+            cx.submit(Job::Standing, Op::Boot { epoch });
+            Stage::Booting(epoch)
+        } else {
+            Self::quiesce(cx)
+        };
+    }
+
+    pub(crate) fn store_done(&mut self, cx: &mut Context) {
+        self.stage = match self.stage {
+            Stage::Quiescing => {
+                cx.out.push_back(Output::Return { found: cx.store.mark(), lost: cx.store.lost() });
+                Stage::Returning(cx.store.lost())
+            }
+            Stage::Booting(epoch) => Stage::Admitted(epoch),
+            Stage::Returning(_) | Stage::Admitted(_) => {
+                unreachable!("the store had nothing of ours to finish")
+            }
+        };
+    }
+
+    fn quiesce(cx: &mut Context) -> Stage {
+        cx.submit(Job::Standing, Op::Barrier);
+        Stage::Quiescing
+    }
+}

@@ -1,0 +1,62 @@
+use std::time::Duration;
+
+/// The replica's bounds and timers. No promise depends on any of them.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A request that cannot be answered yet is held this long, if fewer than this many bytes are.
+    pub hold: Duration,
+    pub hold_bytes: usize,
+    /// The most objects in one page of a survey.
+    pub survey_objects: usize,
+    /// The most parts in one summary. At least 2.
+    pub summary_parts: usize,
+    /// The most blocks fetched or scrubbed at once, which is how long a guest may have to wait.
+    pub page_blocks: u16,
+    /// How many merges of each urgency run at once, and how many steps of each.
+    pub passes: usize,
+    pub steps_per_pass: usize,
+    /// A source that owes an answer and has been silent this long is late: another is asked.
+    pub late: Duration,
+    /// How long a source that failed is left alone.
+    pub retry: Duration,
+    /// When an unanswered query, or a notice without effect, is sent again.
+    pub resend: Duration,
+    /// How fast merges may go while guests are being served, and when they are not.
+    pub busy_bytes_per_second: u64,
+    pub idle_bytes_per_second: u64,
+    /// Notices gather this long, so that one event carries many.
+    pub notice_delay: Duration,
+    /// The patrol compares with one peer this often, and rests between rounds.
+    pub patrol_step: Duration,
+    pub patrol_rest: Duration,
+    /// A background scrub takes at most this long for the whole store, and rests between passes.
+    pub scrub_period: Duration,
+    pub scrub_rest: Duration,
+    /// How soon after an event the store is searched for what can be freed.
+    pub reclaim_delay: Duration,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            hold: Duration::from_secs(1),
+            hold_bytes: 64 << 20,
+            survey_objects: 256,
+            summary_parts: 48,
+            page_blocks: 32,
+            passes: 8,
+            steps_per_pass: 8,
+            late: Duration::from_millis(50),
+            retry: Duration::from_millis(100),
+            resend: Duration::from_secs(2),
+            busy_bytes_per_second: 96 << 20,
+            idle_bytes_per_second: 1 << 30,
+            notice_delay: Duration::from_millis(30),
+            patrol_step: Duration::from_secs(2),
+            patrol_rest: Duration::from_secs(20),
+            scrub_period: Duration::from_secs(7 * 24 * 3600),
+            scrub_rest: Duration::from_secs(600),
+            reclaim_delay: Duration::from_millis(500),
+        }
+    }
+}
