@@ -192,3 +192,23 @@ async fn read_some(stream: &mut TcpStream) -> Result<Vec<u8>, LinkError> {
         _ => Ok(bytes),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_from_one_address_pushes_out_only_its_own_handshakes() {
+        let mut handshakes = Handshakes::default();
+        let stalled = || tokio::spawn(std::future::pending::<()>());
+        let (honest, first_of_flood) = (stalled(), stalled());
+        handshakes.add([10, 0, 0, 1].into(), honest.abort_handle());
+        handshakes.add([10, 0, 0, 2].into(), first_of_flood.abort_handle());
+
+        (0..2 * MAX_HANDSHAKES).for_each(|_| handshakes.add([10, 0, 0, 2].into(), stalled().abort_handle()));
+
+        assert_eq!(handshakes.0.len(), MAX_HANDSHAKES);
+        assert!(first_of_flood.await.unwrap_err().is_cancelled());
+        assert!(!honest.is_finished());
+    }
+}

@@ -1,0 +1,109 @@
+//! What the cores rely on: whole frames in order, and prompt news when a link fails.
+
+use std::net::TcpListener;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use paddock_credentials::Role;
+use paddock_net::{LinkEvent, MAX_FRAME_BYTES};
+use paddock_types::Peer;
+
+use crate::harness::{Cluster, wait_until};
+
+#[test]
+fn frames_of_every_size_come_back_whole_and_in_order_through_full_sockets() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    let sizes = [0, 1, 4096, 16_383, 16_384, 70_001, MAX_FRAME_BYTES - 1].repeat(16);
+    let frames: Vec<Vec<u8>> =
+        (0u8..).zip(sizes).map(|(seed, size)| (seed..251).cycle().take(size + 1).collect()).collect();
+
+    for frame in &frames {
+        gateway.links.send(node.id, |head| {
+            head.push(frame[0]);
+            Bytes::copy_from_slice(&frame[1..])
+        });
+    }
+
+    assert!(gateway.replies(frames.len()).expect("the link holds") == frames);
+}
+
+#[test]
+fn a_node_that_ends_is_reported_at_once_and_reached_again_once_it_is_back() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    let id = node.id;
+    assert!(gateway.reaches(id));
+
+    drop(node);
+    let mut events = Vec::new();
+    wait_until("the gateway has noticed", || {
+        events = gateway.turn();
+        !events.is_empty()
+    });
+    assert_eq!(events, [LinkEvent::Down(id), LinkEvent::Lost { peer: Peer::Node(id), hung_up: true }]);
+
+    // A caller that resends at every failure must not make the links spin.
+    let start = Instant::now();
+    (0..10).for_each(|_| assert!(!gateway.reaches(id)));
+    assert!(start.elapsed() > Duration::from_millis(250));
+
+    let _node = cluster.node("n1");
+    assert!(gateway.reaches(id));
+}
+
+#[test]
+fn a_node_that_accepts_but_never_speaks_is_reported_down_but_not_as_ended() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    let (id, address) = (node.id, node.address);
+    drop(node);
+    let _frozen = TcpListener::bind(address).unwrap();
+
+    gateway.links.send(id, |_| Bytes::new());
+
+    let silent = LinkEvent::Lost { peer: Peer::Node(id), hung_up: false };
+    wait_until("the handshake times out", || gateway.turn().contains(&silent));
+}
+
+#[test]
+fn connections_leave_from_the_process_s_own_address() {
+    let cluster = Cluster::new();
+    let source = [127, 77, 0, 9].into();
+    let mut gateway = cluster.client(&cluster.issue(Role::Gateway, "g1"), Some(source));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+
+    gateway.links.contact(listener.local_addr().unwrap(), |_| Bytes::new());
+    gateway.turn();
+
+    assert_eq!(listener.accept().unwrap().1.ip(), source);
+}
+
+#[test]
+fn a_contact_is_known_by_name_once_it_has_answered_and_its_link_is_used_again() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+
+    gateway.links.contact(node.address, |_| Bytes::from("who is there?"));
+    let answer = LinkEvent::Reply { from: node.id, frame: Bytes::from("who is there?") };
+    wait_until("the contact answers", || gateway.turn().contains(&answer));
+    gateway.links.tell(Peer::Node(node.id), None, |_| Bytes::from("again"));
+
+    assert_eq!(gateway.replies(1).unwrap(), ["again"]);
+    assert_eq!(node.seen.links.load(Ordering::SeqCst), 1);
+}
+
+#[test]
+fn renewing_a_credential_disturbs_no_link() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    assert!(gateway.reaches(node.id));
+
+    node.endpoint.renew(&cluster.issue(Role::Node, "n1"));
+    gateway.endpoint.renew(&cluster.issue(Role::Gateway, "g1"));
+
+    assert!(gateway.reaches(node.id));
+    assert_eq!(node.seen.links.load(Ordering::SeqCst), 1);
+    assert!(cluster.gateway("g2").reaches(node.id));
+}

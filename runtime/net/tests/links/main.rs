@@ -1,0 +1,5 @@
+//! Links between real sockets, with real TLS.
+
+mod delivery;
+mod harness;
+mod strangers;

@@ -1,0 +1,149 @@
+//! Whoever has no credential, the wrong one or bad manners gets nothing, and holds up nobody.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use paddock_credentials::Role;
+use paddock_net::Lane;
+
+use crate::harness::{Cluster, PATIENCE, hang_up, wait_until};
+
+#[test]
+fn each_role_gets_through_its_own_lanes_and_no_others() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let refusal = |role, protocol| hang_up(node.connect(&cluster.issue(role, "x"), protocol));
+
+    for lane in [Lane::Control, Lane::Pulse, Lane::Data] {
+        assert!(refusal(Role::Admin, lane.protocol()).contains("AccessDenied"));
+    }
+    assert!(refusal(Role::Gateway, b"http/1.1").contains("AccessDenied"));
+    assert!(refusal(Role::Node, b"http/1.1").contains("AccessDenied"));
+    assert!(refusal(Role::Node, b"paddock/data/0").contains("NoApplicationProtocol"));
+    assert_eq!(node.seen.links.load(Ordering::SeqCst) + node.seen.admins.load(Ordering::SeqCst), 0);
+
+    refusal(Role::Admin, b"http/1.1");
+    assert_eq!(node.seen.admins.load(Ordering::SeqCst), 1);
+}
+
+#[test]
+fn no_frame_is_sent_to_whoever_poses_as_a_node() {
+    let (cluster, other_cluster) = (Cluster::new(), Cluster::new());
+    cluster.revoke("n1");
+    for (expected, shown) in [
+        ("n1", cluster.issue(Role::Node, "n1")),
+        ("n2", cluster.issue(Role::Node, "n9")),
+        ("n3", cluster.issue(Role::Gateway, "n3")),
+        ("n4", other_cluster.issue(Role::Node, "n4")),
+    ] {
+        let impostor = cluster.node_showing(expected, &shown);
+        assert!(!cluster.gateway("g1").reaches(impostor.id), "{shown:?} passed for {expected}");
+        assert_eq!(impostor.seen.frames.load(Ordering::SeqCst), 0);
+    }
+}
+
+#[test]
+fn a_credential_of_another_cluster_is_refused_even_if_its_holder_trusts_this_one() {
+    let (cluster, other_cluster) = (Cluster::new(), Cluster::new());
+    let node = cluster.node("n1");
+    let folder = tempfile::tempdir().unwrap();
+    let sections = |cluster: &Cluster| {
+        let path = folder.path().join("credential");
+        cluster.issue(Role::Node, "n2").save(&path).unwrap();
+        let text = std::fs::read_to_string(path).unwrap();
+        let (own, authority) = text.split_at(text.rfind("-----BEGIN").unwrap());
+        (own.to_owned(), authority.to_owned())
+    };
+    let path = folder.path().join("spliced");
+    paddock_credentials::secret::write(&path, &(sections(&other_cluster).0 + &sections(&cluster).1)).unwrap();
+    let spliced = paddock_credentials::Credential::load(&path).unwrap();
+
+    assert!(hang_up(node.connect(&spliced, Lane::Data.protocol())).contains("UnknownCA"));
+    assert_eq!(node.seen.links.load(Ordering::SeqCst), 0);
+}
+
+#[test]
+fn revoking_a_credential_cuts_its_open_links_and_no_others() {
+    let cluster = Cluster::new();
+    let (node, mut stolen, mut honest) = (cluster.node("n1"), cluster.gateway("g1"), cluster.gateway("g2"));
+    assert!(stolen.reaches(node.id) && honest.reaches(node.id));
+
+    cluster.revoke("g1");
+    node.endpoint.revocations_changed();
+
+    wait_until("the link is cut", || !stolen.turn().is_empty());
+    assert!(!stolen.reaches(node.id));
+    assert!(honest.reaches(node.id));
+    assert_eq!(node.seen.links.load(Ordering::SeqCst), 2);
+}
+
+#[test]
+fn a_crowd_of_stalled_handshakes_keeps_nobody_out_and_is_not_kept() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let stall = |_| {
+        let mut stream = TcpStream::connect(node.address).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all(&[22, 3, 1, 2, 0, 1]).unwrap();
+        stream
+    };
+    // Both ends are in this process, which may have only 1,024 files.
+    let crowd: Vec<_> = (0..300).map(stall).collect();
+
+    assert!(cluster.gateway("g1").reaches(node.id));
+    crowd.iter().for_each(|stream| drop(hang_up(stream)));
+}
+
+#[test]
+fn noise_gets_a_hang_up_before_and_after_the_handshake() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let credential = cluster.issue(Role::Gateway, "g1");
+    let mut random = fastrand::Rng::with_seed(1);
+    for round in 0..200 {
+        let mut noise: Vec<u8> = std::iter::repeat_with(|| random.u8(..)).take(40_000).collect();
+        // Most noise would fail at its first byte, so half of it starts like a TLS record.
+        if random.bool() {
+            noise[..4].copy_from_slice(&[random.u8(20..24), 3, 3, random.u8(..4)]);
+        }
+        let mut stream = node.connect(&credential, Lane::Data.protocol());
+        if round % 2 == 0 {
+            stream.conn.complete_io(&mut stream.sock).unwrap();
+        }
+        // The node may hang up before it has read all of it.
+        _ = stream.sock.write_all(&noise);
+        hang_up(stream.sock);
+    }
+
+    assert_eq!(node.seen.frames.load(Ordering::SeqCst), 0);
+    assert!(cluster.gateway("g2").reaches(node.id));
+}
+
+#[test]
+fn a_peer_that_announces_a_huge_frame_is_cut_off() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let mut stream = node.connect(&cluster.issue(Role::Gateway, "g1"), Lane::Data.protocol());
+
+    stream.write_all(&u32::MAX.to_le_bytes()).unwrap();
+
+    hang_up(stream);
+    assert!(cluster.gateway("g2").reaches(node.id));
+}
+
+#[test]
+fn a_peer_that_never_reads_its_replies_cannot_fill_the_node_s_memory() {
+    let cluster = Cluster::new();
+    let node = cluster.node("n1");
+    let mut stream = node.connect(&cluster.issue(Role::Gateway, "g1"), Lane::Data.protocol());
+    stream.sock.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    let mebibyte = [(1u32 << 20).to_le_bytes().to_vec(), vec![0; 1 << 20]].concat();
+
+    let sent =
+        (0..200).take_while(|_| stream.write_all(&mebibyte).and_then(|()| stream.flush()).is_ok()).count();
+
+    assert!(sent < 200 && node.seen.frames.load(Ordering::SeqCst) < 64, "the node took {sent} MiB");
+    assert!(cluster.gateway("g2").reaches(node.id));
+}
