@@ -1,0 +1,105 @@
+//! Whatever a peer sends, decoding it gives an error or a message that the cores can use without checking.
+
+use bytes::Bytes;
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, ObjectId,
+    ObjectIndex, Position, SlotId, Stamp, Version,
+};
+use paddock_wire::{Answer, Ask, Fence, Query, RUNS, Reply, Request, RequestId, Target, WireError};
+
+const FENCE: Fence = Fence { disk: DiskId(7), generation: Generation(300) };
+
+fn blocks() -> Blocks {
+    let version =
+        |sequence, content| Version { stamp: Stamp { generation: FENCE.generation, sequence }, content };
+    let mut blocks = BlocksBuilder::new(1020);
+    blocks.push(version(1, Content::Data), Some(&[0xab; BLOCK_BYTES]));
+    blocks.push(Version::UNWRITTEN, None);
+    blocks.push(version(2, Content::Zero), None);
+    blocks.finish()
+}
+
+fn requests() -> impl Iterator<Item = Request> {
+    let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
+    let asks = [
+        Ask::Write { fence: FENCE, index, blocks: blocks(), for_read: false },
+        Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
+        Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
+        Ask::Merge(Query::Summary {
+            first: object,
+            last: ObjectId { index, ..object },
+            digest: Digest::EMPTY,
+        }),
+        Ask::Merge(Query::Blocks { object, range, with_data: true }),
+    ];
+    asks.into_iter().map(|ask| Request { id: RequestId(1), epoch: Epoch(2), position: Position(400), ask })
+}
+
+fn replies() -> impl Iterator<Item = Reply> {
+    let answers =
+        [Answer::Done, Answer::Blocks(blocks()), Answer::Runs(Box::new([Digest::from_bits(5); RUNS]))];
+    answers.into_iter().map(|answer| Reply {
+        id: RequestId(1),
+        epoch: Epoch(2),
+        position: Position(400),
+        answer,
+    })
+}
+
+fn frame(encode: impl FnOnce(&mut Vec<u8>) -> Bytes) -> Vec<u8> {
+    let mut head = Vec::new();
+    let data = encode(&mut head);
+    [&head[..], &data].concat()
+}
+
+#[test]
+fn every_message_survives_its_encoding() {
+    for request in requests() {
+        assert_eq!(Request::decode(frame(|head| request.encode(head)).into()), Ok(request));
+    }
+    for reply in replies() {
+        let frame = frame(|head| reply.encode(head));
+        assert_eq!(frame.len(), reply.frame_bytes());
+        assert_eq!(Reply::decode(frame.into()), Ok(reply));
+    }
+}
+
+#[test]
+fn a_newer_version_is_named_and_not_guessed_at() {
+    assert_eq!(Request::decode(Bytes::from_static(&[9, 0, 0, 0, 4])), Err(WireError::Version(9)));
+}
+
+#[test]
+fn a_mangled_frame_is_refused_or_well_formed() {
+    let requests = requests().map(|request| frame(|head| request.encode(head)));
+    let frames: Vec<_> = requests.chain(replies().map(|reply| frame(|head| reply.encode(head)))).collect();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut accepted = 0;
+    for _ in 0..200_000 {
+        let mut frame = frames[random.usize(..frames.len())].clone();
+        for _ in 0..random.usize(1..4) {
+            let at = random.usize(..frame.len().min(40));
+            match random.u8(..8) {
+                0 => frame.truncate(at + 1),
+                1 => frame.insert(at, random.u8(..)),
+                _ => frame[at] = random.u8(..),
+            }
+        }
+        let frame = Bytes::from(frame);
+        match Request::decode(frame.clone()).map(|request| request.ask) {
+            Ok(Ask::Write { blocks, .. }) => {
+                assert!(blocks.range().is_valid());
+                assert!(blocks.iter().all(|(_, version, data)| version.has_data() == data.is_some()));
+                accepted += 1;
+            }
+            Ok(Ask::Read { range, .. } | Ask::Merge(Query::Blocks { range, .. })) => {
+                assert!(range.is_valid())
+            }
+            _ => {}
+        }
+        if let Ok(Reply { answer: Answer::Blocks(blocks), .. }) = Reply::decode(frame) {
+            assert_eq!(blocks.iter().count(), usize::from(blocks.range().count()));
+        }
+    }
+    assert!(accepted > 100, "the mangling left too few writes to check");
+}
