@@ -88,6 +88,10 @@ impl Handshake {
 
     pub fn sent(&mut self, bytes: usize) {
         self.output.advance(bytes);
+        if self.output.is_empty() {
+            // A list of every disk may have left a large buffer behind.
+            self.output = BytesMut::new();
+        }
     }
 
     /// Answers the options that have arrived, up to the first that raises a question.

@@ -177,9 +177,9 @@ impl Transmission {
         self.outbox.sent(bytes)
     }
 
-    /// Whether a write is admitted, but its payload has not all arrived.
-    pub fn awaits_payload(&self) -> bool {
-        matches!(self.stage, Stage::Payload { .. })
+    /// How much of an admitted write has yet to arrive.
+    pub fn missing_payload_bytes(&self) -> usize {
+        if let Stage::Payload { missing, .. } = self.stage { missing } else { 0 }
     }
 
     /// Whether every command is completed, and its reply sent.
