@@ -17,7 +17,7 @@ use std::path::PathBuf;
 pub use authority::{Authority, Fingerprint};
 pub use credential::{Application, Credential, Grant};
 pub use identity::{Identity, Role, Serial};
-pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config};
+pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
 
 #[derive(Debug, thiserror::Error)]

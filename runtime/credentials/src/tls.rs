@@ -73,11 +73,12 @@ pub fn pinned_client_config(authority: Fingerprint) -> ClientConfig {
     client_builder(authority).with_no_client_auth()
 }
 
+/// The ciphers of all of Paddock's TLS.
 #[allow(
     deprecated,
     reason = "rustls warns that ring has no post-quantum key exchange; docs/security.md says so"
 )]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
+pub fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256, cipher_suite::TLS13_AES_256_GCM_SHA384];
     Arc::new(CryptoProvider { cipher_suites, ..rustls::crypto::ring::default_provider() })
 }

@@ -39,6 +39,8 @@ pub enum DaemonError {
     #[error("cannot listen on {address}: {source}")]
     Listen { address: SocketAddr, source: io::Error },
     #[error(transparent)]
+    Gateway(#[from] crate::GatewayError),
+    #[error(transparent)]
     Expelled(paddock_group::Exit),
     #[error("the {0} thread broke one of its own rules; please report this, with the log")]
     Panicked(String),

@@ -32,7 +32,7 @@ pub use config::{Config, NodeConfig};
 pub use doors::AdminListener;
 pub use error::DaemonError;
 pub use folder::{init, store_path};
-pub use gateway::{GatewayConfig, NbdTls};
+pub use gateway::{GatewayConfig, GatewayError, NbdTls};
 pub use handle::{Handle, Unavailable};
 pub use logging::log_to_stderr;
 pub use process::{run_gateway, run_node};

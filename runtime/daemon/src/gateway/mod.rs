@@ -1,38 +1,84 @@
-//! The threads that serve disks over NBD.
+//! The gateway's threads, alone or inside a node.
+//!
+//! A lobby thread runs handshakes. Each disk then belongs to one worker, which does everything for it in
+//! one event loop: its clients' sockets, the gateway core and the links to the nodes. No operation
+//! crosses a thread.
 
-use std::net::SocketAddr;
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
-use std::time::Instant;
+mod admission;
+mod clients;
+mod config;
+mod crew;
+mod front;
+mod listener;
+mod nbd;
+mod stats;
+mod worker;
 
-use serde::{Deserialize, Serialize};
+use std::io::{self, ErrorKind};
+use std::panic::{self, AssertUnwindSafe};
+use std::process;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-use crate::{DaemonError, Handle};
+use mio::{Events, Poll};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct GatewayConfig {
-    pub socket: Option<PathBuf>,
-    pub listen: Option<SocketAddr>,
-    pub workers: Option<NonZeroUsize>,
-    pub tls: Option<NbdTls>,
+pub use self::config::{GatewayConfig, GatewayError, NbdTls};
+use self::crew::Crew;
+use self::nbd::{Doors, Lobby, LobbyMail};
+use crate::Handle;
+use crate::mailbox::Mailbox;
+
+/// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
+pub(crate) struct Gateways {
+    crew: Arc<Crew>,
+    lobby: Option<(Arc<Mailbox<LobbyMail>>, JoinHandle<()>)>,
 }
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NbdTls {
-    pub certificate: PathBuf,
-    pub key: PathBuf,
-    pub client_authority: PathBuf,
-}
-
-pub(crate) struct Gateways;
 
 impl Gateways {
-    pub(crate) fn start(_config: &GatewayConfig, _handle: &Handle) -> Result<Self, DaemonError> {
-        Ok(Self)
+    pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
+        raise_file_limit();
+        let crew = Arc::new(Crew::new(handle.clone(), config.worker_limit()));
+        let Some(doors) = Doors::bind(config)? else { return Ok(Self { crew, lobby: None }) };
+        let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;
+        let mailbox = lobby.mailbox();
+        Ok(Self { crew, lobby: Some((mailbox, spawn("nbd-lobby".into(), || lobby.run())?)) })
     }
 
-    /// Drains and detaches every disk, or gives up at the deadline. It blocks.
-    pub(crate) fn stop(self, _deadline: Instant) {}
+    /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline
+    /// is left as a crash would leave it, which costs a sweep (R8) and nothing else.
+    pub(crate) fn stop(self, deadline: Instant) {
+        if let Some((mailbox, thread)) = self.lobby {
+            mailbox.post(LobbyMail::Stop);
+            thread.join().expect("a panic stops the process");
+        }
+        if !self.crew.stop(deadline) {
+            tracing::warn!(
+                "stopping with disks still attached: they will be swept when they are next opened"
+            );
+        }
+    }
+}
+
+/// Each client takes a file, and the usual soft limit is 1,024.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// A thread whose panic ends the process: its clients are better off reconnecting than waiting for good.
+fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let run = || panic::catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| process::abort());
+    thread::Builder::new().name(name).spawn(run)
+}
+
+fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) {
+    // A process that was paused wakes with an interruption. It must look again before it judges its timers.
+    while let Err(error) = poll.poll(events, timeout) {
+        assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for events: {error}");
+        timeout = Some(Duration::ZERO);
+    }
 }

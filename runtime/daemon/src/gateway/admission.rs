@@ -1,0 +1,96 @@
+//! Back-pressure: which requests a worker takes now, and which wait in their sockets.
+//!
+//! A request is admitted while its client, its disk and the worker are each under their bound, so a
+//! bound is passed by one request at most and a large request never starves. Every disk also has a
+//! small reserve of its own, so that no number of stalled neighbours can hold it up.
+
+use paddock_nbd::Demand;
+
+const CLIENT_BYTES: usize = 16 << 20;
+/// More than one client can hold, so that one which stalls does not stop its siblings.
+const DISK_BYTES: usize = 64 << 20;
+const WORKER_BYTES: usize = 256 << 20;
+/// Fits the largest request that guests send by default.
+const RESERVE_BYTES: usize = 2 << 20;
+
+/// How much of a disk's work may be on its way to the nodes. More would only queue there, in front
+/// of the other disks. See [`weight`].
+const DEPTH: u32 = 256;
+const BYTES_PER_WEIGHT: u32 = 32 << 10;
+
+/// What one worker has lent out.
+#[derive(Debug, Default)]
+pub(super) struct Pool {
+    held_bytes: usize,
+}
+
+/// What one disk has borrowed.
+#[derive(Debug, Default)]
+pub(super) struct Share {
+    held_bytes: usize,
+    depth: u32,
+}
+
+/// What one client has borrowed.
+#[derive(Debug, Default)]
+pub(super) struct Loan {
+    held_bytes: usize,
+}
+
+/// One client's view of all three.
+pub(super) struct Account<'a> {
+    pub(super) pool: &'a mut Pool,
+    pub(super) share: &'a mut Share,
+    pub(super) loan: &'a mut Loan,
+}
+
+impl Pool {
+    pub(super) fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.held_bytes >= WORKER_BYTES
+    }
+}
+
+impl Share {
+    pub(super) fn started(&mut self, bytes: u32) {
+        self.depth += weight(bytes);
+    }
+
+    pub(super) fn finished(&mut self, bytes: u32) {
+        self.depth -= weight(bytes);
+    }
+}
+
+impl Account<'_> {
+    pub(super) fn admit(&mut self, demand: Demand) -> bool {
+        let in_reserve = self.share.held_bytes + demand.memory_bytes <= RESERVE_BYTES;
+        let admitted = self.share.depth < DEPTH
+            && self.loan.held_bytes < CLIENT_BYTES
+            && self.share.held_bytes < DISK_BYTES
+            && (in_reserve || !self.pool.is_exhausted());
+        if admitted {
+            self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
+        }
+        admitted
+    }
+
+    pub(super) fn release(&mut self, memory_bytes: usize) {
+        self.balances().into_iter().for_each(|held| *held -= memory_bytes);
+    }
+
+    pub(super) fn settle(&mut self) {
+        self.release(self.loan.held_bytes);
+    }
+
+    fn balances(&mut self) -> [&mut usize; 3] {
+        [&mut self.pool.held_bytes, &mut self.share.held_bytes, &mut self.loan.held_bytes]
+    }
+}
+
+/// A small operation weighs one, and a large one roughly as many as it takes the time of.
+fn weight(bytes: u32) -> u32 {
+    1 + bytes / BYTES_PER_WEIGHT
+}

@@ -1,0 +1,404 @@
+//! A worker's clients: who has the next turn, what each may hold, and what becomes of one that is gone.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use paddock_gateway::{ClientId, Export, Gateway, Io, IoError, OpenError, Outcome};
+use paddock_nbd::Demand;
+use paddock_types::Time;
+use slab::Slab;
+
+use super::admission::{Account, Loan, Pool, Share};
+use super::front::{Appetite, Applicant, Front, Gone, Port};
+use super::stats::{Kind, WorkerStats};
+
+/// Well above the queues of any client, and far below the limit on open files.
+const MAX_CLIENTS_PER_DISK: usize = 64;
+/// A client may stall for as long as it likes, unless the worker has run out of memory.
+const STALL_LIMIT: Duration = Duration::from_secs(5);
+
+pub(super) struct Clients {
+    /// A client's key is its token.
+    clients: Slab<Client>,
+    disks: Slab<OpenDisk>,
+    disk_keys: BTreeMap<String, usize>,
+    arrivals: u64,
+    work: Work,
+    to_receive: Vec<usize>,
+    to_send: Vec<usize>,
+    /// Memory came back after the deferred clients had had their turn.
+    worth_retrying: bool,
+    /// Someone in `to_receive` was not merely deferred.
+    has_input: bool,
+    stopping: bool,
+}
+
+/// What a [`Desk`] may change besides its own client.
+struct Work {
+    registry: Registry,
+    pool: Pool,
+    in_flight: Slab<InFlight>,
+    stats: Arc<WorkerStats>,
+}
+
+struct Client {
+    stage: Stage,
+    books: Books,
+    in_to_receive: bool,
+    in_to_send: bool,
+}
+
+struct Books {
+    id: ClientId,
+    disk: usize,
+    loan: Loan,
+    in_flight: u32,
+}
+
+enum Stage {
+    Opening(Box<dyn Applicant>),
+    Open(Box<dyn Front>),
+    /// Hung up on. It stays on the books until its I/O has finished, because that still takes memory.
+    Gone,
+}
+
+struct OpenDisk {
+    name: String,
+    clients: Vec<usize>,
+    share: Share,
+}
+
+struct InFlight {
+    client: usize,
+    tag: usize,
+    kind: Kind,
+    bytes: u32,
+    started: Time,
+}
+
+/// The [`Port`] through which one client is served.
+struct Desk<'a> {
+    now: Time,
+    core: &'a mut Gateway,
+    work: &'a mut Work,
+    share: &'a mut Share,
+    books: &'a mut Books,
+}
+
+impl Clients {
+    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
+        Self {
+            clients: Slab::new(),
+            disks: Slab::new(),
+            disk_keys: BTreeMap::new(),
+            arrivals: 0,
+            work: Work { registry, pool: Pool::default(), in_flight: Slab::new(), stats },
+            to_receive: Vec::new(),
+            to_send: Vec::new(),
+            worth_retrying: false,
+            has_input: false,
+            stopping: false,
+        }
+    }
+
+    pub(super) fn have_stopped(&self) -> bool {
+        self.stopping && self.clients.is_empty()
+    }
+
+    /// When the loop must next run, unless an event comes first.
+    pub(super) fn deadline(&self, now: Time) -> Time {
+        if self.has_input || !self.to_send.is_empty() || (self.worth_retrying && !self.to_receive.is_empty())
+        {
+            now
+        } else if self.work.pool.is_exhausted() {
+            now + STALL_LIMIT / 10
+        } else {
+            Time::NEVER
+        }
+    }
+
+    pub(super) fn arrive(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        name: String,
+        mut applicant: Box<dyn Applicant>,
+    ) {
+        self.drop_the_dead(now, core, &name);
+        let key = self.clients.vacant_key();
+        if self
+            .disk_keys
+            .get(&name)
+            .is_some_and(|&disk| self.disks[disk].clients.len() >= MAX_CLIENTS_PER_DISK)
+        {
+            return tracing::warn!(
+                disk = name,
+                "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already"
+            );
+        }
+        if self.stopping || applicant.register(&self.work.registry, Token(key)).is_err() {
+            return;
+        }
+        self.arrivals += 1;
+        let id = ClientId(self.arrivals << u32::BITS | key as u64);
+        core.open(now, id, &name);
+        let disk = *self.disk_keys.entry(name).or_insert_with_key(|name| {
+            self.disks.insert(OpenDisk { name: name.clone(), clients: Vec::new(), share: Share::default() })
+        });
+        self.disks[disk].clients.push(key);
+        let books = Books { id, disk, loan: Loan::default(), in_flight: 0 };
+        self.clients.insert(Client {
+            stage: Stage::Opening(applicant),
+            books,
+            in_to_receive: false,
+            in_to_send: false,
+        });
+    }
+
+    /// A client that reconnects replays what was not answered, and then writes newer data. Whatever its
+    /// old connection has not submitted by now must never be, or it could land on top of that.
+    fn drop_the_dead(&mut self, now: Time, core: &mut Gateway, name: &str) {
+        let siblings = self.disk_keys.get(name).map(|&disk| self.disks[disk].clients.clone());
+        for key in siblings.unwrap_or_default() {
+            if matches!(&self.clients[key].stage, Stage::Open(front) if front.has_hung_up()) {
+                self.hang_up(now, core, key, &Gone::Left);
+            }
+        }
+    }
+
+    pub(super) fn opened(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        id: ClientId,
+        result: Result<Export, OpenError>,
+    ) {
+        let key = key_of(id);
+        let Some(client) = self.clients.get_mut(key).filter(|client| client.books.id == id) else { return };
+        let Stage::Opening(applicant) = mem::replace(&mut client.stage, Stage::Gone) else {
+            panic!("a client was opened twice")
+        };
+        let name = &self.disks[client.books.disk].name;
+        match result {
+            Ok(export) => {
+                client.stage = Stage::Open(applicant.accept(name, export));
+                let name = name.clone();
+                self.want_receive(key);
+                self.want_send(key);
+                self.drop_the_dead(now, core, &name);
+            }
+            Err(error) => {
+                tracing::info!(disk = name, "refused a client: {error}");
+                applicant.refuse(&self.work.registry, &error);
+                self.close_if_drained(now, core, key);
+            }
+        }
+    }
+
+    pub(super) fn notice(&mut self, now: Time, core: &mut Gateway, event: &Event) {
+        let key = event.token().0;
+        match self.clients.get_mut(key).map(|client| &mut client.stage) {
+            Some(Stage::Open(front)) => {
+                front.notice(event);
+                self.want_receive(key);
+            }
+            Some(Stage::Opening(applicant)) if applicant.has_hung_up() => {
+                self.hang_up(now, core, key, &Gone::Left)
+            }
+            Some(Stage::Opening(applicant)) => applicant.notice(event),
+            Some(Stage::Gone) | None => {}
+        }
+    }
+
+    /// Gives each client that has requests one turn.
+    pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
+        (self.has_input, self.worth_retrying) = (false, false);
+        let mut due = mem::take(&mut self.to_receive);
+        // The first in line gets what a shared disk has to spare, so the line must move.
+        if due.len() > 1 {
+            due.rotate_left(1);
+        }
+        due.retain(|&key| {
+            let (stopping, Some((front, mut desk))) = (self.stopping, self.desk(now, core, key)) else {
+                return false;
+            };
+            let appetite = if stopping { Ok(Appetite::Done) } else { front.receive(&mut desk) };
+            self.has_input |= matches!(appetite, Ok(Appetite::More));
+            let again = matches!(appetite, Ok(Appetite::More | Appetite::Deferred));
+            self.clients[key].in_to_receive = again;
+            match appetite {
+                Ok(_) => self.want_send(key),
+                Err(gone) => self.hang_up(now, core, key, &gone),
+            }
+            again
+        });
+        self.to_receive = due;
+    }
+
+    pub(super) fn done(
+        &mut self,
+        now: Time,
+        core: &mut Gateway,
+        ticket: u64,
+        result: Result<Outcome, IoError>,
+    ) {
+        let done = self.work.in_flight.remove(ticket.try_into().expect("a ticket is a key"));
+        self.work.stats.record(done.kind, done.bytes, now - done.started, result.is_ok());
+        let books = &mut self.clients[done.client].books;
+        books.in_flight -= 1;
+        self.disks[books.disk].share.finished(done.bytes);
+        self.worth_retrying = true;
+        let Some((front, mut desk)) = self.desk(now, core, done.client) else {
+            return self.close_if_drained(now, core, done.client);
+        };
+        match front.complete(done.tag, result) {
+            Some(next) => desk.submit(done.tag, next),
+            None => self.want_send(done.client),
+        }
+    }
+
+    /// Gives each client that has answers one write.
+    pub(super) fn send(&mut self, now: Time, core: &mut Gateway) {
+        let held_before = self.work.pool.held_bytes();
+        let mut due = mem::take(&mut self.to_send);
+        due.retain(|&key| {
+            let Some((front, mut desk)) = self.desk(now, core, key) else { return false };
+            let more = front.send(&mut desk);
+            let again = matches!(more, Ok(true));
+            let client = &mut self.clients[key];
+            client.in_to_send = again;
+            match more {
+                Ok(false) if self.stopping && client.books.in_flight == 0 => {
+                    self.hang_up(now, core, key, &Gone::Left)
+                }
+                Ok(_) => {}
+                Err(gone) => self.hang_up(now, core, key, &gone),
+            }
+            again
+        });
+        self.to_send = due;
+        if self.work.pool.is_exhausted() {
+            self.evict_the_stalled(now, core);
+        }
+        self.worth_retrying |= self.work.pool.held_bytes() < held_before;
+        self.work.stats.note(self.clients.len(), self.disks.len(), self.work.pool.held_bytes());
+    }
+
+    /// Takes no more requests. Each client is hung up on once its I/O has been answered.
+    pub(super) fn stop(&mut self, now: Time, core: &mut Gateway) {
+        self.stopping = true;
+        for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            match self.clients[key].stage {
+                Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
+                Stage::Open(_) => self.want_send(key),
+                Stage::Gone => {}
+            }
+        }
+    }
+
+    fn evict_the_stalled(&mut self, now: Time, core: &mut Gateway) {
+        let stalled = |client: &Client| match &client.stage {
+            Stage::Open(front) => front.stalled_since().is_some_and(|since| now - since >= STALL_LIMIT),
+            _ => false,
+        };
+        for key in self.clients.iter().filter(|(_, it)| stalled(it)).map(|(key, _)| key).collect::<Vec<_>>() {
+            self.hang_up(now, core, key, &Gone::Stalled);
+        }
+    }
+
+    fn hang_up(&mut self, now: Time, core: &mut Gateway, key: usize, why: &Gone) {
+        let client = &mut self.clients[key];
+        why.log(&self.disks[client.books.disk].name);
+        client.stage = Stage::Gone;
+        self.close_if_drained(now, core, key);
+    }
+
+    fn close_if_drained(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        let books = &self.clients[key].books;
+        if books.in_flight == 0 {
+            core.close(now, books.id);
+            self.forget(key);
+        }
+    }
+
+    fn forget(&mut self, key: usize) {
+        let mut books = self.clients.remove(key).books;
+        self.to_receive.retain(|&other| other != key);
+        self.to_send.retain(|&other| other != key);
+        let disk = &mut self.disks[books.disk];
+        Account { pool: &mut self.work.pool, share: &mut disk.share, loan: &mut books.loan }.settle();
+        self.worth_retrying = true;
+        disk.clients.retain(|&other| other != key);
+        if disk.clients.is_empty() {
+            self.disk_keys.remove(&self.disks.remove(books.disk).name);
+        }
+    }
+
+    fn want_receive(&mut self, key: usize) {
+        self.has_input = true;
+        if !mem::replace(&mut self.clients[key].in_to_receive, true) {
+            self.to_receive.push(key);
+        }
+    }
+
+    fn want_send(&mut self, key: usize) {
+        if !mem::replace(&mut self.clients[key].in_to_send, true) {
+            self.to_send.push(key);
+        }
+    }
+
+    /// `None` unless the client is open.
+    fn desk<'a>(
+        &'a mut self,
+        now: Time,
+        core: &'a mut Gateway,
+        key: usize,
+    ) -> Option<(&'a mut dyn Front, Desk<'a>)> {
+        let Client { stage: Stage::Open(front), books, .. } = self.clients.get_mut(key)? else { return None };
+        let share = &mut self.disks[books.disk].share;
+        Some((front.as_mut(), Desk { now, core, work: &mut self.work, share, books }))
+    }
+}
+
+impl Desk<'_> {
+    fn account(&mut self) -> Account<'_> {
+        Account { pool: &mut self.work.pool, share: self.share, loan: &mut self.books.loan }
+    }
+}
+
+impl Port for Desk<'_> {
+    fn now(&self) -> Time {
+        self.now
+    }
+
+    fn registry(&self) -> &Registry {
+        &self.work.registry
+    }
+
+    fn admit(&mut self, demand: Demand) -> bool {
+        self.account().admit(demand)
+    }
+
+    fn submit(&mut self, tag: usize, io: Io) {
+        let (kind, bytes) = Kind::of(&io);
+        let client = key_of(self.books.id);
+        let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
+        self.books.in_flight += 1;
+        self.share.started(bytes);
+        self.core.submit(self.now, self.books.id, ticket as u64, io);
+    }
+
+    fn release(&mut self, memory_bytes: usize) {
+        self.account().release(memory_bytes);
+    }
+}
+
+/// An id is a key, which is reused, below a count of arrivals, which is not.
+#[expect(clippy::cast_possible_truncation, reason = "that takes the lower half")]
+fn key_of(id: ClientId) -> usize {
+    id.0 as u32 as usize
+}

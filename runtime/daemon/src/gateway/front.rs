@@ -1,0 +1,82 @@
+//! What a worker needs from a front end, whichever protocol it speaks.
+
+use std::io::{self, ErrorKind};
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
+use paddock_nbd::{Demand, Violation};
+use paddock_types::Time;
+
+/// A client that has named its disk, and waits for it to be attached.
+pub(super) trait Applicant: Send {
+    fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()>;
+    fn notice(&mut self, event: &Event);
+    fn has_hung_up(&self) -> bool;
+    fn accept(self: Box<Self>, name: &str, export: Export) -> Box<dyn Front>;
+    fn refuse(self: Box<Self>, registry: &Registry, error: &OpenError);
+}
+
+/// A client with an open disk. No call may block. Dropping it hangs up.
+pub(super) trait Front: Send {
+    fn notice(&mut self, event: &Event);
+
+    /// Submits a fair share of the requests that have arrived.
+    fn receive(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone>;
+
+    /// May return more I/O for the same request, which is submitted under the same tag.
+    fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io>;
+
+    /// Sends a fair share of the answers, and gives their memory back. Returns whether it could send more.
+    fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone>;
+
+    fn has_hung_up(&self) -> bool;
+
+    /// Since when the client has kept memory by not reading an answer, or not finishing a request.
+    fn stalled_since(&self) -> Option<Time>;
+}
+
+/// The worker, as one client sees it.
+pub(super) trait Port {
+    fn now(&self) -> Time;
+    fn registry(&self) -> &Registry;
+    /// Every request must be admitted before it takes memory or is submitted.
+    fn admit(&mut self, demand: Demand) -> bool;
+    fn submit(&mut self, tag: usize, io: Io);
+    fn release(&mut self, memory_bytes: usize);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Appetite {
+    /// Nothing more until the next event.
+    Done,
+    /// More has arrived than one turn takes.
+    More,
+    /// A request was not admitted.
+    Deferred,
+}
+
+/// Why a client is no longer served.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Gone {
+    #[error("it left")]
+    Left,
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+    #[error(transparent)]
+    Nbd(#[from] Violation),
+    #[error("it stalled while holding memory that others need")]
+    Stalled,
+}
+
+impl Gone {
+    /// Many clients close without a goodbye, so that is not worth a line.
+    pub(super) fn log(&self, of: &str) {
+        use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        match self {
+            Self::Left => {}
+            Self::Socket(error) if matches!(error.kind(), UnexpectedEof | BrokenPipe | ConnectionReset) => {}
+            _ => tracing::warn!(of, "hung up on a client: {self}"),
+        }
+    }
+}

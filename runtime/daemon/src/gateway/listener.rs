@@ -1,0 +1,82 @@
+//! Listening sockets. The socket of a dead gateway is replaced; that of a live one never is.
+
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use mio::net::{TcpListener, UnixListener, UnixStream};
+use mio::{Interest, Registry, Token};
+
+use super::GatewayError;
+
+#[derive(Debug)]
+pub(super) struct PathListener {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl PathListener {
+    pub(super) fn bind(path: &Path) -> Result<Self, GatewayError> {
+        let cannot = |source| GatewayError::Listen { address: path.display().to_string(), source };
+        if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
+            match UnixStream::connect(path) {
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
+                    fs::remove_file(path).map_err(cannot)?
+                }
+                Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(cannot(error)),
+                _ => return Err(GatewayError::SocketInUse(path.to_owned())),
+            }
+        }
+        let listener = Self { listener: UnixListener::bind(path).map_err(cannot)?, path: path.to_owned() };
+        // The socket's permissions are all that guards the disks: its owner and its group may connect.
+        fs::set_permissions(path, Permissions::from_mode(0o660)).map_err(cannot)?;
+        Ok(listener)
+    }
+
+    pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.listener, token, Interest::READABLE)
+    }
+
+    pub(super) fn accept(&self) -> io::Result<UnixStream> {
+        Ok(self.listener.accept()?.0)
+    }
+}
+
+impl Drop for PathListener {
+    /// Runs while the socket still listens, so the path cannot be a successor's yet.
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+pub(super) fn bind_tcp(address: SocketAddr, has_tls: bool) -> Result<TcpListener, GatewayError> {
+    if !has_tls && !address.ip().is_loopback() {
+        return Err(GatewayError::Exposed(address));
+    }
+    TcpListener::bind(address).map_err(|source| GatewayError::Listen { address: address.to_string(), source })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_gateways_socket_is_replaced_but_not_a_live_ones_nor_a_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let (socket, file) = (folder.path().join("nbd.sock"), folder.path().join("notes"));
+        drop(UnixListener::bind(&socket).unwrap());
+        let _live = PathListener::bind(&socket).unwrap();
+        assert!(matches!(PathListener::bind(&socket), Err(GatewayError::SocketInUse(_))));
+
+        fs::write(&file, "precious").unwrap();
+        assert!(PathListener::bind(&file).is_err());
+        assert_eq!(fs::read(&file).unwrap(), b"precious");
+    }
+
+    #[test]
+    fn disks_are_never_offered_to_the_network_without_tls() {
+        assert!(matches!(bind_tcp("0.0.0.0:0".parse().unwrap(), false), Err(GatewayError::Exposed(_))));
+    }
+}

@@ -1,0 +1,8 @@
+//! The NBD front end: handshakes in the lobby, then a connection on the disk's worker.
+
+mod connection;
+mod lobby;
+mod socket;
+mod visitor;
+
+pub(super) use lobby::{Doors, Lobby, Mail as LobbyMail};

@@ -1,0 +1,149 @@
+//! A connection that has not opened a disk yet.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use paddock_gateway::{Export, OpenError};
+use paddock_membership::State;
+use paddock_nbd::{Handshake, Question, Refusal, Security};
+use rustls::ServerConfig;
+
+use super::connection::Connection;
+use super::lobby::Mail;
+use super::socket::Socket;
+use crate::gateway::front::{Applicant, Front, Gone};
+use crate::mailbox::Mailbox;
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// A disk may be opened the moment that it was created, before the news has reached this gateway.
+const PATIENCE: Duration = Duration::from_millis(500);
+const READ_BYTES: usize = 4096;
+
+pub(in crate::gateway) struct Visitor {
+    pub(super) socket: Socket,
+    handshake: Handshake,
+    tls: Option<Arc<ServerConfig>>,
+    /// Waits for what is unsent to leave, or for its disk to be heard of.
+    question: Option<(Question, Instant)>,
+    pub(super) arrived: Instant,
+    /// Where it goes back to if its disk is refused.
+    lobby: Arc<Mailbox<Mail>>,
+}
+
+pub(super) enum Progress {
+    /// It has had its turn, and wants another.
+    Busy,
+    Waiting,
+    /// It asked for a disk that is not known, or not yet.
+    Hopeful,
+    Opens(String),
+}
+
+impl Visitor {
+    pub(super) fn new(socket: Socket, tls: Option<Arc<ServerConfig>>, lobby: Arc<Mailbox<Mail>>) -> Self {
+        let handshake = Handshake::new(if tls.is_some() { Security::TlsRequired } else { Security::Plain });
+        Self { socket, handshake, tls, question: None, arrived: Instant::now(), lobby }
+    }
+
+    pub(super) fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.arrived + HANDSHAKE_LIMIT
+    }
+
+    pub(super) fn unsent_bytes(&self) -> usize {
+        self.handshake.unsent().len()
+    }
+
+    /// Does one small thing. Nothing is read or answered while an answer is unsent, which bounds memory.
+    pub(super) fn step(&mut self, state: &State, now: Instant) -> Result<Progress, Gone> {
+        if !self.send()? {
+            return Ok(if self.socket.is_congested() { Progress::Waiting } else { Progress::Busy });
+        }
+        if let Some((question, asked)) = self.question.take() {
+            return self.answer(question, asked, state, now);
+        }
+        self.question = self.handshake.poll()?.map(|question| (question, now));
+        if self.question.is_none() && self.unsent_bytes() == 0 {
+            if !self.socket.is_readable() {
+                return Ok(Progress::Waiting);
+            }
+            let mut buffer = [0; READ_BYTES];
+            let bytes = self.socket.read(&mut buffer)?;
+            self.handshake.receive(&buffer[..bytes]);
+        }
+        Ok(Progress::Busy)
+    }
+
+    /// Whether everything has left.
+    fn send(&mut self) -> io::Result<bool> {
+        let unsent = [IoSlice::new(self.handshake.unsent())];
+        let bytes = self.socket.write(if unsent[0].is_empty() { &[] } else { &unsent })?;
+        self.handshake.sent(bytes);
+        Ok(self.unsent_bytes() == 0 && !self.socket.is_congested())
+    }
+
+    fn answer(
+        &mut self,
+        question: Question,
+        asked: Instant,
+        state: &State,
+        now: Instant,
+    ) -> Result<Progress, Gone> {
+        match &question {
+            Question::Abort => return Err(Gone::Left),
+            Question::StartTls => {
+                self.socket.start_tls(self.tls.clone().expect("TLS is offered only if set up"))?
+            }
+            Question::List => self.handshake.list(state.disks().map(|disk| disk.name.as_str())),
+            Question::Describe(name) | Question::Open(name) => match Export::of(state, name) {
+                Some(_) if matches!(question, Question::Open(_)) => return Ok(Progress::Opens(name.clone())),
+                Some(export) => self.handshake.describe(as_nbd(export)),
+                None if now < asked + PATIENCE && !name.is_empty() => {
+                    self.question = Some((question, asked));
+                    return Ok(Progress::Hopeful);
+                }
+                None => self.handshake.refuse(as_refusal(&OpenError::NotFound { name: name.clone() }))?,
+            },
+        }
+        Ok(Progress::Busy)
+    }
+}
+
+impl Applicant for Visitor {
+    fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.socket.register(registry, token)
+    }
+
+    fn notice(&mut self, event: &Event) {
+        self.socket.notice(event);
+    }
+
+    fn has_hung_up(&self) -> bool {
+        self.socket.has_hung_up()
+    }
+
+    fn accept(self: Box<Self>, name: &str, export: Export) -> Box<dyn Front> {
+        let (transmission, sent_ahead) = self.handshake.open(name, as_nbd(export));
+        Box::new(Connection::new(self.socket, transmission, sent_ahead))
+    }
+
+    fn refuse(mut self: Box<Self>, registry: &Registry, error: &OpenError) {
+        if self.handshake.refuse(as_refusal(error)).is_ok() && self.socket.deregister(registry).is_ok() {
+            self.arrived = Instant::now();
+            self.lobby.clone().post(Mail::Refused(self));
+        }
+    }
+}
+
+fn as_nbd(export: Export) -> paddock_nbd::Export {
+    paddock_nbd::Export { size: export.size, read_only: export.read_only }
+}
+
+fn as_refusal(error: &OpenError) -> Refusal {
+    match error {
+        OpenError::NotFound { .. } => Refusal::NotFound(error.to_string()),
+        _ => Refusal::Denied(error.to_string()),
+    }
+}

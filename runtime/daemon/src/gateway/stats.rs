@@ -1,0 +1,174 @@
+//! What the workers count. Each number has one writer, so counting takes no lock and no atomic addition.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use paddock_gateway::Io;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+
+/// Latency buckets end at 32 µs, 64 µs and so on up to 34 s. The last has no end.
+const FIRST_BUCKET_MICROS: u64 = 32;
+const BUCKETS: usize = 22;
+
+#[derive(Debug)]
+pub(super) struct Stats {
+    workers: Vec<Arc<WorkerStats>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct WorkerStats {
+    kinds: [KindStats; Kind::ALL.len()],
+    pub(super) turns: Count,
+    pub(super) open_disks: Count,
+    clients: Count,
+    held_bytes: Count,
+}
+
+#[derive(Debug, Default)]
+struct KindStats {
+    buckets: [Count; BUCKETS],
+    micros: Count,
+    bytes: Count,
+    errors: Count,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Count(AtomicU64);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Kind {
+    Read,
+    Write,
+    Zero,
+    Status,
+}
+
+impl Kind {
+    const ALL: [(Self, &str); 4] =
+        [(Self::Read, "read"), (Self::Write, "write"), (Self::Zero, "zero"), (Self::Status, "status")];
+
+    /// Also returns how many bytes of data the operation carries.
+    pub(super) fn of(io: &Io) -> (Self, u32) {
+        match io {
+            Io::Read { length, .. } => (Self::Read, *length),
+            Io::Write { data, .. } => (Self::Write, data.len().try_into().expect("payloads are bounded")),
+            Io::Zero { .. } => (Self::Zero, 0),
+            Io::Status { .. } => (Self::Status, 0),
+        }
+    }
+}
+
+impl Count {
+    pub(super) fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub(super) fn add(&self, amount: u64) {
+        self.0.store(self.get() + amount, Relaxed);
+    }
+
+    fn set(&self, value: usize) {
+        self.0.store(value as u64, Relaxed);
+    }
+}
+
+impl WorkerStats {
+    pub(super) fn record(&self, kind: Kind, bytes: u32, latency: Duration, succeeded: bool) {
+        let stats = &self.kinds[kind as usize];
+        let micros = u64::try_from(latency.as_micros()).expect("a clock reading fits");
+        let bucket = micros.div_ceil(FIRST_BUCKET_MICROS).next_power_of_two().ilog2() as usize;
+        stats.buckets[bucket.min(BUCKETS - 1)].add(1);
+        stats.micros.add(micros);
+        if succeeded { stats.bytes.add(bytes.into()) } else { stats.errors.add(1) }
+    }
+
+    pub(super) fn note(&self, clients: usize, open_disks: usize, held_bytes: usize) {
+        self.clients.set(clients);
+        self.open_disks.set(open_disks);
+        self.held_bytes.set(held_bytes);
+    }
+
+    fn operations(&self) -> u64 {
+        self.kinds.iter().flat_map(|kind| &kind.buckets).map(Count::get).sum()
+    }
+}
+
+impl Stats {
+    pub(super) fn new(workers: usize) -> Self {
+        Self { workers: (0..workers).map(|_| Arc::default()).collect() }
+    }
+
+    pub(super) fn worker(&self, index: usize) -> &Arc<WorkerStats> {
+        &self.workers[index]
+    }
+
+    fn sum(&self, kind: Kind, count: impl Fn(&KindStats) -> &Count) -> u64 {
+        self.workers.iter().map(|worker| count(&worker.kinds[kind as usize]).get()).sum()
+    }
+
+    fn encode_latency(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Time from taking a guest's request to its answer";
+        let mut family =
+            encoder.encode_descriptor("gateway_request_seconds", help, None, MetricType::Histogram)?;
+        for (kind, name) in Kind::ALL {
+            let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
+            let end =
+                |bucket| if bucket + 1 < BUCKETS { seconds(FIRST_BUCKET_MICROS << bucket) } else { f64::MAX };
+            let buckets: Vec<_> =
+                (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it]))).collect();
+            let (sum, count) =
+                (seconds(self.sum(kind, |stats| &stats.micros)), buckets.iter().map(|it| it.1).sum());
+            family
+                .encode_family(&[("kind", name)])?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
+        }
+        Ok(())
+    }
+
+    fn by_kind(&self, count: fn(&KindStats) -> &Count) -> Vec<(&'static str, String, u64)> {
+        Kind::ALL.iter().map(|&(kind, name)| ("kind", name.to_owned(), self.sum(kind, count))).collect()
+    }
+
+    /// Leaves out the workers that never started.
+    fn by_worker(&self, count: fn(&WorkerStats) -> u64) -> Vec<(&'static str, String, u64)> {
+        let started = self.workers.iter().enumerate().filter(|(_, worker)| worker.turns.get() > 0);
+        started.map(|(index, worker)| ("worker", index.to_string(), count(worker))).collect()
+    }
+}
+
+impl Collector for Stats {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        use MetricType::{Counter, Gauge};
+        self.encode_latency(&mut encoder)?;
+        let families = [
+            ("gateway_bytes", "Data that guests read and wrote", Counter, self.by_kind(|it| &it.bytes)),
+            ("gateway_errors", "Requests that failed", Counter, self.by_kind(|it| &it.errors)),
+            ("gateway_requests", "Requests answered", Counter, self.by_worker(WorkerStats::operations)),
+            ("gateway_turns", "Rounds of the event loop", Counter, self.by_worker(|it| it.turns.get())),
+            ("gateway_disks", "Disks with a client", Gauge, self.by_worker(|it| it.open_disks.get())),
+            ("gateway_clients", "Connections to disks", Gauge, self.by_worker(|it| it.clients.get())),
+            (
+                "gateway_held_bytes",
+                "Memory lent to requests",
+                Gauge,
+                self.by_worker(|it| it.held_bytes.get()),
+            ),
+        ];
+        for (name, help, kind, values) in families {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for (label, of, value) in values {
+                let labels = [(label, of)];
+                let mut metric = family.encode_family(&labels)?;
+                match kind {
+                    Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
+                    _ => metric.encode_gauge(&value)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}

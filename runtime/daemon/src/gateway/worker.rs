@@ -1,0 +1,162 @@
+//! One thread's event loop over its clients, its gateway core and its own links to the nodes.
+//!
+//! A turn reads all that is ready, runs the core, and then writes once to each socket, so the busier
+//! the worker is, the more each system call carries.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Events, Poll, Token};
+use paddock_gateway::{Gateway, Output, Tuning};
+use paddock_net::{LinkEvent, Links};
+use paddock_types::Time;
+use paddock_wire::Reply;
+
+use super::clients::Clients;
+use super::front::Applicant;
+use super::stats::WorkerStats;
+use crate::mailbox::Mailbox;
+use crate::{Handle, Subscription};
+
+/// Clients have the tokens below this, and links those above.
+const MAIL: Token = Token(Links::FIRST_TOKEN.0 - 1);
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Worker {
+    index: usize,
+    poll: Poll,
+    core: Gateway,
+    clients: Clients,
+    links: Links,
+    mailbox: Arc<Mailbox<Mail>>,
+    handle: Handle,
+    stats: Arc<WorkerStats>,
+    /// When the heartbeat is next told what has happened. Never, while nothing has.
+    report_at: Time,
+    views: Subscription,
+}
+
+pub(super) enum Mail {
+    Arrival { name: String, applicant: Box<dyn Applicant> },
+    Stop,
+}
+
+impl Worker {
+    pub(super) fn new(
+        index: usize,
+        handle: Handle,
+        stats: Arc<WorkerStats>,
+    ) -> io::Result<(Self, Arc<Mailbox<Mail>>)> {
+        let poll = Poll::new()?;
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAIL)?);
+        let bell = mailbox.clone();
+        let worker = Self {
+            index,
+            views: handle.subscribe(move || bell.wake()),
+            core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
+            clients: Clients::new(poll.registry().try_clone()?, stats.clone()),
+            links: handle.data_links(poll.registry())?,
+            report_at: Time::NEVER,
+            poll,
+            mailbox: mailbox.clone(),
+            handle,
+            stats,
+        };
+        Ok((worker, mailbox))
+    }
+
+    /// Returns once it was asked to stop and every disk is detached.
+    pub(super) fn run(mut self) {
+        let mut events = Events::with_capacity(1024);
+        while !(self.clients.have_stopped() && self.core.is_idle()) {
+            let timeout = self.timeout();
+            super::wait(&mut self.poll, &mut events, timeout);
+            self.turn(&events);
+        }
+    }
+
+    fn timeout(&self) -> Option<Duration> {
+        let now = self.handle.now();
+        let deadline = self.core.deadline().min(self.clients.deadline(now)).min(self.report_at);
+        self.handle.clock().timeout(deadline, self.links.timeout())
+    }
+
+    fn turn(&mut self, events: &Events) {
+        let now = self.handle.now();
+        self.stats.turns.add(1);
+        let mut has_mail = false;
+        for event in events {
+            if event.token() == MAIL {
+                has_mail = true;
+            } else if !self.links.ready(event) {
+                self.clients.notice(now, &mut self.core, event);
+            }
+        }
+        if has_mail {
+            self.read_mail(now);
+        }
+        // Replies come before the core's timers, so that a worker that was held up does not blame the nodes.
+        self.read_links(now);
+        self.run_core(now);
+        self.clients.receive(now, &mut self.core);
+        self.run_core(now);
+        self.links.flush();
+        self.clients.send(now, &mut self.core);
+        // A client may have left, which starts a detach.
+        self.run_core(now);
+        self.report(now);
+    }
+
+    fn read_mail(&mut self, now: Time) {
+        let mail = self.mailbox.take();
+        // Looked for after the mail was taken, the view knows every disk that a client was let in for.
+        if let Some(view) = self.views.changed() {
+            self.core.install(now, view);
+        }
+        for mail in mail {
+            match mail {
+                Mail::Arrival { name, applicant } => {
+                    self.clients.arrive(now, &mut self.core, name, applicant)
+                }
+                Mail::Stop => self.clients.stop(now, &mut self.core),
+            }
+        }
+    }
+
+    fn read_links(&mut self, now: Time) {
+        while let Some(event) = self.links.poll() {
+            match event {
+                LinkEvent::Reply { from, frame } => match Reply::decode(frame) {
+                    Ok(reply) => self.core.reply(now, from, reply),
+                    Err(error) => tracing::warn!(node = %from, "ignored a reply: {error}"),
+                },
+                LinkEvent::Down(node) => self.core.disconnected(now, node),
+                LinkEvent::Lost { .. } => {}
+                LinkEvent::Request { .. } => unreachable!("a worker accepts no links"),
+            }
+        }
+    }
+
+    fn run_core(&mut self, now: Time) {
+        while let Some(output) = self.core.poll(now) {
+            match output {
+                Output::Request { to, request } => self.links.send(to, |head| request.encode(head)),
+                Output::Done { tag, result, .. } => self.clients.done(now, &mut self.core, tag, result),
+                Output::Opened { client, result } => self.clients.opened(now, &mut self.core, client, result),
+                Output::Propose(event) => self.handle.propose(event),
+                Output::Learn(entries) => self.handle.offer(entries),
+                Output::Behind { position, hint } => self.handle.behind(position, hint),
+            }
+        }
+    }
+
+    fn report(&mut self, now: Time) {
+        if now >= self.report_at {
+            self.handle.report_gateway(self.index, self.core.report());
+            self.report_at = Time::NEVER;
+        } else {
+            self.report_at = self.report_at.min(now + REPORT_EVERY);
+        }
+    }
+}
