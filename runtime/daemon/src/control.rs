@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_group::{Census, Control, Exit, Message, News, Output, Write};
-use paddock_membership::{Entry, EpochRecord, Event, MemberState, Outcome, ProposalId, View};
+use paddock_membership::{Entry, EpochRecord, Event, Lost, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
-use paddock_types::{NodeId, Peer, Position, Time};
+use paddock_types::{Mark, NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
 use crate::folder::Folder;
 use crate::handle::Shared;
 use crate::turns::Turns;
-use crate::{DaemonError, pulse};
+use crate::{DaemonError, data, pulse};
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
@@ -29,6 +29,7 @@ pub(crate) enum Mail {
     Persisted,
     Propose(Event),
     Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
+    Return { found: Mark, lost: Lost },
     Offer(Vec<Arc<Entry>>),
     Behind { position: Position, hint: Option<NodeId> },
     Census(oneshot::Sender<Arc<Census>>),
@@ -43,7 +44,7 @@ pub(crate) struct ControlThread {
     turns: Turns<Mail>,
     links: Links,
     /// `None` on a gateway, which keeps no file.
-    log: Option<mpsc::Sender<Write>>,
+    log: Option<mpsc::SyncSender<Write>>,
     orders: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
     /// Who waits for the census that is under way.
     census: Vec<oneshot::Sender<Arc<Census>>>,
@@ -56,7 +57,7 @@ impl ControlThread {
         shared: Arc<Shared>,
         control: Control,
         turns: Turns<Mail>,
-        log: Option<mpsc::Sender<Write>>,
+        log: Option<mpsc::SyncSender<Write>>,
     ) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
             .closing_idle_after(IDLE_LIMIT);
@@ -105,6 +106,7 @@ impl ControlThread {
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
             }
+            Mail::Return { found, lost } => self.control.request_return(now, found, lost),
             Mail::Offer(entries) => self.control.offer(now, &entries),
             Mail::Behind { position, hint } => self.control.behind(now, position, hint),
             Mail::Census(answer) => self.next_census.push(answer),
@@ -151,7 +153,10 @@ impl ControlThread {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                Output::Returned(_epoch) => {}
+                Output::Returned(epoch) => {
+                    let data = self.shared.data.as_ref().expect("only a node returns");
+                    data.thread.mailbox.post(data::Mail::Returned(epoch));
+                }
                 Output::Census(census) => {
                     self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))
                 }

@@ -13,6 +13,7 @@ use paddock_types::{GatewayId, NodeId};
 use tokio::sync::mpsc;
 use tracing::info;
 
+use crate::data::{self, Data};
 use crate::handle::Shared;
 use crate::{control, pulse};
 
@@ -21,6 +22,7 @@ const CONTACTS: usize = 7;
 
 pub(crate) struct NodeDoors {
     shared: Arc<Shared>,
+    data: Arc<Data>,
     admin: mpsc::Sender<(AdminStream, Identity)>,
 }
 
@@ -38,9 +40,9 @@ impl AdminListener {
 }
 
 impl NodeDoors {
-    pub(crate) fn new(shared: Arc<Shared>) -> (Self, AdminListener) {
+    pub(crate) fn new(shared: Arc<Shared>, data: Arc<Data>) -> (Self, AdminListener) {
         let (admin, connections) = mpsc::channel(ADMIN_BACKLOG);
-        (Self { shared, admin }, AdminListener(connections))
+        (Self { shared, data, admin }, AdminListener(connections))
     }
 }
 
@@ -50,7 +52,7 @@ impl Doors for NodeDoors {
         match lane {
             Lane::Control => self.shared.control.mailbox.offer(control::Mail::Link(accepted)),
             Lane::Pulse => self.shared.pulse.mailbox.offer(pulse::Mail::Link(accepted)),
-            Lane::Data => {}
+            Lane::Data => self.data.thread.mailbox.offer(data::Mail::Link(accepted)),
         }
     }
 

@@ -43,7 +43,7 @@ pub enum DaemonError {
     #[error(transparent)]
     Expelled(paddock_group::Exit),
     #[error("the {0} thread broke one of its own rules; please report this, with the log")]
-    Panicked(String),
+    Panicked(&'static str),
     #[error("the operating system refused a thread, a socket or a signal: {0}")]
     System(#[from] io::Error),
 }

@@ -12,9 +12,11 @@ use paddock_membership::{
     View,
 };
 use paddock_net::{Directory, Endpoint, Lane, Links};
+use paddock_replica::{Counters, ScrubProgress};
 use paddock_types::{GatewayId, NodeId, Position, Time};
 use tokio::sync::oneshot;
 
+use crate::data::{self, Data};
 use crate::turns::Thread;
 use crate::views::{Subscription, Views};
 use crate::{Clock, control, pulse};
@@ -36,6 +38,8 @@ pub(crate) struct Shared {
     pub(crate) views: Arc<Views>,
     pub(crate) control: Arc<Thread<control::Mail>>,
     pub(crate) pulse: Arc<Thread<pulse::Mail>>,
+    /// `None` on a gateway that runs alone.
+    pub(crate) data: Option<Arc<Data>>,
     pub(crate) reports: Mutex<Reports>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
 }
@@ -44,6 +48,7 @@ pub(crate) struct Shared {
 #[derive(Default)]
 pub(crate) struct Reports {
     pub(crate) store: Option<StoreReport>,
+    pub(crate) counters: Counters,
     gateways: Vec<GatewayReport>,
 }
 
@@ -137,6 +142,13 @@ impl Handle {
         self.0.control.mailbox.offer(control::Mail::Vouch);
     }
 
+    /// How this node's scrub is getting on, after starting a pass if `start`.
+    pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
+        let (answer, answered) = oneshot::channel();
+        self.0.data.as_ref().ok_or(Unavailable)?.thread.mailbox.offer(data::Mail::Scrub { start, answer });
+        answered.await.map_err(|_| Unavailable)
+    }
+
     /// Heartbeats carry the sum of the workers' latest reports.
     pub fn report_gateway(&self, worker: usize, report: GatewayReport) {
         let gateways = &mut self.0.reports().gateways;
@@ -157,6 +169,13 @@ impl Handle {
 }
 
 impl Shared {
+    /// The longest that any thread has been at its present turn.
+    pub(crate) fn longest_turn(&self) -> Duration {
+        let now = self.clock.now();
+        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.thread.busy_for(now));
+        self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data)
+    }
+
     pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
         self.reports.lock().expect("no holder panics")
     }

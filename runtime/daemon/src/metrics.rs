@@ -13,10 +13,12 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use paddock_membership::{MemberState, View};
+use paddock_membership::{MemberState, StoreReport, View};
+use paddock_replica::{Counters, MergeBytes};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeMetric, text};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -89,7 +91,18 @@ impl Collector for Readings {
             "When this process's credential expires",
             expires.as_secs(),
         )?;
-        page.cluster(shared.views.latest().as_deref())
+        page.cluster(shared.views.latest().as_deref())?;
+        let Some(data) = &shared.data else { return Ok(()) };
+        let lease = data.lease() - shared.clock.now();
+        page.gauge(
+            "lease_remaining_seconds",
+            "How much longer the node may serve unheard",
+            lease.as_secs_f64(),
+        )?;
+        let reports = shared.reports();
+        let (store, counters) = (reports.store.unwrap_or_default(), reports.counters);
+        drop(reports);
+        page.replica(store, counters)
     }
 }
 
@@ -122,7 +135,33 @@ impl Page<'_> {
         Ok(())
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+    fn replica(&mut self, store: StoreReport, counters: Counters) -> fmt::Result {
+        self.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
+        self.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
+        self.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
+        self.counter("replica_reads", "Reads served to gateways", counters.reads)?;
+        self.counter("replica_writes", "Writes stored for gateways", counters.writes)?;
+        self.counter(
+            "stale_epoch_refusals",
+            "Requests refused for their epoch",
+            counters.stale_epoch_refusals,
+        )?;
+        self.counter("damaged_blocks", "Blocks that failed their checksum", counters.damaged_blocks)?;
+        self.counter("scrubbed_bytes", "Data that scrubs have checked", counters.scrubbed_bytes)?;
+        let help = "All that merges received, digests and stamps included";
+        let mut family = self.0.encode_descriptor("merge_received_bytes", help, None, MetricType::Counter)?;
+        let MergeBytes { catch_up, repair, moves } = counters.merge_received_bytes;
+        for (reason, bytes) in [("catch_up", catch_up), ("repair", repair), ("move", moves)] {
+            ConstCounter::new(bytes).encode(family.encode_family(&[("reason", reason)])?)?;
+        }
+        Ok(())
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
         self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
     }
 }

@@ -33,6 +33,7 @@ impl PulseThread {
         loop {
             let (now, mail) = self.turns.next(&mut self.links, self.pulse.deadline())?;
             self.pulse.set_report(self.shared.reports().sum());
+            self.pulse.set_store_stuck(self.is_store_stuck(now));
             for mail in mail {
                 match mail {
                     Mail::Link(accepted) => self.links.adopt(*accepted),
@@ -45,6 +46,12 @@ impl PulseThread {
             self.act(self.shared.clock.now());
             self.links.flush();
         }
+    }
+
+    /// A saturated disk is slow but still completes operations. One that completes none for a whole lease hangs.
+    fn is_store_stuck(&self, now: Time) -> bool {
+        let (Some(data), Some(view)) = (&self.shared.data, self.shared.views.latest()) else { return false };
+        data.stuck_for(now) > view.settings().lease
     }
 
     fn hear(&mut self, event: LinkEvent) {
@@ -72,7 +79,9 @@ impl PulseThread {
                         Bytes::new()
                     });
                 }
-                PulseOutput::Lease(_until) => {}
+                PulseOutput::Lease(until) => {
+                    self.shared.data.iter().for_each(|data| data.set_lease(until, self.shared.clock))
+                }
                 PulseOutput::Control(news) => self.shared.control.mailbox.post(control::Mail::News(news)),
             }
         }
