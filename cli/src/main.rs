@@ -1,3 +1,79 @@
-//! The `paddock` command.
+//! The `paddock` command: a node, a gateway and the operator's tools, in one binary.
 
-fn main() {}
+mod commands;
+mod context;
+mod words;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use paddock_api::types::{Kind, Problem};
+
+use crate::commands::Command;
+use crate::context::Context;
+
+const AFTER_HELP: &str = "\
+Examples:
+  paddock dev up --dir /tmp/demo    A whole cluster on this machine
+  paddock disk create web-1 50G
+  paddock status
+
+Exit codes:
+  0  success
+  1  failure
+  2  misuse
+  3  refused, because it is not safe
+  4  no node with a quorum answered; a change may or may not have been made
+  5  not found
+  6  exists already, or is in use
+  7  timed out";
+
+/// Replicated block storage that keeps VM disks available while nodes come and go
+#[derive(Parser)]
+#[command(name = "paddock", version, after_help = AFTER_HELP, max_term_width = 100)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print results and refusals as JSON
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+    /// Which cluster to talk to
+    #[arg(long, global = true, help_heading = "Global options", value_name = "FILE")]
+    #[arg(env = "PADDOCK_CONFIG", hide_env_values = true, default_value = "/etc/paddock/admin.toml")]
+    config: PathBuf,
+}
+
+fn main() -> ExitCode {
+    let (json, outcome) = match Cli::try_parse() {
+        Ok(cli) => (cli.json, cli.command.run(&Context::new(cli.json, cli.config))),
+        Err(misuse) if misuse.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
+            (true, Err(usage_problem(&misuse)))
+        }
+        Err(help_or_misuse) => help_or_misuse.exit(),
+    };
+    let Err(problem) = outcome else { return ExitCode::SUCCESS };
+    eprintln!("{} {problem}", console::style("error:").for_stderr().red().bold());
+    if json {
+        context::print_json(&serde_json::json!({ "error": problem }));
+    }
+    ExitCode::from(exit_code(problem.kind))
+}
+
+fn usage_problem(misuse: &clap::Error) -> Problem {
+    let text = misuse.to_string();
+    let message = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
+    Problem::new(Kind::Invalid, "usage", message).next("add --help")
+}
+
+fn exit_code(kind: Kind) -> u8 {
+    match kind {
+        Kind::Failed => 1,
+        Kind::Invalid => 2,
+        Kind::Unsafe => 3,
+        Kind::Unreachable => 4,
+        Kind::NotFound => 5,
+        Kind::Conflict => 6,
+        Kind::TimedOut => 7,
+    }
+}

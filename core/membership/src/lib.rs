@@ -20,7 +20,7 @@ mod state;
 mod steward;
 mod tables;
 mod view;
-mod words;
+pub mod words;
 
 pub use apply::{Applied, Outcome};
 pub use command::Command;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 /// "n1", "n1 and n2", "n1, n2, n3 and 27 more".
-pub(crate) fn list(names: &[String]) -> String {
+pub fn list(names: &[String]) -> String {
     match names {
         [] => String::new(),
         [only] => only.clone(),
@@ -13,12 +13,12 @@ pub(crate) fn list(names: &[String]) -> String {
 }
 
 /// "1 slot", "2 slots".
-pub(crate) fn count(number: usize, noun: &str) -> String {
+pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
 /// "45s", "9m 30s", "2h 5m".
-pub(crate) fn span(span: Duration) -> String {
+pub fn span(span: Duration) -> String {
     match span.as_secs() {
         seconds @ ..60 => format!("{seconds}s"),
         seconds @ ..3600 => format!("{}m {}s", seconds / 60, seconds % 60),

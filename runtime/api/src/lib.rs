@@ -1,1 +1,16 @@
-//! The admin API.
+//! The admin API: versioned HTTP and JSON on each node's port, for holders of an admin credential.
+//!
+//! Any node answers, and only once it has applied every change that was made before the request.
+//! A request that changes something may carry an `Idempotency-Key`: repeated with the same key, at
+//! the same node or another, it takes effect once and has the same outcome.
+
+mod client;
+mod server;
+pub mod types;
+
+pub use client::{AdminConfig, Client};
+pub use server::{description, serve};
+
+const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// The most disks that one request may create.
+const DISK_BATCH: usize = 1000;

@@ -3,6 +3,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use paddock_api::{AdminConfig, Client};
 use rustix::process::Signal;
 
 use crate::error::cannot;
@@ -91,16 +92,15 @@ impl Cluster {
 
     /// The value for `PADDOCK_CONFIG`.
     pub fn admin_config(&self) -> PathBuf {
-        self.dir.join("admin.toml")
+        AdminConfig::path_in(&self.dir)
+    }
+
+    pub fn client(&self) -> Result<Client, Error> {
+        Ok(Client::open(&self.admin_config())?)
     }
 
     pub fn manifest(&self) -> Result<Manifest, Error> {
         Manifest::load(&self.dir)
-    }
-
-    /// Waits until I/O works.
-    pub fn await_service(&self) -> Result<(), Error> {
-        todo!()
     }
 
     /// Launches `count` new nodes at once, spread over the zones, and returns their names.

@@ -1,6 +1,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use paddock_api::types::{Kind, Problem};
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{dir} holds no cluster\n  next:  paddock dev up --dir {dir}", dir = .0.display())]
@@ -19,12 +21,36 @@ pub enum Error {
     NoAddresses,
     #[error("{name} stopped while starting\n  cause: {last_words}\n  next:  read {}", .log.display())]
     Exited { name: String, last_words: String, log: PathBuf },
+    #[error("the processes were launched, but are not ready\n  cause: {obstacle}\n  next:  paddock status")]
+    NotReady { obstacle: String },
     #[error("{0} is still there after SIGKILL\n  cause: it is probably waiting for a disk")]
     Unkillable(String),
     #[error("cannot signal {name}: {source}")]
     Signal { name: String, source: io::Error },
     #[error("cannot {action} {}: {source}", .path.display())]
     File { action: &'static str, path: PathBuf, source: io::Error },
+    #[error(transparent)]
+    Credential(#[from] paddock_credentials::CredentialError),
+    #[error(transparent)]
+    Daemon(#[from] paddock_daemon::DaemonError),
+    #[error(transparent)]
+    Api(#[from] Problem),
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let (kind, code) = match error {
+            Error::Api(problem) => return problem,
+            Error::NoCluster(_) => (Kind::NotFound, "no_cluster"),
+            Error::Unknown { .. } => (Kind::NotFound, "no_such_process"),
+            Error::TooSmall { .. } | Error::TooLarge { .. } => (Kind::Invalid, "bad_shape"),
+            Error::NotRunning(_) => (Kind::Failed, "not_running"),
+            Error::Exited { .. } => (Kind::Failed, "exited"),
+            Error::NotReady { .. } => (Kind::TimedOut, "timed_out"),
+            _ => (Kind::Failed, "system"),
+        };
+        Self::from_error(kind, code, &error)
+    }
 }
 
 /// For `map_err`: says what was being done to which file.

@@ -20,6 +20,7 @@ mod manifest;
 mod partition;
 mod process;
 mod provision;
+mod readiness;
 mod subnet;
 
 pub use cluster::{Cluster, Lifetime};

@@ -58,6 +58,11 @@ impl Manifest {
         self.processes().find(|process| process.name == name)
     }
 
+    /// `g1`, or `n1` if no gateway runs alone.
+    pub fn first_gateway(&self) -> &Process {
+        self.gateways.first().unwrap_or(&self.nodes[0].process)
+    }
+
     /// The nodes, then the gateways.
     pub fn processes(&self) -> impl Iterator<Item = &Process> {
         self.nodes.iter().map(|node| &node.process).chain(&self.gateways)

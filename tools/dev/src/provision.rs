@@ -1,11 +1,17 @@
 //! Writes what each process needs before its first start: a folder, a configuration and a credential.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use paddock_api::AdminConfig;
+use paddock_credentials::{Authority, Role};
+use paddock_daemon::{Config, GatewayConfig, NodeConfig};
+use paddock_membership::{Recovery, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,6 +19,9 @@ use crate::error::cannot;
 use crate::subnet::Subnet;
 use crate::{Error, Manifest, Node, Process};
 
+const AUTHORITY: &str = "authority.pem";
+const CONTACTS: usize = 9;
+const PORT: u16 = 7400;
 const METRICS_PORT: u16 = 7401;
 /// The kernel's limit on the path of a unix socket.
 const SOCKET_PATH_BYTES: usize = 107;
@@ -52,6 +61,17 @@ impl Options {
         };
         format!("z{}", zone + 1)
     }
+
+    /// The numbers of the first `count` nodes, taking one from each zone in turn. Whoever tries them
+    /// in this order soon gets past a zone that is away.
+    fn across_zones(&self, count: usize) -> Vec<usize> {
+        let mut seen = BTreeMap::<String, usize>::new();
+        let mut numbers: Vec<usize> = (1..=count).collect();
+        numbers.sort_by_cached_key(|&number| {
+            *seen.entry(self.zone_of(number)).and_modify(|seen| *seen += 1).or_default()
+        });
+        numbers
+    }
 }
 
 pub(crate) fn cluster(
@@ -63,24 +83,43 @@ pub(crate) fn cluster(
     if options.zones < 3 || options.nodes < options.zones {
         return Err(Error::TooSmall { nodes: options.nodes, zones: options.zones });
     }
-    let site = Site { dir, program, subnet, options };
-    Ok(Manifest {
+    // Fail before anything is written.
+    subnet.node(options.nodes).and(subnet.gateway(options.gateways))?;
+    let site = Site { dir, program, subnet, options, authority: Authority::generate()? };
+    let manifest = Manifest {
         nodes: (1..=options.nodes).map(|number| site.node(number)).collect::<Result<_, _>>()?,
         gateways: (1..=options.gateways).map(|number| site.gateway(number)).collect::<Result<_, _>>()?,
         options: options.clone(),
-    })
+    };
+    let founder = &manifest.nodes[0];
+    let settings = Settings { lease: options.lease, grace: options.grace, recovery: Recovery::default() };
+    paddock_daemon::init(&founder.process.name, &site.node_config(1, founder), settings)?;
+    site.authority.save(&dir.join(AUTHORITY))?;
+    admin_config(&manifest).issue(&site.authority, dir)?;
+    Ok(manifest)
 }
 
 /// Adds nodes to the manifest, and returns their names.
 pub(crate) fn nodes(dir: &Path, manifest: &mut Manifest, count: usize) -> Result<Vec<String>, Error> {
     let first = &manifest.nodes[0].process;
     let (program, subnet) = (Path::new(&first.command[0]), Subnet::containing(first.address));
-    let site = Site { dir, program, subnet, options: &manifest.options };
+    subnet.node(manifest.nodes.len().saturating_add(count))?;
+    let authority = Authority::load(&dir.join(AUTHORITY))?;
+    let site = Site { dir, program, subnet, options: &manifest.options, authority };
     let numbers = (manifest.nodes.len() + 1..).take(count);
     let added: Vec<Node> = numbers.map(|number| site.node(number)).collect::<Result<_, _>>()?;
     let names = added.iter().map(|node| node.process.name.clone()).collect();
     manifest.nodes.extend(added);
+    let admin = AdminConfig::path_in(dir);
+    admin_config(manifest).save(&admin).map_err(cannot("write", &admin))?;
     Ok(names)
+}
+
+fn admin_config(manifest: &Manifest) -> AdminConfig {
+    let address =
+        |number: usize| SocketAddr::from((manifest.nodes[number - 1].process.address, PORT)).to_string();
+    let nodes = manifest.options.across_zones(manifest.nodes.len()).into_iter().map(address).collect();
+    AdminConfig::new(nodes, manifest.first_gateway().socket.clone())
 }
 
 struct Site<'a> {
@@ -88,24 +127,56 @@ struct Site<'a> {
     program: &'a Path,
     subnet: Subnet,
     options: &'a Options,
+    authority: Authority,
 }
 
 impl Site<'_> {
     fn node(&self, number: usize) -> Result<Node, Error> {
-        let process = self.process("node", format!("n{number}"), self.subnet.node(number)?)?;
+        let process = self.process(Role::Node, format!("n{number}"), self.subnet.node(number)?)?;
         let data = self.dir.join(&process.name).join("data");
-        Ok(Node { process, zone: self.options.zone_of(number), data })
+        let node = Node { process, zone: self.options.zone_of(number), data };
+        self.configure(Role::Node, &node.process, Some(self.node_config(number, &node)))?;
+        Ok(node)
+    }
+
+    fn node_config(&self, number: usize, node: &Node) -> NodeConfig {
+        let address = (node.process.address, PORT).into();
+        NodeConfig {
+            zone: Some(node.zone.clone()),
+            authority: (number == 1).then(|| self.dir.join(AUTHORITY)),
+            ..NodeConfig::new(address, node.data.clone(), self.options.capacity_bytes)
+        }
     }
 
     fn gateway(&self, number: usize) -> Result<Process, Error> {
-        self.process("gateway", format!("g{number}"), self.subnet.gateway(number)?)
+        let process = self.process(Role::Gateway, format!("g{number}"), self.subnet.gateway(number)?)?;
+        self.configure(Role::Gateway, &process, None)?;
+        Ok(process)
     }
 
-    fn process(&self, role: &str, name: String, address: Ipv4Addr) -> Result<Process, Error> {
+    fn configure(&self, role: Role, process: &Process, node: Option<NodeConfig>) -> Result<(), Error> {
+        let credential = self.dir.join(&process.name).join(format!("{role}.pem"));
+        self.authority.issue(role, &process.name)?.save(&credential)?;
+        let contact = |number| Ok(SocketAddr::from((self.subnet.node(number)?, PORT)));
+        let contacts = self.options.across_zones(self.options.nodes).into_iter().take(CONTACTS).map(contact);
+        // Hundreds of nodes may share this machine, and their own gateways are mostly idle.
+        let workers = node.as_ref().map(|_| NonZeroUsize::MIN);
+        let config = Config {
+            credential,
+            contacts: contacts.collect::<Result<_, Error>>()?,
+            metrics: Some((process.address, METRICS_PORT).into()),
+            source: Some(process.address.into()),
+            node,
+            nbd: GatewayConfig { socket: Some(process.socket.clone()), workers, ..GatewayConfig::default() },
+        };
+        Ok(config.save(process.command.last().expect("a command ends in its configuration").as_ref())?)
+    }
+
+    fn process(&self, role: Role, name: String, address: Ipv4Addr) -> Result<Process, Error> {
         let folder = self.dir.join(&name);
         fs::create_dir_all(&folder).map_err(cannot("create", &folder))?;
         let config = folder.join(format!("{role}.toml"));
-        let command = [&self.program.to_string_lossy(), role, "run", "--config", &config.to_string_lossy()];
+        let command = [&self.program.to_string_lossy(), role.name(), "run", &config.to_string_lossy()];
         let mut socket = folder.join("nbd.sock");
         if socket.as_os_str().len() > SOCKET_PATH_BYTES {
             socket = short_folder(self.dir).join(format!("{name}.sock"));

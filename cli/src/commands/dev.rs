@@ -1,0 +1,211 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use humantime::parse_duration;
+use paddock_api::types::{Kind, Problem};
+use paddock_dev::{Cluster, Error, Lifetime, Options};
+use serde_json::json;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+use crate::context::{Context, Outcome, failed, spinner};
+use crate::words::{count, list, parse_size};
+
+const DEMO_DISK: &str = "demo";
+const DEMO_BYTES: u64 = 1 << 30;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock dev up --dir /tmp/demo --nodes 9 --detach
+  export PADDOCK_CONFIG=/tmp/demo/admin.toml
+  paddock dev kill --dir /tmp/demo n1 n2 n3
+  paddock dev start --dir /tmp/demo n1 n2 n3
+  paddock dev down --dir /tmp/demo
+
+Nodes are n1, n2, ...; zones z1, z2, ...; gateways g1, g2, .... DIR/cluster.json lists them all.")]
+pub(crate) enum Command {
+    /// Make a cluster, or start the one in DIR again
+    Up(Up),
+    /// Let new nodes join at once, spread over the zones
+    Add {
+        #[command(flatten)]
+        folder: Folder,
+        /// How many
+        #[arg(long, value_name = "N")]
+        nodes: usize,
+    },
+    /// Send SIGTERM, and return when the processes are gone
+    Stop(Targets),
+    /// Send SIGKILL, as in a crash
+    Kill(Targets),
+    /// Send SIGSTOP, as in a hang
+    Pause(Targets),
+    /// Send SIGCONT
+    Resume(Targets),
+    /// Launch processes that are not running
+    Start(Targets),
+    /// Empty nodes' data folders, killing the nodes first if they run
+    Wipe(Targets),
+    /// Stop every process, and keep the data
+    Down(Folder),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Folder {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Targets {
+    #[command(flatten)]
+    folder: Folder,
+    /// Nodes or gateways
+    #[arg(required = true, value_name = "NAME")]
+    names: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Up {
+    #[command(flatten)]
+    folder: Folder,
+    /// How many storage nodes
+    #[arg(long, default_value_t = Options::default().nodes, value_name = "N")]
+    nodes: usize,
+    /// How many zones they are in
+    #[arg(long, default_value_t = Options::default().zones, value_name = "N")]
+    zones: usize,
+    /// How many gateways run alone, as on hypervisor hosts
+    #[arg(long, default_value_t = Options::default().gateways, value_name = "N")]
+    gateways: usize,
+    /// How long a node may be away before its data is copied elsewhere
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
+    grace: Duration,
+    /// How long a node may go unheard before it is reported gone
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_duration)]
+    lease: Duration,
+    /// Of each node; its files are sparse
+    #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
+    capacity: u64,
+    /// Return once I/O works, and leave the cluster running
+    #[arg(long)]
+    detach: bool,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Up(up) => up.run(context),
+            Self::Add { folder, nodes } => {
+                let cluster = Cluster::open(folder.dir)?;
+                let names = cluster.add(nodes)?;
+                cluster.await_members(&names)?;
+                context.show(&json!({ "joined": names }), format!("{} joined", list(&names)));
+                Ok(())
+            }
+            Self::Stop(targets) => targets.act(context, "stopped", Cluster::stop),
+            Self::Kill(targets) => targets.act(context, "killed", Cluster::kill),
+            Self::Pause(targets) => targets.act(context, "paused", Cluster::pause),
+            Self::Resume(targets) => targets.act(context, "resumed", Cluster::resume),
+            Self::Start(targets) => targets.act(context, "started", Cluster::start),
+            Self::Wipe(targets) => targets.act(context, "wiped", Cluster::wipe),
+            Self::Down(folder) => {
+                let cluster = Cluster::open(folder.dir)?;
+                cluster.down()?;
+                context.show(&cluster.manifest()?, stopped(&cluster));
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Targets {
+    fn act(
+        self,
+        context: &Context,
+        deed: &str,
+        action: fn(&Cluster, &[String]) -> Result<(), Error>,
+    ) -> Outcome {
+        action(&Cluster::open(self.folder.dir)?, &self.names)?;
+        context.show(&json!({ deed: self.names }), format!("{deed} {}", list(&self.names)));
+        Ok(())
+    }
+}
+
+impl Up {
+    fn run(self, context: &Context) -> Outcome {
+        let Self { folder, nodes, zones, gateways, grace, lease, capacity, detach } = self;
+        let options = Options { nodes, zones, gateways, grace, lease, capacity_bytes: capacity };
+        let program = std::env::current_exe().map_err(failed("system"))?;
+        // Caught from before the first launch, so that an early Ctrl-C leaves nothing behind.
+        let signals = (!detach).then(|| Signals::new([SIGINT, SIGTERM, SIGHUP])).transpose();
+        let signals = signals.map_err(failed("system"))?;
+
+        let cluster = Cluster::launch(folder.dir, program, &options, Lifetime::Detached)?;
+        let waiting = spinner("starting the cluster");
+        let served = cluster.await_service().map_err(Problem::from);
+        drop(waiting);
+        let Some(mut signals) = signals else {
+            served?;
+            context.show(&cluster.manifest()?, running(&cluster)?);
+            return Ok(());
+        };
+        let demo = served.and_then(|()| offer_demo(context, &cluster));
+        if demo.is_ok() {
+            signals.forever().next();
+        }
+        cluster.down()?;
+        eprintln!("\n{}", stopped(&cluster));
+        demo
+    }
+}
+
+fn offer_demo(context: &Context, cluster: &Cluster) -> Outcome {
+    match cluster.client()?.create_disk(DEMO_DISK, DEMO_BYTES) {
+        Err(problem) if problem.kind != Kind::Conflict => return Err(problem),
+        _ => {}
+    }
+    let manifest = cluster.manifest()?;
+    let first = manifest.first_gateway();
+    let uri = first.uri(DEMO_DISK);
+    let (paddock, dir, zone) =
+        (quoted(&first.command[0]), quoted(cluster.dir()), manifest.zone("z2").join(" "));
+    let text = format!(
+        "{running}
+
+It has a disk of 1 GiB, for QEMU or any other NBD client:
+  {uri}
+
+Try this in another terminal. It checks every answer while a whole zone crashes and returns:
+  {paddock} verify --yes --duration 20s '{uri}' &
+  {paddock} dev kill --dir {dir} {zone}
+  sleep 8; {paddock} status
+  {paddock} dev start --dir {dir} {zone}
+
+Ctrl-C stops the cluster.",
+        running = running(cluster)?
+    );
+    context.show(&json!({ "uri": uri, "config": cluster.admin_config() }), text);
+    Ok(())
+}
+
+fn running(cluster: &Cluster) -> Outcome<String> {
+    let manifest = cluster.manifest()?;
+    Ok(format!(
+        "Paddock is up: {} in {} zones, and {}. To talk to it:\n  export PADDOCK_CONFIG={}",
+        count(manifest.nodes.len(), "node"),
+        manifest.options.zones,
+        count(manifest.gateways.len(), "gateway"),
+        quoted(cluster.admin_config()),
+    ))
+}
+
+fn stopped(cluster: &Cluster) -> String {
+    format!("The cluster has stopped. Its data stays in {}.", cluster.dir().display())
+}
+
+fn quoted(path: impl AsRef<std::path::Path>) -> String {
+    shell_words::quote(&path.as_ref().to_string_lossy()).into_owned()
+}

@@ -1,0 +1,156 @@
+use std::path::PathBuf;
+
+use paddock_api::types::Disk;
+use paddock_load::Uri;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::context::{Consent, Context, Outcome};
+use crate::words::{list, parse_size, size, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock disk create web-1 50G
+  paddock disk info web-1          What to paste into QEMU or libvirt
+  paddock disk locate web-1 12M    Which nodes hold that byte")]
+pub(crate) enum Command {
+    /// Create a thin disk, which takes space only as it is written
+    Create {
+        name: String,
+        /// Such as 512M or 50G
+        #[arg(value_parser = parse_size)]
+        size: u64,
+    },
+    /// List every disk
+    List,
+    /// Show a disk, with its URI and its QEMU and libvirt forms
+    Info {
+        name: String,
+        /// The gateway's socket on the VM's host, if not the usual one
+        #[arg(long, value_name = "PATH")]
+        socket: Option<PathBuf>,
+    },
+    /// Show which nodes hold one byte of a disk
+    Locate {
+        name: String,
+        #[arg(value_parser = parse_size)]
+        offset: u64,
+    },
+    /// Make a disk larger; a client sees the new size when it next opens it
+    Grow {
+        name: String,
+        /// The new size
+        #[arg(value_parser = parse_size)]
+        size: u64,
+    },
+    /// Fence the gateway that has a disk, so that another can open it
+    TakeOver {
+        name: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Delete a disk and free its space
+    Remove {
+        name: String,
+        /// Even if a client has it open
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+/// A disk, and how a VM reaches it.
+#[derive(Serialize)]
+struct Info {
+    #[serde(flatten)]
+    disk: Disk,
+    uri: String,
+    qemu: String,
+    libvirt: String,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        match self {
+            Self::Create { name, size: bytes } => {
+                let info = Info::new(client.create_disk(&name, bytes)?, client.socket().to_owned());
+                context.show(&info, format!("created {name}, {}, at {}", size(bytes), info.uri));
+            }
+            Self::List => {
+                let disks = client.disks()?;
+                let row = |disk: &Disk| [disk.name.clone(), size(disk.size), attachment(disk).to_owned()];
+                context.show(&disks, table(["NAME", "SIZE", "ATTACHED TO"], disks.iter().map(row)));
+            }
+            Self::Info { name, socket } => {
+                let info =
+                    Info::new(client.disk(&name)?, socket.unwrap_or_else(|| client.socket().to_owned()));
+                context.show(&info, info.in_words());
+            }
+            Self::Locate { name, offset } => {
+                let at = client.locate(&name, offset)?;
+                let moving =
+                    at.newcomer.as_ref().map(|node| format!(", and is moving to {node}")).unwrap_or_default();
+                context.show(
+                    &at,
+                    format!("in epoch {}, slot {} is on {}{moving}", at.epoch, at.slot, list(&at.holders)),
+                );
+            }
+            Self::Grow { name, size: bytes } => {
+                context.show(&client.grow_disk(&name, bytes)?, format!("{name} now has {}", size(bytes)));
+            }
+            Self::TakeOver { name, consent } => {
+                client.disk(&name)?;
+                consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
+                context.show(&client.take_over_disk(&name)?, format!("any gateway may now open {name}"));
+            }
+            Self::Remove { name, force, consent } => {
+                client.disk(&name)?;
+                consent.ask(format!("This deletes all data on {name}, for good."), &name)?;
+                client.remove_disk(&name, force)?;
+                context.show(&json!({ "name": name }), format!("removed {name}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Info {
+    /// Both forms set a reconnect delay, without which a gateway's restart is an I/O error in the guest.
+    fn new(disk: Disk, socket: PathBuf) -> Self {
+        let (name, path) = (&disk.name, socket.to_string_lossy());
+        let option_path = path.replace(',', ",,");
+        let blockdev = format!(
+            "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
+             discard=unmap,reconnect-delay=600"
+        );
+        let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
+        let xml_path = path.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
+        let libvirt = format!(
+            "<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
+  <source protocol='nbd' name='{name}'>
+    <host transport='unix' socket='{xml_path}'/>
+    <reconnect delay='600'/>
+  </source>
+  <target dev='vda' bus='virtio'/>
+</disk>"
+        );
+        Self { uri: Uri::unix(&socket, name).to_string(), qemu, libvirt, disk }
+    }
+
+    fn in_words(&self) -> String {
+        let Self { disk, uri, qemu, libvirt } = self;
+        let (name, size, attached) = (&disk.name, size(disk.size), attachment(disk));
+        format!(
+            "name         {name}\nsize         {size}\nattached to  {attached}\nuri          {uri}\n\n\
+             For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
+        )
+    }
+}
+
+fn attachment(disk: &Disk) -> &str {
+    disk.attached_to.as_deref().unwrap_or("-")
+}

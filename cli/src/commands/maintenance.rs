@@ -1,0 +1,83 @@
+use std::time::Duration;
+
+use humantime::{format_duration, parse_duration};
+use paddock_api::types::Reservation;
+use serde_json::json;
+
+use super::roll::Roll;
+use crate::context::{Context, Outcome};
+use crate::words::{list, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock maintenance plan
+  paddock maintenance begin n1 n2 n3 --grace 1h && ./replace-the-switch
+  paddock maintenance end n1 n2 n3
+  paddock maintenance roll --exec 'ssh {} systemctl reboot --no-block'
+
+A plain reboot of one node or one zone needs none of these.")]
+pub(crate) enum Command {
+    /// Split the cluster into waves that are safe to stop, one at a time
+    Plan,
+    /// Check that nodes are safe to stop, and reserve them; exits with code 3 if they are not
+    Begin {
+        #[arg(required = true, value_name = "NAME")]
+        nodes: Vec<String>,
+        #[command(flatten)]
+        terms: Terms,
+    },
+    /// Give up the reservation of nodes
+    End {
+        #[arg(required = true, value_name = "NAME")]
+        nodes: Vec<String>,
+    },
+    /// Reboot every node, wave by wave; run it again to go on after an interruption
+    Roll(Roll),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Terms {
+    /// The reservation ends by itself after this long
+    #[arg(long = "for", default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
+    lasts: Duration,
+    /// A longer grace period for these nodes, while they are reserved
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    grace: Option<Duration>,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        match self {
+            Self::Plan => {
+                let plan = client.maintenance_plan()?;
+                let rows = (1..).zip(&plan.waves).map(|(number, wave)| [number.to_string(), wave.join(" ")]);
+                context.show(&plan, table(["WAVE", "NODES"], rows));
+            }
+            Self::Begin { nodes, terms } => {
+                let reservation = terms.reservation(&nodes);
+                client.begin_maintenance(&reservation)?;
+                let (names, lasts) = (list(&nodes), format_duration(terms.lasts));
+                let end = format!("paddock maintenance end {}", nodes.join(" "));
+                context.show(
+                    &reservation,
+                    format!("{names} may stop now; reserved for {lasts}\n  when done:  {end}"),
+                );
+            }
+            Self::End { nodes } => {
+                client.end_maintenance(&nodes)?;
+                context.show(&json!({ "nodes": nodes }), format!("released {}", list(&nodes)));
+            }
+            Self::Roll(roll) => roll.run(context, &client)?,
+        }
+        Ok(())
+    }
+}
+
+impl Terms {
+    pub(super) fn reservation(&self, nodes: &[String]) -> Reservation {
+        let grace_seconds = self.grace.map(|grace| grace.as_secs());
+        Reservation { nodes: nodes.to_vec(), lasts_seconds: self.lasts.as_secs(), grace_seconds }
+    }
+}

@@ -1,0 +1,48 @@
+//! Documents that are generated from the definitions of the commands and the API, so they cannot drift.
+
+use std::fs;
+use std::path::PathBuf;
+
+use clap::CommandFactory;
+use clap_complete::Shell;
+use serde_json::json;
+
+use crate::Cli;
+use crate::context::{Context, Outcome, failed, print, print_json};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock generate completions bash > /etc/bash_completion.d/paddock
+  paddock generate man /usr/local/share/man/man1")]
+pub(crate) enum Command {
+    /// Print completions for a shell
+    Completions { shell: Shell },
+    /// Write a man page for every command
+    Man { folder: PathBuf },
+    /// Print the OpenAPI description of the admin API
+    Openapi,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "paddock", &mut script);
+                print(String::from_utf8_lossy(&script));
+            }
+            Self::Man { folder } => {
+                let written = fs::create_dir_all(&folder)
+                    .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder));
+                written.map_err(failed("cannot_write"))?;
+                context.show(
+                    &json!({ "folder": folder }),
+                    format!("wrote the man pages to {}", folder.display()),
+                );
+            }
+            Self::Openapi => print_json(&paddock_api::description()),
+        }
+        Ok(())
+    }
+}

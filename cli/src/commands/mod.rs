@@ -1,0 +1,78 @@
+//! One module for each family of commands. Each holds its arguments, its help and its output.
+
+mod dev;
+mod disk;
+mod load;
+mod maintenance;
+mod manual;
+mod node;
+mod recovery;
+mod rescue;
+mod roll;
+mod serve;
+mod status;
+
+use crate::context::{Context, Outcome};
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Show the cluster's health, and what needs attention
+    Status(status::Show),
+    /// Wait until every node is up and every slot has three good copies in place
+    Wait(status::Wait),
+    /// Create, list, grow and remove disks
+    #[command(subcommand)]
+    Disk(disk::Command),
+    /// Run, list, drain and remove storage nodes
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Run a gateway, which serves disks to the VMs on its host
+    #[command(subcommand)]
+    Gateway(serve::GatewayCommand),
+    /// Stop and reboot nodes safely, in waves
+    #[command(subcommand)]
+    Maintenance(maintenance::Command),
+    /// Watch, pause and cap recovery, and set the grace period before it
+    #[command(subcommand)]
+    Recovery(recovery::Command),
+    /// List the epochs that one node has recorded
+    Epochs(status::Epochs),
+    /// Load any NBD export and check every answer
+    Verify(paddock_load::verify::Args),
+    /// Measure latency and throughput, in calm and through faults
+    Bench(paddock_bench::Args),
+    /// Make a new cluster, with this host as its first node
+    Init(serve::Init),
+    /// Run a whole cluster on this machine, and break it at will
+    #[command(subcommand)]
+    Dev(dev::Command),
+    /// Last resort: let restarted seats vote without proof that their disks are current
+    Vouch(rescue::Vouch),
+    /// Last resort: give up on data that has too few copies left
+    AcceptLoss(rescue::AcceptLoss),
+    /// Print shell completions, man pages or the API's description
+    #[command(subcommand)]
+    Generate(manual::Command),
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Status(command) => command.run(context),
+            Self::Wait(command) => command.run(context),
+            Self::Disk(command) => command.run(context),
+            Self::Node(command) => command.run(context),
+            Self::Gateway(command) => command.run(),
+            Self::Maintenance(command) => command.run(context),
+            Self::Recovery(command) => command.run(context),
+            Self::Epochs(command) => command.run(context),
+            Self::Verify(arguments) => load::verify(&arguments, context),
+            Self::Bench(arguments) => load::bench(&arguments, context),
+            Self::Init(command) => command.run(context),
+            Self::Dev(command) => command.run(context),
+            Self::Vouch(command) => command.run(context),
+            Self::AcceptLoss(command) => command.run(context),
+            Self::Generate(command) => command.run(context),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+use paddock_api::types::{Intent, Node, NodeChange, NodeState, Seat};
+use serde_json::json;
+
+use super::{recovery, serve};
+use crate::context::{Consent, Context, Outcome};
+use crate::words::{seconds, size, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock node list
+  paddock node drain n7 --preview    How much would move
+  paddock node remove n7 --wait
+
+To reboot a node, just reboot it. To replace its disk, start it with an empty data folder.")]
+pub(crate) enum Command {
+    /// Run a storage node in the foreground, until SIGTERM
+    Run(serve::RunNode),
+    /// List every node
+    List,
+    /// Move all data off a node, which stays a member
+    Drain(Change),
+    /// Put a drained node back in service, or call off its removal
+    Undrain(Change),
+    /// Move all data off a node, then take it out for good; an absent node's grace ends at once
+    Remove {
+        #[command(flatten)]
+        change: Change,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Change a node's share of the data, relative to the others'
+    Weight {
+        #[command(flatten)]
+        change: Change,
+        weight: u32,
+    },
+    /// Move a node to another zone
+    Zone {
+        #[command(flatten)]
+        change: Change,
+        zone: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Change {
+    name: String,
+    /// Only show how much would move
+    #[arg(long)]
+    preview: bool,
+    /// Return only once the data has moved, showing progress
+    #[arg(long, conflicts_with = "preview")]
+    wait: bool,
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Run(run) => run.run(),
+            Self::List => {
+                let nodes = context.client()?.nodes()?;
+                let header = ["NAME", "ZONE", "STATE", "WEIGHT", "SLOTS", "USED", "SEAT", "ADDRESS"];
+                context.show(&nodes, table(header, nodes.iter().map(row)));
+                Ok(())
+            }
+            Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
+            Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
+            Self::Remove { change, consent } => {
+                change.make(context, &NodeChange::Intent(Intent::Remove), Some(consent))
+            }
+            Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
+            Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
+        }
+    }
+}
+
+impl Change {
+    fn make(self, context: &Context, change: &NodeChange, consent: Option<Consent>) -> Outcome {
+        let (client, name) = (context.client()?, &self.name);
+        let preview = client.preview(name, change)?;
+        let result = json!({ "name": name, "copies": preview.copies, "fits": preview.fits, "bytes": preview.bytes, "applied": !self.preview });
+        let amount = format!("about {} (slot copies: {})", size(preview.bytes), preview.copies);
+        if !preview.fits {
+            eprintln!(
+                "warning: the nodes left in service could not hold all the data, so recovery would be held"
+            );
+        }
+        if self.preview {
+            context.show(&result, format!("that would move {amount}; nothing was changed"));
+            return Ok(());
+        }
+        if let Some(consent) = consent {
+            consent.ask(
+                format!("This moves {amount}, and then takes {name} out of the cluster for good."),
+                name,
+            )?;
+        }
+        client.change_node(name, change)?;
+        if self.wait {
+            recovery::follow(&client)?;
+            context.show(&result, format!("moved {amount}"));
+        } else {
+            context.show(&result, format!("moving {amount}; `paddock recovery watch` shows the progress"));
+        }
+        Ok(())
+    }
+}
+
+fn row(node: &Node) -> [String; 8] {
+    let used = node.used_bytes.zip(node.capacity_bytes);
+    let seat = node.seat.map_or("-", |seat| match seat {
+        Seat::Leading => "leading",
+        Seat::Voting => "voting",
+        Seat::Waiting => "waiting",
+        Seat::Silent => "silent",
+    });
+    [
+        node.name.clone(),
+        node.zone.clone(),
+        state(node),
+        node.weight.to_string(),
+        node.slots.to_string(),
+        used.map_or("-".to_owned(), |(used, capacity)| format!("{} of {}", size(used), size(capacity))),
+        seat.to_owned(),
+        node.address.clone(),
+    ]
+}
+
+fn state(node: &Node) -> String {
+    let state = match node.state {
+        NodeState::Up => "up",
+        NodeState::CatchingUp => "catching up",
+        NodeState::Away => "away",
+        NodeState::Out => "out",
+    };
+    let intent = match node.intent {
+        Intent::Serve => None,
+        Intent::Drain if node.slots == 0 => Some("drained"),
+        Intent::Drain => Some("draining"),
+        Intent::Remove if node.state == NodeState::Out => Some("removed"),
+        Intent::Remove => Some("being removed"),
+    };
+    let grace = node.grace_left_seconds.map(|left| format!("{} of grace left", seconds(left)));
+    let reserved = node.reservation_left_seconds.map(|left| format!("reserved for {}", seconds(left)));
+    let parts = [Some(state), intent, grace.as_deref(), reserved.as_deref()];
+    parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,90 @@
+use std::time::Duration;
+
+use paddock_api::Client;
+use paddock_api::types::{Settings, SettingsChange, Status};
+
+use crate::context::{Context, Outcome, progress_bar};
+use crate::words::{count, parse_size, size};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock recovery cap 100M
+  paddock recovery grace 30m
+  paddock recovery watch
+
+Pausing and capping hold back only bulk moves. A node that returns always catches up.")]
+pub(crate) enum Command {
+    /// Show the settings
+    Show,
+    /// Show what is left to move and how long it may take, until it is done
+    Watch,
+    /// Stop moving data, until `resume`
+    Pause,
+    /// Go on moving data
+    Resume,
+    /// Limit how fast each node receives moved data
+    Cap {
+        /// Bytes a second, such as 100M; 0 lifts the cap
+        #[arg(value_parser = parse_size)]
+        rate: u64,
+    },
+    /// Set how long a node may be away before its data is copied elsewhere
+    Grace {
+        /// Such as 10m or 2h
+        #[arg(value_parser = humantime::parse_duration)]
+        time: Duration,
+    },
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        let change = |change| client.change_settings(&change);
+        let settings = match self {
+            Self::Watch => {
+                context.show(&follow(&client)?, "every slot is at its target");
+                return Ok(());
+            }
+            Self::Show => client.settings(),
+            Self::Pause => change(SettingsChange::RecoveryPaused(true)),
+            Self::Resume => change(SettingsChange::RecoveryPaused(false)),
+            Self::Cap { rate } => {
+                change(SettingsChange::RecoveryCapBytesPerSecond((rate > 0).then_some(rate)))
+            }
+            Self::Grace { time } => {
+                change(SettingsChange::GraceMs(time.as_millis().try_into().unwrap_or(u64::MAX)))
+            }
+        }?;
+        context.show(&settings, in_words(&settings));
+        Ok(())
+    }
+}
+
+/// Shows a progress bar until no slot is moving.
+pub(super) fn follow(client: &Client) -> Outcome<Status> {
+    let bar = progress_bar(0);
+    client.wait_for(
+        Duration::MAX,
+        |status| status.slots.moving == 0,
+        |status| {
+            let left = status.slots.moving as u64;
+            let total = bar.length().unwrap_or_default().max(left);
+            bar.set_length(total);
+            bar.set_position(total - left);
+            bar.set_message(format!(
+                "{} in {}",
+                size(status.bytes_to_move),
+                count(status.slots.moving, "slot")
+            ));
+        },
+    )
+}
+
+fn in_words(settings: &Settings) -> String {
+    let running = if settings.recovery_paused { "paused" } else { "on" };
+    let cap =
+        settings.recovery_cap_bytes_per_second.map(|cap| format!("{} a second for each node", size(cap)));
+    let grace = humantime::format_duration(Duration::from_millis(settings.grace_ms));
+    format!("recovery  {running}\ncap       {}\ngrace     {grace}", cap.as_deref().unwrap_or("none"))
+}

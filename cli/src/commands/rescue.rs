@@ -1,0 +1,76 @@
+//! The two last resorts. Each says exactly what is at risk, and acts only when confirmed.
+
+use paddock_api::types::{Kind, Problem, Seat};
+use serde_json::json;
+
+use crate::context::{Consent, Context, Outcome};
+use crate::words::{count, list};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+After a cold start with too many seats missing, the rest cannot prove that their disks were not put
+back from an older copy, so they wait. Starting the missing nodes is always the better cure.
+
+Example:
+  paddock status    Names this command when it is needed
+  paddock vouch")]
+pub(crate) struct Vouch {
+    #[command(flatten)]
+    consent: Consent,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A slot stalls when fewer than two of its three copies can be trusted. If those copies will never come
+back, this lets its disks go on with what is left.
+
+Example:
+  paddock node remove n4    For each node that will never return
+  paddock accept-loss")]
+pub(crate) struct AcceptLoss {
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Vouch {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        let status = client.status()?;
+        let waiting = status.seats.into_iter().filter(|holder| holder.seat == Seat::Waiting);
+        let waiting: Vec<String> = waiting.map(|holder| holder.node).collect();
+        if status.quorum || waiting.is_empty() {
+            let cause = if status.quorum { "the cluster has a quorum" } else { "no running seat is waiting" };
+            let problem = Problem::new(Kind::Failed, "nothing_to_vouch_for", "there is nothing to vouch for");
+            return Err(problem.because(cause).next("paddock status"));
+        }
+        let risk = format!(
+            "You vouch that none of these nodes had its disk put back from an older copy: {}. If one had, the \
+             cluster may forget its latest changes, and acknowledged writes may be lost.",
+            waiting.join(", ")
+        );
+        self.consent.ask(risk, "vouch")?;
+        client.vouch()?;
+        context.show(&json!({ "nodes": waiting }), format!("vouched for {}", list(&waiting)));
+        Ok(())
+    }
+}
+
+impl AcceptLoss {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        let loss = client.loss()?;
+        if !loss.slots.is_empty() {
+            let risk = format!(
+                "In {} of these disks, blocks may go back to older data or to zeroes, and their VMs will be cut \
+                 off: {}. This cannot be undone.",
+                count(loss.slots.len(), "slot"),
+                loss.disks.join(", ")
+            );
+            self.consent.ask(risk, "lose data")?;
+        }
+        // With nothing lost the cluster refuses, and says what to do instead.
+        client.accept_loss(&loss)?;
+        context.show(&loss, format!("accepted; check the file systems on {}", loss.disks.join(", ")));
+        Ok(())
+    }
+}

@@ -1,0 +1,119 @@
+use std::fmt::Write;
+use std::time::Duration;
+
+use console::style;
+use paddock_api::types::{EpochRecord, Health, Status};
+
+use crate::context::{Context, Outcome, spinner};
+use crate::words::{size, table};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  paddock status --json | jq .slots
+
+It answers even without a quorum, and exits 0 whatever the health.")]
+pub(crate) struct Show {}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  ssh n4 reboot; sleep 60; paddock wait --timeout 10m
+
+Only what the nodes say after the call began counts, so a node that has just died fails it.")]
+pub(crate) struct Wait {
+    /// Exit with code 7 after this long
+    #[arg(long, default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  diff <(paddock epochs --node n1) <(paddock epochs --node n2)")]
+pub(crate) struct Epochs {
+    /// Whose record to show
+    #[arg(long, value_name = "NAME")]
+    node: String,
+}
+
+impl Show {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let status = context.client()?.status()?;
+        context.show(&status, in_words(&status));
+        Ok(())
+    }
+}
+
+impl Wait {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let waiting = spinner("waiting");
+        let status = context
+            .client()?
+            .wait(self.timeout, |status| waiting.set_message(status.obstacle().to_owned()))?;
+        drop(waiting);
+        context.show(&status, format!("settled in epoch {}", status.epoch));
+        Ok(())
+    }
+}
+
+impl Epochs {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let records = context.client()?.epochs(&self.node)?;
+        let row =
+            |record: &EpochRecord| [record.epoch.to_string(), record.digest.clone(), record.cause.clone()];
+        context.show(&records, table(["EPOCH", "DIGEST", "CAUSE"], records.iter().map(row)));
+        Ok(())
+    }
+}
+
+fn in_words(status: &Status) -> String {
+    let Status { epoch, verdict, nodes, slots, seats, disks, .. } = status;
+    let verdict = match status.health {
+        Health::Ok => style(verdict).green(),
+        Health::Warning | Health::Degraded => style(verdict).yellow(),
+        Health::Stalled => style(verdict).red(),
+    };
+    let other_nodes = unusual([(nodes.catching_up, "catching up"), (nodes.away, "away"), (nodes.out, "out")]);
+    let other_slots =
+        unusual([(slots.stalled, "stalled"), (slots.degraded, "degraded"), (slots.moving, "moving")]);
+    let voting = seats.iter().filter(|holder| holder.seat.votes()).count();
+    let mut text = format!(
+        "{}
+
+epoch  {epoch}
+nodes  {} up{other_nodes}
+seats  {voting} of {} voting
+disks  {disks}, in {} slots{other_slots}
+space  {} of {} used, counting every copy
+",
+        verdict.bold(),
+        nodes.up,
+        seats.len(),
+        slots.in_use,
+        size(status.used_bytes),
+        size(status.capacity_bytes),
+    );
+    if slots.moving > 0 {
+        let _ = writeln!(text, "moves  about {} left", size(status.bytes_to_move));
+    }
+    for exception in &status.exceptions {
+        let _ = write!(
+            text,
+            "\n{}: {}\n  next:  {}",
+            style(&exception.code).bold(),
+            exception.message,
+            exception.next
+        );
+    }
+    text
+}
+
+/// The counts that are not zero, each after a comma.
+fn unusual(counts: [(usize, &str); 3]) -> String {
+    counts
+        .into_iter()
+        .filter(|&(count, _)| count > 0)
+        .map(|(count, what)| format!(", {count} {what}"))
+        .collect()
+}

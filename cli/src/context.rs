@@ -1,0 +1,94 @@
+//! What every command shares: the way to the cluster, and the way to the person.
+//!
+//! Results go to stdout, as text or as one JSON value. Talk, questions and progress go to stderr.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use paddock_api::Client;
+use paddock_api::types::{Kind, Problem};
+use serde::Serialize;
+
+pub(crate) type Outcome<T = ()> = Result<T, Problem>;
+
+pub(crate) struct Context {
+    json: bool,
+    config: PathBuf,
+}
+
+/// The flag of every command that asks before it acts.
+#[derive(clap::Args)]
+pub(crate) struct Consent {
+    /// Do not ask for confirmation
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl Context {
+    pub(crate) fn new(json: bool, config: PathBuf) -> Self {
+        Self { json, config }
+    }
+
+    pub(crate) fn config(&self) -> &Path {
+        &self.config
+    }
+
+    pub(crate) fn client(&self) -> Outcome<Client> {
+        Client::open(&self.config)
+    }
+
+    pub(crate) fn show(&self, value: &impl Serialize, text: impl Display) {
+        if self.json { print_json(value) } else { print(text) }
+    }
+}
+
+impl Consent {
+    /// Says what is at risk, and goes on only if the person types `word`.
+    pub(crate) fn ask(&self, risk: impl Display, word: &str) -> Outcome {
+        if self.yes {
+            return Ok(());
+        }
+        let refused = Problem::new(Kind::Invalid, "not_confirmed", "not confirmed, so nothing was changed");
+        if !io::stdin().is_terminal() {
+            return Err(refused.because(risk).next("repeat the command with --yes"));
+        }
+        eprint!("{risk}\nType {word} to go on: ");
+        let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
+        if answer.trim() == word { Ok(()) } else { Err(refused) }
+    }
+}
+
+pub(crate) fn print_json(value: &impl Serialize) {
+    print(serde_json::to_string_pretty(value).expect("results are plain data"));
+}
+
+pub(crate) fn print(text: impl Display) {
+    // A reader such as `head` may leave early, and that is no failure.
+    let _ = writeln!(io::stdout(), "{}", text.to_string().trim_end());
+}
+
+/// Draws only on a terminal, and clears itself when dropped.
+pub(crate) fn spinner(message: &'static str) -> ProgressBar {
+    animate(ProgressBar::new_spinner().with_message(message), "{spinner} {elapsed} {wide_msg}")
+}
+
+/// Like [`spinner`], for work of a known size.
+pub(crate) fn progress_bar(length: u64) -> ProgressBar {
+    animate(ProgressBar::new(length), "[{bar:30}] {percent}%, about {eta} left  {wide_msg}")
+}
+
+fn animate(bar: ProgressBar, template: &str) -> ProgressBar {
+    bar.set_style(ProgressStyle::with_template(template).expect("a fixed template").progress_chars("=> "));
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(Duration::from_millis(120));
+    }
+    bar
+}
+
+/// For `map_err`: an error of this machine's, rather than a refusal of the cluster's.
+pub(crate) fn failed<E: Display>(code: &'static str) -> impl Fn(E) -> Problem {
+    move |error| Problem::from_error(Kind::Failed, code, &error)
+}

@@ -1,0 +1,23 @@
+//! Numbers, times and tables as people read them.
+
+use std::time::Duration;
+
+use comfy_table::{Table, presets};
+pub(crate) use paddock_load::units::{parse_size, size};
+pub(crate) use paddock_membership::words::{count, list};
+
+pub(crate) fn seconds(seconds: u64) -> String {
+    paddock_membership::words::span(Duration::from_secs(seconds))
+}
+
+pub(crate) fn table<const COLUMNS: usize>(
+    header: [&str; COLUMNS],
+    rows: impl IntoIterator<Item = [String; COLUMNS]>,
+) -> String {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table.trim_fmt()
+}

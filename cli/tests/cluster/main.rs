@@ -1,0 +1,4 @@
+//! Stories about real clusters: real processes, sockets and files, under real NBD clients.
+
+mod lifecycle;
+mod rig;

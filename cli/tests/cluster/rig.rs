@@ -1,0 +1,238 @@
+//! A cluster that lives as long as one test, and the ways to look at it from outside.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::ops::Deref;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::{Condvar, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use paddock_api::types::{Location, Status};
+use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+
+pub(crate) const PADDOCK: &str = env!("CARGO_BIN_EXE_paddock");
+/// How long anything that should happen may take. Only a failing test waits that long.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+
+pub(crate) const CATCH_UP_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="catch_up"}"#;
+pub(crate) const MOVED_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="move"}"#;
+pub(crate) const USED_BYTES: &str = "paddock_store_used_bytes";
+
+/// Dropping it kills the processes, then removes the files. If the test failed, it prints the logs first.
+pub(crate) struct Rig {
+    cluster: Cluster,
+    _scratch: Scratch,
+}
+
+/// 9 nodes in 3 zones, and one gateway.
+pub(crate) fn options() -> Options {
+    Options { nodes: 9, zones: 3, lease: Duration::from_secs(3), ..Options::default() }
+}
+
+impl Rig {
+    pub(crate) fn new() -> Self {
+        Self::with(&options())
+    }
+
+    pub(crate) fn with(options: &Options) -> Self {
+        let scratch = Scratch::new();
+        let cluster = Cluster::launch(scratch.path(), PADDOCK, options, Lifetime::Handle).unwrap();
+        let rig = Self { cluster, _scratch: scratch };
+        rig.await_service().unwrap();
+        rig
+    }
+
+    /// A `paddock` command aimed at this cluster. `line` is split at spaces.
+    pub(crate) fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PADDOCK);
+        command.args(line.split_whitespace()).env("PADDOCK_CONFIG", self.admin_config());
+        command
+    }
+
+    /// Runs a command that may fail.
+    pub(crate) fn attempt(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    #[track_caller]
+    pub(crate) fn run(&self, line: &str) -> String {
+        succeed(&mut self.command(line))
+    }
+
+    #[track_caller]
+    pub(crate) fn json<T: DeserializeOwned>(&self, line: &str) -> T {
+        serde_json::from_str(&self.run(&format!("--json {line}"))).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn status(&self) -> Status {
+        self.json("status")
+    }
+
+    #[track_caller]
+    pub(crate) fn until_status(&self, what: &str, holds: impl Fn(&Status) -> bool) {
+        until(what, || holds(&self.status()));
+    }
+
+    /// Waits until every node is Up and every slot has three good copies in the right place.
+    #[track_caller]
+    pub(crate) fn settle(&self) {
+        self.run(&format!("wait --timeout {}s", PATIENCE.as_secs()));
+    }
+
+    pub(crate) fn nodes(&self) -> Vec<String> {
+        self.manifest().unwrap().nodes.into_iter().map(|node| node.process.name).collect()
+    }
+
+    pub(crate) fn zone(&self, zone: &str) -> Vec<String> {
+        self.manifest().unwrap().zone(zone)
+    }
+
+    pub(crate) fn process(&self, name: &str) -> Process {
+        self.manifest().unwrap().process(name).unwrap().clone()
+    }
+
+    #[track_caller]
+    pub(crate) fn holders(&self, disk: &str, offset: u64) -> Vec<String> {
+        self.json::<Location>(&format!("disk locate {disk} {offset}")).holders
+    }
+
+    /// The disk, through `g1`.
+    pub(crate) fn uri(&self, disk: &str) -> Uri {
+        Uri::unix(self.process("g1").socket, disk)
+    }
+
+    /// A client for single reads and writes, through `g1`.
+    #[track_caller]
+    pub(crate) fn client(&self, disk: &str) -> Client {
+        Client::open(&self.uri(disk), PATIENCE).unwrap()
+    }
+
+    /// Creates `vm-1`, `vm-2`, ... of 64 MiB, so that each has 16 slots, and writes to every one of those.
+    #[track_caller]
+    pub(crate) fn filled_disks(&self, count: usize) -> Disks {
+        let create = |number| {
+            self.run(&format!("disk create vm-{number} 64M"));
+            self.uri(&format!("vm-{number}"))
+        };
+        let mut disks = Disks::blank((1..=count).map(create));
+        disks.options.area = Area::WHOLE.thinned_to(256 << 10);
+        disks.options.patience = PATIENCE;
+        disks.fill().unwrap().assert_clean();
+        disks
+    }
+
+    /// One series of a running process's metrics, named with its labels.
+    #[track_caller]
+    pub(crate) fn metric(&self, name: &str, series: &str) -> u64 {
+        let url = self.process(name).metrics;
+        let (host, path) = url.trim_start_matches("http://").split_once('/').unwrap();
+        let mut stream = TcpStream::connect(host).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all(format!("GET /{path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        let mut page = String::new();
+        stream.read_to_string(&mut page).unwrap();
+        let value = page.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok());
+        value.unwrap_or_else(|| panic!("{name} has no {series}:\n{page}"))
+    }
+
+    #[track_caller]
+    pub(crate) fn total(&self, names: &[String], series: &str) -> u64 {
+        names.iter().map(|name| self.metric(name, series)).sum()
+    }
+}
+
+impl Deref for Rig {
+    type Target = Cluster;
+
+    fn deref(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        let Some(manifest) = self.manifest().ok().filter(|_| thread::panicking()) else { return };
+        eprintln!("--- status\n{}", String::from_utf8_lossy(&self.attempt("status").stdout));
+        for process in manifest.processes() {
+            let log = fs::read_to_string(&process.log).unwrap_or_default();
+            let lines: Vec<&str> = log.lines().collect();
+            eprintln!("--- {}\n{}", process.name, lines[lines.len().saturating_sub(20)..].join("\n"));
+        }
+    }
+}
+
+/// Mixed reads, writes and zeroings, at a rate that a small machine can carry.
+pub(crate) fn steady() -> Workload {
+    Workload { pace: Pace::PerSecond(400.0), ..Workload::default() }
+}
+
+/// Waits until the load has had some hundreds more writes acknowledged, or has failed.
+#[track_caller]
+pub(crate) fn keeps_writing(load: &Load<'_>) {
+    let goal = load.report().writes + 200;
+    until("more writes are acknowledged", || {
+        let report = load.report();
+        assert!(report.is_clean(), "{report}");
+        report.writes >= goal
+    });
+}
+
+#[track_caller]
+pub(crate) fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Runs any program that must succeed, and returns what it printed.
+#[track_caller]
+pub(crate) fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
+    stdout
+}
+
+/// A folder for one cluster, and the right to run it: a machine runs one for every four cores.
+pub(crate) struct Scratch(TempDir);
+
+static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Scratch {
+    pub(crate) fn new() -> Self {
+        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *RUNNING.1.wait_while(running, |running| *running >= limit).unwrap() += 1;
+
+        // Memory spares the machine's disk thousands of syncs. TMPDIR says otherwise.
+        let memory_has_room =
+            rustix::fs::statvfs("/dev/shm").is_ok_and(|fs| fs.f_bavail * fs.f_frsize > 8 << 30);
+        let parent = if memory_has_room && env::var_os("TMPDIR").is_none() {
+            "/dev/shm".into()
+        } else {
+            env::temp_dir()
+        };
+        Self(TempDir::with_prefix_in("paddock-test-", parent).unwrap())
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        *RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
+        RUNNING.1.notify_one();
+    }
+}

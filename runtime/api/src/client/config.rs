@@ -1,0 +1,72 @@
+//! `admin.toml`: where an operator's commands go, and who they come from.
+
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use paddock_credentials::{Authority, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Kind, Problem};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AdminConfig {
+    /// Relative to this file's folder.
+    pub credential: PathBuf,
+    /// Some nodes, as `host:port`. Any one that has a quorum will do, so list several in each zone.
+    pub nodes: Vec<String>,
+    /// Where gateways serve NBD, for the URIs that commands print.
+    #[serde(default = "usual_socket")]
+    pub socket: PathBuf,
+}
+
+impl AdminConfig {
+    pub const USUAL_SOCKET: &str = "/run/paddock/nbd.sock";
+    const FILE: &str = "admin.toml";
+
+    pub fn new(nodes: Vec<String>, socket: PathBuf) -> Self {
+        Self { credential: "admin.pem".into(), nodes, socket }
+    }
+
+    pub fn path_in(folder: &Path) -> PathBuf {
+        folder.join(Self::FILE)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, Problem> {
+        let unusable = |cause: &dyn Display| {
+            Problem::new(Kind::Invalid, "bad_config", format!("cannot use {}", path.display()))
+                .because(cause)
+                .next("set PADDOCK_CONFIG to the admin.toml that `paddock init` or `paddock dev up` wrote")
+        };
+        let text = fs::read_to_string(path).map_err(|error| unusable(&error))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| unusable(&error.message()))?;
+        if config.nodes.is_empty() {
+            return Err(unusable(&"it lists no nodes"));
+        }
+        config.credential = path.with_file_name("").join(&config.credential);
+        Ok(config)
+    }
+
+    /// Writes the configuration into `folder`, beside a new admin credential, and returns its path.
+    pub fn issue(&self, authority: &Authority, folder: &Path) -> Result<PathBuf, Problem> {
+        let failed = |error: &dyn Display| Problem::from_error(Kind::Failed, "cannot_write", error);
+        let credential = authority.issue(Role::Admin, "admin").map_err(|error| failed(&error))?;
+        credential.save(&folder.join(&self.credential)).map_err(|error| failed(&error))?;
+        let path = Self::path_in(folder);
+        self.save(&path)
+            .map_err(|error| failed(&format_args!("cannot write {}: {error}", path.display())))?;
+        Ok(path)
+    }
+
+    /// Replaces the file in one step, so that a command never reads half of it.
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        let draft = path.with_extension("toml.new");
+        fs::write(&draft, toml::to_string_pretty(self).map_err(io::Error::other)?)?;
+        fs::rename(draft, path)
+    }
+}
+
+fn usual_socket() -> PathBuf {
+    AdminConfig::USUAL_SOCKET.into()
+}

@@ -1,0 +1,252 @@
+//! A blocking client. Every answer reflects every change that was made before it was asked for,
+//! through whichever node; the few that cannot say so.
+
+mod config;
+mod transport;
+
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use config::AdminConfig;
+use http::Method;
+use paddock_credentials::Credential;
+use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
+use transport::{Contacts, Request, Transport};
+
+use crate::DISK_BATCH;
+use crate::types::{
+    Disk, DiskSize, EpochRecord, Kind, Location, Loss, NewDisk, Node, NodeChange, Plan, Preview, Problem,
+    Reservation, Settings, SettingsChange, Status, Wave,
+};
+
+/// Long enough for an election, and for seats to find each other after a restart.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How long a question that has a second-best answer waits for the best.
+const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
+/// How long one named node has to answer for itself.
+const NODE_PATIENCE: Duration = Duration::from_secs(3);
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+
+/// It may be shared between threads.
+pub struct Client {
+    runtime: Runtime,
+    transport: Transport,
+    contacts: Contacts,
+    socket: PathBuf,
+}
+
+type Result<T> = std::result::Result<T, Problem>;
+
+impl Client {
+    /// From an `admin.toml`. Nothing is dialled yet.
+    pub fn open(config: &Path) -> Result<Self> {
+        let config = AdminConfig::load(config)?;
+        let credential = Credential::load(&config.credential)
+            .map_err(|error| Problem::from_error(Kind::Invalid, "bad_credential", &error))?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        Ok(Self {
+            runtime: runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?,
+            transport: Transport::new(credential.client_config()),
+            contacts: Contacts::new(config.nodes),
+            socket: config.socket,
+        })
+    }
+
+    /// Where gateways usually serve NBD in this cluster.
+    pub fn socket(&self) -> &Path {
+        &self.socket
+    }
+
+    /// Without a quorum this is the newest that any node knows, and [`Status::quorum`] is false.
+    pub fn status(&self) -> Result<Status> {
+        self.current_or_last_known("/status", |status: &Status| status.epoch)
+    }
+
+    /// Waits until the cluster is settled, judging only by what was heard since the call began.
+    /// `watch` sees each status on the way.
+    pub fn wait(&self, timeout: Duration, watch: impl FnMut(&Status)) -> Result<Status> {
+        self.wait_for(timeout, |status| status.settled, watch)
+    }
+
+    /// Like [`wait`](Self::wait), with another goal.
+    pub fn wait_for(
+        &self,
+        timeout: Duration,
+        is_reached: impl Fn(&Status) -> bool,
+        mut watch: impl FnMut(&Status),
+    ) -> Result<Status> {
+        let began = Instant::now();
+        loop {
+            let waited = began.elapsed();
+            let patience = timeout.saturating_sub(waited).clamp(POLL_PAUSE, QUORUM_PATIENCE);
+            let obstacle = match self.ask::<Status>(&self.contacts, &Request::get("/status"), patience) {
+                Err(problem) if problem.kind == Kind::Unreachable => problem.message,
+                Err(problem) => return Err(problem),
+                Ok(status) => {
+                    watch(&status);
+                    if status.was_heard_within(waited) && is_reached(&status) {
+                        return Ok(status);
+                    }
+                    status.obstacle().to_owned()
+                }
+            };
+            if began.elapsed() >= timeout {
+                let message =
+                    format!("the cluster did not settle within {}", humantime::format_duration(timeout));
+                return Err(Problem::new(Kind::TimedOut, "timed_out", message)
+                    .because(obstacle)
+                    .next("paddock status"));
+            }
+            thread::sleep(POLL_PAUSE);
+        }
+    }
+
+    pub fn disks(&self) -> Result<Vec<Disk>> {
+        self.send(&Request::get("/disks"))
+    }
+
+    pub fn disk(&self, name: &str) -> Result<Disk> {
+        self.send(&Request::get(format!("/disks/{}", escaped(name))))
+    }
+
+    pub fn create_disk(&self, name: &str, size: u64) -> Result<Disk> {
+        self.send(&Request::new(Method::POST, "/disks").with(&NewDisk { name: name.to_owned(), size }))
+    }
+
+    /// Far faster than one by one. If one is refused, others may have been created.
+    pub fn create_disks(&self, disks: &[NewDisk]) -> Result<()> {
+        let create = |batch| self.send(&Request::new(Method::POST, "/disk-batches").with(&batch));
+        disks.chunks(DISK_BATCH).try_for_each(create)
+    }
+
+    pub fn grow_disk(&self, name: &str, size: u64) -> Result<Disk> {
+        self.send(&Request::new(Method::PATCH, format!("/disks/{}", escaped(name))).with(&DiskSize { size }))
+    }
+
+    /// Refused while a live gateway has the disk, unless forced.
+    pub fn remove_disk(&self, name: &str, force: bool) -> Result<()> {
+        self.send(&Request::new(Method::DELETE, format!("/disks/{}?force={force}", escaped(name))))
+    }
+
+    /// Fences whoever has the disk, so that another gateway can attach it.
+    pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
+    }
+
+    pub fn locate(&self, disk: &str, offset: u64) -> Result<Location> {
+        self.send(&Request::get(format!("/disks/{}/locations/{offset}", escaped(disk))))
+    }
+
+    pub fn nodes(&self) -> Result<Vec<Node>> {
+        self.send(&Request::get("/nodes"))
+    }
+
+    pub fn preview(&self, node: &str, change: &NodeChange) -> Result<Preview> {
+        self.send(&Request::new(Method::POST, format!("/nodes/{}/previews", escaped(node))).with(change))
+    }
+
+    pub fn change_node(&self, node: &str, change: &NodeChange) -> Result<()> {
+        self.send(&Request::new(Method::PATCH, format!("/nodes/{}", escaped(node))).with(change))
+    }
+
+    /// The node's own record, which needs no quorum.
+    pub fn epochs(&self, node: &str) -> Result<Vec<EpochRecord>> {
+        self.ask_node(&self.node_as_last_known(node)?, &Request::get("/self/epochs"))
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        self.send(&Request::get("/settings"))
+    }
+
+    pub fn change_settings(&self, change: &SettingsChange) -> Result<Settings> {
+        self.send(&Request::new(Method::PATCH, "/settings").with(change))
+    }
+
+    pub fn maintenance_plan(&self) -> Result<Plan> {
+        self.send(&Request::get("/maintenance/plan"))
+    }
+
+    /// Checks that the nodes are safe to stop, and reserves them.
+    pub fn begin_maintenance(&self, reservation: &Reservation) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/maintenance/begin").with(reservation))
+    }
+
+    pub fn end_maintenance(&self, nodes: &[String]) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/maintenance/end").with(&Wave { nodes: nodes.to_vec() }))
+    }
+
+    pub fn loss(&self) -> Result<Loss> {
+        self.send(&Request::get("/loss"))
+    }
+
+    /// Gives up on the missing copies of what [`loss`](Self::loss) listed.
+    pub fn accept_loss(&self, loss: &Loss) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/loss/accept").with(loss))
+    }
+
+    /// Gives the operator's word that the disks of the waiting seats are not old. Every listed node is
+    /// told, since without a quorum there is no knowing which can reach the seats.
+    pub fn vouch(&self) -> Result<()> {
+        let request = Request::new(Method::POST, "/self/vouch");
+        let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));
+        if told.is_empty() { self.ask(&self.contacts, &request, NODE_PATIENCE) } else { Ok(()) }
+    }
+
+    fn node_as_last_known(&self, name: &str) -> Result<Node> {
+        let nodes = self.current_or_last_known("/nodes", Vec::<Node>::len)?;
+        nodes.into_iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))
+    }
+
+    fn current_or_last_known<T: DeserializeOwned, K: Ord>(
+        &self,
+        path: &str,
+        newness: fn(&T) -> K,
+    ) -> Result<T> {
+        match self.ask(&self.contacts, &Request::get(path), QUORUM_PATIENCE) {
+            Err(problem) if problem.kind == Kind::Unreachable => {
+                let request = Request::get(format!("{path}?last_known=true"));
+                let answers =
+                    self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));
+                answers.iter().flat_map(|answer| parse(answer)).max_by_key(newness).ok_or(problem)
+            }
+            answer => answer,
+        }
+    }
+
+    fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {
+        let answer = self.ask(&Contacts::new(vec![node.address.clone()]), request, NODE_PATIENCE);
+        answer.map_err(|problem| match problem.kind {
+            Kind::Unreachable => Problem { message: format!("{} did not answer", node.name), ..problem }
+                .next("paddock node list"),
+            _ => problem,
+        })
+    }
+
+    fn send<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        self.ask(&self.contacts, request, PATIENCE)
+    }
+
+    fn ask<T: DeserializeOwned>(
+        &self,
+        contacts: &Contacts,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<T> {
+        parse(&self.runtime.block_on(self.transport.ask(contacts, request, patience))?)
+    }
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(if body.is_empty() { b"null" } else { body }).map_err(|error| {
+        Problem::new(Kind::Failed, "bad_answer", "cannot understand the node's answer")
+            .because(error)
+            .next("use the same version of paddock as the nodes")
+    })
+}
+
+fn escaped(name: &str) -> PercentEncode<'_> {
+    utf8_percent_encode(name, NON_ALPHANUMERIC)
+}

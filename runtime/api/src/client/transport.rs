@@ -1,0 +1,182 @@
+//! Gets an answer from whichever node can give one.
+//!
+//! A node may be dead, frozen or cut off, and only the first of those says so. So no node is waited
+//! for: when one is late, the next is asked as well. Every request is safe to repeat.
+
+use std::error::Error;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use http::header::CONTENT_TYPE;
+use http::{Method, StatusCode};
+use http_body_util::{BodyExt, Full};
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use serde::Serialize;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::IDEMPOTENCY_KEY;
+use crate::types::{Kind, Problem};
+
+/// How long a node has to answer before the next is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(150);
+/// The pause after every node has been asked in vain.
+const ROUND_PAUSE: Duration = Duration::from_millis(200);
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
+
+pub(super) struct Transport {
+    http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+}
+
+/// The nodes to ask, and which of them answered last.
+pub(super) struct Contacts {
+    addresses: Vec<String>,
+    preferred: AtomicUsize,
+}
+
+pub(super) struct Request {
+    method: Method,
+    path: String,
+    body: Bytes,
+    key: u128,
+}
+
+/// Why one node's answer is not the cluster's.
+enum Miss {
+    Silent(String),
+    Unable(Problem),
+}
+
+impl Contacts {
+    pub(super) fn new(addresses: Vec<String>) -> Self {
+        assert!(!addresses.is_empty(), "there is nobody to ask");
+        Self { addresses, preferred: AtomicUsize::new(0) }
+    }
+}
+
+impl Request {
+    pub(super) fn new(method: Method, path: impl Into<String>) -> Self {
+        Self { method, path: path.into(), body: Bytes::new(), key: rand::random() }
+    }
+
+    pub(super) fn get(path: impl Into<String>) -> Self {
+        Self::new(Method::GET, path)
+    }
+
+    pub(super) fn with(self, body: &impl Serialize) -> Self {
+        Self { body: serde_json::to_vec(body).expect("the API's types are all JSON").into(), ..self }
+    }
+}
+
+impl Transport {
+    pub(super) fn new(tls: rustls::ClientConfig) -> Self {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
+        Self { http: builder.build(HttpsConnector::from((tcp, tls))) }
+    }
+
+    pub(super) async fn ask(
+        &self,
+        contacts: &Contacts,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Bytes, Problem> {
+        let deadline = Instant::now() + patience;
+        let count = contacts.addresses.len();
+        let mut turns = (contacts.preferred.load(Ordering::Relaxed)..).map(|turn| turn % count);
+        let mut is_being_asked = vec![false; count];
+        let mut attempts = FuturesUnordered::new();
+        let (mut next_at, mut misses, mut best_miss) = (Instant::now(), 0, None);
+        loop {
+            tokio::select! {
+                biased;
+                Some((index, outcome)) = attempts.next() => match outcome {
+                    Ok(answer) => {
+                        contacts.preferred.store(index, Ordering::Relaxed);
+                        return answer;
+                    }
+                    Err(miss) => {
+                        is_being_asked[index] = false;
+                        misses += 1;
+                        next_at = Instant::now() + if misses % count == 0 { ROUND_PAUSE } else { Duration::ZERO };
+                        if matches!(miss, Miss::Unable(_)) || !matches!(best_miss, Some(Miss::Unable(_))) {
+                            best_miss = Some(miss);
+                        }
+                    }
+                },
+                () = sleep_until(deadline) => return Err(unanswered(best_miss)),
+                () = sleep_until(next_at) => {
+                    if let Some(index) = turns.by_ref().take(count).find(|&index| !is_being_asked[index]) {
+                        is_being_asked[index] = true;
+                        attempts.push(async move { (index, self.attempt(&contacts.addresses[index], request).await) });
+                    }
+                    next_at = Instant::now() + HEDGE_AFTER;
+                }
+            }
+        }
+    }
+
+    /// Asks every node at once, and returns the answers that come in time.
+    pub(super) async fn ask_all(
+        &self,
+        contacts: &Contacts,
+        request: &Request,
+        patience: Duration,
+    ) -> Vec<Bytes> {
+        let attempts =
+            contacts.addresses.iter().map(|address| timeout(patience, self.attempt(address, request)));
+        let outcomes = futures_util::future::join_all(attempts).await;
+        outcomes.into_iter().flatten().flatten().flatten().collect()
+    }
+
+    async fn attempt(&self, address: &str, request: &Request) -> Result<Result<Bytes, Problem>, Miss> {
+        let (status, body) = match timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(error)) => return Err(Miss::Silent(format!("{address}: {}", root_cause(&*error)))),
+            Err(_) => return Err(Miss::Silent(format!("{address} is silent"))),
+        };
+        if status.is_success() {
+            return Ok(Ok(body));
+        }
+        let problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
+            Problem::new(Kind::Failed, "bad_answer", format!("{address} answered {status}"))
+                .because(String::from_utf8_lossy(&body))
+        });
+        if problem.kind == Kind::Unreachable { Err(Miss::Unable(problem)) } else { Ok(Err(problem)) }
+    }
+
+    async fn exchange(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+        let request = http::Request::builder()
+            .method(&request.method)
+            .uri(format!("https://{address}/v1{}", request.path))
+            .header(CONTENT_TYPE, "application/json")
+            .header(IDEMPOTENCY_KEY, format!("{:032x}", request.key))
+            .body(Full::new(request.body.clone()))?;
+        let response = self.http.request(request).await?;
+        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+    }
+}
+
+fn unanswered(best_miss: Option<Miss>) -> Problem {
+    let problem = Problem::new(Kind::Unreachable, "unreachable", "no node answered")
+        .next("check that the nodes are running, and that PADDOCK_CONFIG names this cluster's admin.toml");
+    match best_miss {
+        Some(Miss::Unable(problem)) => problem,
+        Some(Miss::Silent(cause)) => problem.because(cause),
+        None => problem,
+    }
+}
+
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
+}

@@ -1,0 +1,159 @@
+//! The cluster as one node can vouch for it: current views, and commands that take effect once.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use paddock_daemon::Handle;
+use paddock_group::{Census, SeatState};
+use paddock_membership::{Command, Event, Heard, Outcome, ProposalId, Reports, View};
+use paddock_types::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use utoipa::IntoParams;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::IDEMPOTENCY_KEY;
+use crate::types::{Kind, Problem, Seat};
+
+/// After this long a node admits that it has no quorum. The client has asked others meanwhile.
+const ORDER_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(super) struct Cluster {
+    pub(super) handle: Handle,
+}
+
+/// The state, and what the seats have heard.
+pub(super) struct Survey {
+    pub(super) view: Arc<View>,
+    pub(super) reports: Reports,
+    /// Whether the view holds every change that was made before it was asked for.
+    pub(super) is_current: bool,
+    census: Arc<Census>,
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Freshness {
+    /// Answer from what this node knows, even without a quorum.
+    #[serde(default)]
+    last_known: bool,
+}
+
+/// Names one wish of one client, however often it is sent.
+#[derive(Clone, Copy)]
+pub(super) struct Key(u128);
+
+/// How [`Key`] appears in the API's description.
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, names("Idempotency-Key"))]
+#[expect(dead_code, reason = "it is only described")]
+pub(super) struct KeyHeader(
+    /// Any unique text. A repeat among the cluster's last 4,096 commands has the first outcome.
+    Option<String>,
+);
+
+impl Cluster {
+    pub(super) fn new(handle: Handle) -> Self {
+        Self { handle }
+    }
+
+    /// A view that holds every change made before this call. A cut-off node can never get one.
+    pub(super) async fn view(&self) -> Result<Arc<View>, Problem> {
+        self.order(ProposalId(rand::random()), Event::Barrier).await??;
+        Ok(self.handle.view())
+    }
+
+    pub(super) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, Problem> {
+        if !last_known {
+            self.view().await?;
+        }
+        let census = self.handle.census().await?;
+        let view = match timeout(ORDER_LIMIT, self.handle.view_at(census.position)).await {
+            _ if last_known => self.handle.view(),
+            view => view.map_err(|_| no_quorum())?,
+        };
+        let now = self.handle.now();
+        let reports = census
+            .heard
+            .iter()
+            .map(|heard| (heard.peer, Heard { age: now - heard.at, report: heard.report }));
+        Ok(Survey { view, reports: reports.collect(), is_current: !last_known, census })
+    }
+
+    /// Orders the command that `word` makes from a current view, unless it was ordered already.
+    ///
+    /// Getting that view first also keeps a cut-off node from proposing, and so from having a
+    /// command ordered long after its client gave up.
+    pub(super) async fn command(
+        &self,
+        key: Key,
+        word: impl FnOnce(&View) -> Result<Command, Problem>,
+    ) -> Result<Arc<View>, Problem> {
+        let view = self.view().await?;
+        match view.outcome_of(ProposalId(key.0)) {
+            Some(outcome) => outcome.clone()?,
+            None => self.order_command(key, word(&view)?).await?,
+        }
+        Ok(self.handle.view())
+    }
+
+    pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), Problem> {
+        Ok(self.order(ProposalId(key.0), Event::Command(command)).await??)
+    }
+
+    async fn order(&self, id: ProposalId, event: Event) -> Result<Outcome, Problem> {
+        let (_, outcome) =
+            timeout(ORDER_LIMIT, self.handle.order(id, event)).await.map_err(|_| no_quorum())??;
+        Ok(outcome)
+    }
+}
+
+impl Survey {
+    pub(super) fn seat_of(&self, node: NodeId) -> Option<Seat> {
+        let state = self.census.seats.iter().find(|(seat, _)| *seat == node).map(|&(_, state)| state);
+        self.view.is_seat(node).then(|| match state {
+            Some(SeatState::Voting) if self.census.leader == Some(node) => Seat::Leading,
+            Some(SeatState::Voting) => Seat::Voting,
+            Some(SeatState::Waiting) => Seat::Waiting,
+            Some(SeatState::Silent) | None => Seat::Silent,
+        })
+    }
+
+    pub(super) fn seats_are_filled(&self) -> bool {
+        true
+    }
+}
+
+/// For work that visits every slot or disk: the API's thread also answers the node's port.
+pub(super) async fn at_leisure<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work)
+        .await
+        .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
+
+fn no_quorum() -> Problem {
+    Problem::new(Kind::Unreachable, "no_quorum", "the cluster has no quorum")
+        .because("no node that answered can reach a majority of the seats")
+        .next("paddock status")
+}
+
+impl Key {
+    /// The same key with another body is another wish.
+    pub(super) fn with(self, body: &impl Serialize) -> Self {
+        Self(xxh3_128(&serde_json::to_vec(&(self.0, body)).expect("the API's types are all JSON")))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Key {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let key =
+            parts.headers.get(IDEMPOTENCY_KEY).map_or_else(rand::random, |key| xxh3_128(key.as_bytes()));
+        Ok(Self(key).with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
+    }
+}

@@ -1,0 +1,168 @@
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use futures_util::future::try_join_all;
+use paddock_membership::{self as membership, Command, View};
+use paddock_types::{ObjectIndex, SlotId};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Answer;
+use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
+use crate::DISK_BATCH;
+use crate::types::{Disk, DiskSize, Kind, Location, Loss, NewDisk, Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Force {
+    /// Even if a live gateway has the disk.
+    #[serde(default)]
+    force: bool,
+}
+
+/// List every disk, in order of name
+#[utoipa::path(get, path = "/disks", operation_id = "list_disks", responses((status = OK, body = [Disk])))]
+pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Disk>> {
+    let view = cluster.view().await?;
+    Ok(Json(at_leisure(move || view.disks().map(|disk| describe(&view, disk)).collect()).await))
+}
+
+/// Create a thin disk
+#[utoipa::path(post, path = "/disks", operation_id = "create_disk", params(KeyHeader), responses((status = OK, body = Disk)))]
+pub(super) async fn create(
+    State(cluster): State<Cluster>,
+    key: Key,
+    Json(new): Json<NewDisk>,
+) -> Answer<Disk> {
+    let view = cluster.command(key.with(&new), |_| Ok(creation(&new))).await?;
+    described(&view, &new.name)
+}
+
+/// Create up to 1,000 disks. If one is refused, others may have been created
+#[utoipa::path(post, path = "/disk-batches", operation_id = "create_disks", params(KeyHeader), responses((status = OK)))]
+pub(super) async fn create_many(
+    State(cluster): State<Cluster>,
+    key: Key,
+    Json(disks): Json<Vec<NewDisk>>,
+) -> Result<(), Problem> {
+    if disks.len() > DISK_BATCH {
+        return Err(Problem::new(
+            Kind::Invalid,
+            "too_many",
+            format!("a batch has at most {DISK_BATCH} disks"),
+        ));
+    }
+    cluster.view().await?;
+    try_join_all(disks.iter().map(|new| cluster.order_command(key.with(new), creation(new)))).await.map(drop)
+}
+
+/// Show a disk
+#[utoipa::path(get, path = "/disks/{name}", operation_id = "show_disk", params(("name" = String, Path)), responses((status = OK, body = Disk)))]
+pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Disk> {
+    described(&*cluster.view().await?, &name)
+}
+
+/// Make a disk larger
+#[utoipa::path(patch, path = "/disks/{name}", operation_id = "grow_disk", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+pub(super) async fn grow(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: Key,
+    Json(DiskSize { size }): Json<DiskSize>,
+) -> Answer<Disk> {
+    let view =
+        cluster.command(key.with(&size), |view| Ok(Command::GrowDisk { disk: named(view, &name)?.id, size }));
+    described(&*view.await?, &name)
+}
+
+/// Delete a disk and free its space
+#[utoipa::path(delete, path = "/disks/{name}", operation_id = "remove_disk", params(("name" = String, Path), Force, KeyHeader), responses((status = OK)))]
+pub(super) async fn remove(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    Query(Force { force }): Query<Force>,
+    key: Key,
+) -> Result<(), Problem> {
+    cluster
+        .command(key, |view| Ok(Command::RemoveDisk { disk: named(view, &name)?.id, force }))
+        .await
+        .map(drop)
+}
+
+/// Fence the gateway that has a disk, so that another can attach it
+#[utoipa::path(delete, path = "/disks/{name}/attachment", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+pub(super) async fn take_over(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: Key,
+) -> Answer<Disk> {
+    let view = cluster.command(key, |view| Ok(Command::TakeOver { disk: named(view, &name)?.id })).await?;
+    described(&view, &name)
+}
+
+/// Show which nodes hold one byte of a disk
+#[utoipa::path(get, path = "/disks/{name}/locations/{offset}", params(("name" = String, Path), ("offset" = u64, Path)), responses((status = OK, body = Location)))]
+pub(super) async fn locate(
+    State(cluster): State<Cluster>,
+    Path((name, offset)): Path<(String, u64)>,
+) -> Answer<Location> {
+    let view = cluster.view().await?;
+    let disk = named(&view, &name)?;
+    if offset >= disk.size {
+        let message = format!("{name} has {} bytes, so none is at offset {offset}", disk.size);
+        return Err(Problem::new(Kind::Invalid, "bad_offset", message));
+    }
+    let id = disk.slot_of(ObjectIndex::containing(offset));
+    let slot = view.slot(id).expect("a disk's slots are in use");
+    Ok(Json(Location {
+        epoch: view.epoch().0,
+        slot: id.0,
+        holders: slot.old_holders().map(|node| view.name_of(node)).into(),
+        newcomer: slot.moving.map(|moving| view.name_of(moving.newcomer)),
+    }))
+}
+
+/// Show what has too few trusted copies left
+#[utoipa::path(get, path = "/loss", responses((status = OK, body = Loss)))]
+pub(super) async fn loss(State(cluster): State<Cluster>) -> Answer<Loss> {
+    let view = cluster.view().await?;
+    let find = move || {
+        let slots = view.lost_slots();
+        let disks = view.disks_using(&slots).into_iter().map(|disk| disk.name.clone()).collect();
+        Loss { slots: slots.into_iter().map(|slot| slot.0).collect(), disks }
+    };
+    Ok(Json(at_leisure(find).await))
+}
+
+/// Give up on the missing copies of those of these slots that are still lost
+#[utoipa::path(post, path = "/loss/accept", params(KeyHeader), responses((status = OK)))]
+pub(super) async fn accept_loss(
+    State(cluster): State<Cluster>,
+    key: Key,
+    Json(loss): Json<Loss>,
+) -> Result<(), Problem> {
+    let slots = loss.slots.iter().copied().map(SlotId).collect();
+    cluster.command(key.with(&loss), |_| Ok(Command::AcceptLoss { slots })).await.map(drop)
+}
+
+fn creation(new: &NewDisk) -> Command {
+    Command::CreateDisk { name: new.name.clone(), size: new.size }
+}
+
+fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
+    let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
+    view.disk_named(name).ok_or_else(|| unknown().next("paddock disk list"))
+}
+
+fn described(view: &View, name: &str) -> Answer<Disk> {
+    Ok(Json(describe(view, named(view, name)?)))
+}
+
+fn describe(view: &View, disk: &membership::Disk) -> Disk {
+    let gateway = disk.attachment.and_then(|attachment| view.gateway(attachment.gateway));
+    Disk {
+        name: disk.name.clone(),
+        size: disk.size,
+        attached_to: gateway.map(|gateway| gateway.name.clone()),
+        generation: disk.generation.0,
+    }
+}

@@ -1,0 +1,97 @@
+//! Routes, and the connections that reach them.
+
+mod cluster;
+mod disks;
+mod maintenance;
+mod nodes;
+mod own;
+mod problem;
+mod status;
+
+use std::time::Duration;
+
+use axum::extract::{Request, State};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::{Extension, Json, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use paddock_credentials::Identity;
+use paddock_daemon::{AdminListener, Handle};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::types::{Kind, Problem};
+use cluster::Cluster;
+
+const IDLE_LIMIT: Duration = Duration::from_secs(120);
+
+type Answer<T> = Result<Json<T>, Problem>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Paddock", version = "1"), components(schemas(Problem)))]
+struct Description;
+
+/// Serves until it is dropped.
+pub async fn serve(handle: Handle, mut listener: AdminListener) {
+    let router = Router::from(routes())
+        .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
+        .layer(middleware::map_response(problem::explain_rejection))
+        .with_state(Cluster::new(handle));
+    loop {
+        let (stream, admin) = listener.accept().await;
+        let service = TowerToHyperService::new(tower::Layer::layer(&Extension(admin), router.clone()));
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
+        tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
+    }
+}
+
+/// The API's OpenAPI description.
+pub fn description() -> utoipa::openapi::OpenApi {
+    let mut description = routes().into_openapi();
+    description.info.description = Some(
+        "Served on every node's port, over mutual TLS, to holders of an admin credential. \
+         Every refusal is a Problem. After a 503, repeat the request at another node."
+            .to_owned(),
+    );
+    problem::describe_refusals(&mut description);
+    description
+}
+
+fn routes() -> OpenApiRouter<Cluster> {
+    let version_1 = OpenApiRouter::new()
+        .routes(routes!(status::show))
+        .routes(routes!(status::settings, status::change_settings))
+        .routes(routes!(disks::list, disks::create))
+        .routes(routes!(disks::create_many))
+        .routes(routes!(disks::show, disks::grow, disks::remove))
+        .routes(routes!(disks::take_over))
+        .routes(routes!(disks::locate))
+        .routes(routes!(disks::loss))
+        .routes(routes!(disks::accept_loss))
+        .routes(routes!(nodes::list))
+        .routes(routes!(nodes::change))
+        .routes(routes!(nodes::preview))
+        .routes(routes!(maintenance::plan))
+        .routes(routes!(maintenance::begin))
+        .routes(routes!(maintenance::end))
+        .routes(routes!(own::epochs))
+        .routes(routes!(own::vouch));
+    OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
+}
+
+/// A connection can outlive its credential.
+async fn refuse_revoked(
+    State(handle): State<Handle>,
+    Extension(admin): Extension<Identity>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    if handle.is_revoked(&admin) {
+        return Err(Problem::new(Kind::Failed, "revoked", format!("the credential of {admin} was revoked")));
+    }
+    Ok(next.run(request).await)
+}

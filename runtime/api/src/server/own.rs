@@ -1,0 +1,27 @@
+//! What concerns the answering node alone, and so needs no quorum.
+
+use axum::Json;
+use axum::extract::State;
+
+use super::Answer;
+use super::cluster::Cluster;
+use crate::types::EpochRecord;
+
+/// List the latest epochs that this node has installed, consecutively
+#[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
+pub(super) async fn epochs(State(cluster): State<Cluster>) -> Answer<Vec<EpochRecord>> {
+    // Epoch 0 is the empty cluster, which only its founder has seen.
+    let records = cluster.handle.epochs().await?.into_iter().filter(|record| record.epoch.0 > 0);
+    let describe = |record: paddock_membership::EpochRecord| EpochRecord {
+        epoch: record.epoch.0,
+        cause: record.cause,
+        digest: format!("{:016x}", record.digest),
+    };
+    Ok(Json(records.map(describe).collect()))
+}
+
+/// Give the operator's word that the disks of the waiting seats are not old
+#[utoipa::path(post, path = "/self/vouch", responses((status = OK)))]
+pub(super) async fn vouch(State(cluster): State<Cluster>) {
+    cluster.handle.vouch();
+}

@@ -1,0 +1,79 @@
+//! Whatever goes wrong leaves as a [`Problem`].
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use paddock_daemon::Unavailable;
+use paddock_membership::Refusal;
+use utoipa::openapi::{self, Content, OpenApi, Ref};
+
+use crate::types::{Kind, Problem};
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = match self.kind {
+            Kind::Failed => StatusCode::UNPROCESSABLE_ENTITY,
+            Kind::Invalid => StatusCode::BAD_REQUEST,
+            Kind::Unsafe | Kind::Conflict => StatusCode::CONFLICT,
+            Kind::Unreachable | Kind::TimedOut => StatusCode::SERVICE_UNAVAILABLE,
+            Kind::NotFound => StatusCode::NOT_FOUND,
+        };
+        (status, Json(self)).into_response()
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let (kind, code) = match refusal {
+            Refusal::Stale => (Kind::Conflict, "stale"),
+            Refusal::NoSuchNode => (Kind::NotFound, "no_such_node"),
+            Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
+            Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),
+            Refusal::BadSize { .. } => (Kind::Invalid, "bad_size"),
+            Refusal::BadWeight => (Kind::Invalid, "bad_weight"),
+            Refusal::Shrinks { .. } => (Kind::Invalid, "shrinks"),
+            Refusal::NameCollides { .. } => (Kind::Conflict, "name_collides"),
+            Refusal::Removed { .. } => (Kind::Conflict, "removed"),
+            Refusal::DiskExists { .. } => (Kind::Conflict, "disk_exists"),
+            Refusal::InUse { .. } => (Kind::Conflict, "in_use"),
+            Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
+            Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
+            Refusal::Unsafe(_) => (Kind::Unsafe, "unsafe_to_stop"),
+        };
+        Self::from_error(kind, code, &refusal)
+    }
+}
+
+impl From<Unavailable> for Problem {
+    fn from(error: Unavailable) -> Self {
+        Self::from_error(Kind::Unreachable, "unavailable", &error)
+    }
+}
+
+/// The router refuses unknown paths and malformed requests by itself, in plain text.
+pub(super) async fn explain_rejection(response: Response) -> Response {
+    let status = response.status();
+    if status.is_success()
+        || response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json")
+    {
+        return response;
+    }
+    let text = axum::body::to_bytes(response.into_body(), 4096).await.unwrap_or_default();
+    let mut problem = Problem::new(Kind::Invalid, "bad_request", status).next("paddock generate openapi");
+    problem.cause = (!text.is_empty()).then(|| String::from_utf8_lossy(&text).into_owned());
+    (status, Json(problem)).into_response()
+}
+
+pub(super) fn describe_refusals(description: &mut OpenApi) {
+    let content = Content::new(Some(Ref::from_schema_name("Problem")));
+    let refusal =
+        openapi::Response::builder().description("A refusal").content("application/json", content).build();
+    for path in description.paths.paths.values_mut() {
+        for operation in
+            [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
+        }
+    }
+}

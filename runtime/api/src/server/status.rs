@@ -1,0 +1,139 @@
+//! The cluster's health, to which this adds what the membership cannot know: how the seats are doing.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use paddock_membership::words::list;
+use paddock_membership::{self as membership, Code, Command, Level, View};
+
+use super::Answer;
+use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
+use crate::types::{
+    Exception, Health, NodeCounts, Seat, SeatHolder, Settings, SettingsChange, SlotCounts, Status,
+};
+
+/// Show the cluster's health, and what needs attention
+#[utoipa::path(get, path = "/status", operation_id = "status", params(Freshness), responses((status = OK, body = Status)))]
+pub(super) async fn show(
+    State(cluster): State<Cluster>,
+    Query(freshness): Query<Freshness>,
+) -> Answer<Status> {
+    let survey = cluster.survey(freshness).await?;
+    Ok(Json(at_leisure(move || status(&survey)).await))
+}
+
+/// Show the cluster's settings
+#[utoipa::path(get, path = "/settings", responses((status = OK, body = Settings)))]
+pub(super) async fn settings(State(cluster): State<Cluster>) -> Answer<Settings> {
+    Ok(Json(settings_in(&*cluster.view().await?)))
+}
+
+/// Change one setting
+#[utoipa::path(patch, path = "/settings", params(KeyHeader), responses((status = OK, body = Settings)))]
+pub(super) async fn change_settings(
+    State(cluster): State<Cluster>,
+    key: Key,
+    Json(change): Json<SettingsChange>,
+) -> Answer<Settings> {
+    let command = match change {
+        SettingsChange::GraceMs(grace) => Command::SetGrace(Duration::from_millis(grace)),
+        SettingsChange::RecoveryPaused(paused) => Command::PauseRecovery(paused),
+        SettingsChange::RecoveryCapBytesPerSecond(cap) => Command::CapRecovery(cap),
+    };
+    Ok(Json(settings_in(&*cluster.command(key.with(&change), |_| Ok(command)).await?)))
+}
+
+fn settings_in(view: &View) -> Settings {
+    let membership::Settings { lease, grace, recovery } = *view.settings();
+    Settings {
+        lease_ms: milliseconds(lease),
+        grace_ms: milliseconds(grace),
+        recovery_paused: recovery.paused,
+        recovery_cap_bytes_per_second: recovery.cap_bytes_per_second,
+    }
+}
+
+fn status(survey: &Survey) -> Status {
+    let health = membership::Health::of(&survey.view, &survey.reports);
+    let holder = |node| Some(SeatHolder { node: survey.view.name_of(node), seat: survey.seat_of(node)? });
+    let mut seats: Vec<SeatHolder> = survey.view.seats().filter_map(holder).collect();
+    seats.sort_by(|a, b| (a.node.len(), &a.node).cmp(&(b.node.len(), &b.node)));
+    let of_seats = seat_exception(&seats, survey);
+    let settled = of_seats.is_none() && health.is_settled(Duration::MAX);
+
+    let mut exceptions: Vec<Exception> =
+        health.exceptions.iter().map(|each| exception(each, &health)).collect();
+    let (level, verdict) = if survey.is_current {
+        exceptions.extend(of_seats);
+        (health.level, health.verdict)
+    } else {
+        exceptions.splice(..0, of_seats);
+        (
+            Level::Stalled,
+            "The cluster has no quorum, so I/O is waiting. The rest is as last known.".to_owned(),
+        )
+    };
+    let membership::NodeCounts { up, away, catching_up, out } = health.nodes;
+    let membership::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
+    Status {
+        epoch: health.epoch.0,
+        health: match level {
+            Level::Ok => Health::Ok,
+            Level::Warning => Health::Warning,
+            Level::Degraded => Health::Degraded,
+            Level::Stalled => Health::Stalled,
+        },
+        verdict,
+        quorum: survey.is_current,
+        nodes: NodeCounts { up, away, catching_up, out },
+        slots: SlotCounts { in_use, degraded, moving, stalled, lost },
+        seats,
+        disks: health.disks,
+        used_bytes: health.used_bytes,
+        capacity_bytes: health.capacity_bytes,
+        bytes_to_move: health.bytes_left,
+        operations: health.operations,
+        merged_bytes: health.merged_bytes,
+        exceptions,
+        settled,
+        heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence) + 1),
+    }
+}
+
+fn exception(exception: &membership::Exception, health: &membership::Health) -> Exception {
+    Exception {
+        code: exception.code.name().to_owned(),
+        message: exception.message.clone(),
+        next: exception.next.clone(),
+        names: if exception.code == Code::DisksStalled { &health.stalled_disks } else { &exception.nodes }
+            .clone(),
+    }
+}
+
+fn seat_exception(seats: &[SeatHolder], survey: &Survey) -> Option<Exception> {
+    let names = |seat| -> Vec<String> {
+        seats.iter().filter(|holder| holder.seat == seat).map(|holder| holder.node.clone()).collect()
+    };
+    let (silent, waiting) = (names(Seat::Silent), names(Seat::Waiting));
+    let absent = [silent.as_slice(), &waiting].concat();
+    let tally = format!("{} of {} seats vote", seats.len() - absent.len(), seats.len());
+    let reasons = [("silent", &silent), ("restarted, and waiting to be vouched for", &waiting)];
+    let reasons = reasons.into_iter().filter(|(_, nodes)| !nodes.is_empty());
+    let message = reasons.fold(tally, |text, (reason, nodes)| format!("{text}; {reason}: {}", list(nodes)));
+
+    let (code, next) = if survey.is_current && absent.is_empty() && survey.seats_are_filled() {
+        return None;
+    } else if survey.is_current {
+        ("SEATS_HEALING", "nothing: the cluster fills and moves its seats by itself")
+    } else if !waiting.is_empty() && 2 * silent.len() < seats.len() {
+        ("AWAITING_VOUCH", "start the silent seats; if they are gone for good, paddock vouch")
+    } else {
+        ("NO_QUORUM", "start the silent seats, or mend the network between them")
+    };
+    Some(Exception { code: code.to_owned(), message, next: next.to_owned(), names: absent })
+}
+
+fn milliseconds(span: Duration) -> u64 {
+    span.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,25 @@
+//! What travels over the API, and what `--json` prints. Fields are only ever added, and numbers are raw.
+
+mod disk;
+mod maintenance;
+mod node;
+mod problem;
+mod rescue;
+mod status;
+
+pub use disk::{Disk, DiskSize, Location, NewDisk};
+pub use maintenance::{Plan, Reservation, Wave};
+pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Preview, Seat};
+pub use problem::{Kind, Problem};
+pub use rescue::Loss;
+pub use status::{Exception, Health, NodeCounts, SeatHolder, Settings, SettingsChange, SlotCounts, Status};
+
+/// Declares types that are both JSON and part of the OpenAPI description.
+macro_rules! json {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        $item
+    )*};
+}
+use json;

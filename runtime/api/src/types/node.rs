@@ -1,0 +1,81 @@
+super::json! {
+    pub struct Node {
+        pub name: String,
+        pub zone: String,
+        pub weight: u32,
+        /// As `host:port`.
+        pub address: String,
+        pub state: NodeState,
+        pub intent: Intent,
+        /// The epoch of its join or latest return.
+        pub return_epoch: u64,
+        /// Only if it is one of the few that order events.
+        pub seat: Option<Seat>,
+        /// How many slots it holds.
+        pub slots: u32,
+        /// As of its last heartbeat, like the capacity.
+        pub used_bytes: Option<u64>,
+        pub capacity_bytes: Option<u64>,
+        /// Only while it is away.
+        pub grace_left_seconds: Option<u64>,
+        /// Only while it is reserved for maintenance.
+        pub reservation_left_seconds: Option<u64>,
+    }
+
+    #[derive(Copy)]
+    pub enum NodeState {
+        Up,
+        CatchingUp,
+        Away,
+        Out,
+    }
+
+    /// What the operator wants of a node.
+    #[derive(Copy)]
+    pub enum Intent {
+        Serve,
+        /// Hand every slot over, and stay a member.
+        Drain,
+        /// Hand every slot over, then go out for good.
+        Remove,
+    }
+
+    #[derive(Copy)]
+    pub enum Seat {
+        Leading,
+        Voting,
+        /// Restarted, and waiting to learn that its disk can do no harm.
+        Waiting,
+        Silent,
+    }
+
+    pub enum NodeChange {
+        Intent(Intent),
+        Weight(u32),
+        Zone(String),
+    }
+
+    /// What a change will move, on top of what is moving already.
+    pub struct Preview {
+        /// Copies of slots that change their holder.
+        pub copies: u64,
+        /// An estimate, from the space that the nodes use.
+        pub bytes: u64,
+        /// Whether the nodes in service afterwards could hold all the data.
+        pub fits: bool,
+    }
+
+    pub struct EpochRecord {
+        pub epoch: u64,
+        pub cause: String,
+        /// Covers the members, their states and every slot's holders.
+        pub digest: String,
+    }
+
+}
+
+impl Seat {
+    pub fn votes(self) -> bool {
+        matches!(self, Self::Leading | Self::Voting)
+    }
+}

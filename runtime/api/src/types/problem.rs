@@ -1,0 +1,72 @@
+use std::fmt;
+
+super::json! {
+    /// What was refused, why, and what to do next.
+    pub struct Problem {
+        pub kind: Kind,
+        /// A stable name for this particular refusal.
+        pub code: String,
+        pub message: String,
+        pub cause: Option<String>,
+        pub next: Option<String>,
+    }
+
+    /// Decides the HTTP status and the command's exit code.
+    #[derive(Copy)]
+    pub enum Kind {
+        Failed,
+        /// The request makes no sense, whatever the cluster's state.
+        Invalid,
+        /// It would cost data or availability.
+        Unsafe,
+        /// No node that has a quorum answered. A change may or may not have been made.
+        Unreachable,
+        NotFound,
+        /// It exists already, or is in use.
+        Conflict,
+        TimedOut,
+    }
+}
+
+impl Problem {
+    pub fn new(kind: Kind, code: &str, message: impl fmt::Display) -> Self {
+        Self { kind, code: code.to_owned(), message: message.to_string(), cause: None, next: None }
+    }
+
+    #[must_use]
+    pub fn because(self, cause: impl fmt::Display) -> Self {
+        Self { cause: Some(cause.to_string()), ..self }
+    }
+
+    #[must_use]
+    pub fn next(self, step: impl fmt::Display) -> Self {
+        Self { next: Some(step.to_string()), ..self }
+    }
+
+    pub fn no_such_node(name: &str) -> Self {
+        Self::new(Kind::NotFound, "no_such_node", format!("there is no node named {name}"))
+            .next("paddock node list")
+    }
+
+    /// From an error that spells out its own `cause:` and `next:` lines, as Paddock's errors do.
+    pub fn from_error(kind: Kind, code: &str, error: &dyn fmt::Display) -> Self {
+        let text = error.to_string();
+        let split = |text: &str, label| match text.split_once(label) {
+            Some((before, after)) => (before.to_owned(), Some(after.trim().to_owned())),
+            None => (text.to_owned(), None),
+        };
+        let (text, next) = split(&text, "\n  next:");
+        let (message, cause) = split(&text, "\n  cause:");
+        Self { kind, code: code.to_owned(), message, cause, next }
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)?;
+        self.cause.iter().try_for_each(|cause| write!(f, "\n  cause: {cause}"))?;
+        self.next.iter().try_for_each(|next| write!(f, "\n  next:  {next}"))
+    }
+}
+
+impl std::error::Error for Problem {}
