@@ -26,8 +26,14 @@ pub(crate) struct Paddock {
 
 #[derive(Deserialize)]
 struct Status {
-    leader: Option<String>,
+    seats: Vec<SeatHolder>,
     nodes: NodeCounts,
+}
+
+#[derive(Deserialize)]
+struct SeatHolder {
+    node: String,
+    seat: String,
 }
 
 #[derive(Deserialize)]
@@ -49,7 +55,12 @@ impl Paddock {
     }
 
     pub(crate) fn leader(&self) -> Result<Member, Error> {
-        let leader = self.status()?.leader;
+        let leader = self
+            .status()?
+            .seats
+            .into_iter()
+            .find(|holder| holder.seat == "leading")
+            .map(|holder| holder.node);
         self.members()?
             .into_iter()
             .find(|member| Some(&member.name) == leader.as_ref())
@@ -66,10 +77,10 @@ impl Paddock {
     /// Kills a node, and returns once the cluster has given it up.
     pub(crate) fn lose(&self, node: &Member) -> Result<(), Error> {
         let out = self.status()?.nodes.out;
-        self.run("settings --grace 1s")?;
+        self.run("recovery grace 1s")?;
         self.cluster.kill(&[&node.name])?;
         interrupt::until("the lost node is Out", || Ok(self.status()?.nodes.out > out))?;
-        self.run(&format!("settings --grace {}s", Options::default().grace.as_secs()))
+        self.run(&format!("recovery grace {}s", Options::default().grace.as_secs()))
     }
 
     /// Reboots every node, wave by wave.
