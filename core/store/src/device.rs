@@ -5,9 +5,12 @@
 //! may not have been stored.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
+
+use crate::layout::{PAGE, PAGE_BYTES};
 
 /// One operation for the device. Offsets and lengths are multiples of 4 KiB.
 #[derive(Clone, Debug)]
@@ -55,4 +58,43 @@ pub trait Device {
 
     /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
     fn fixed_bytes(&self) -> Option<u64>;
+}
+
+impl Action {
+    pub(crate) fn read(page: u64, count: usize) -> Self {
+        Self::Read { offset: page * PAGE, length: count * PAGE_BYTES }
+    }
+
+    pub(crate) fn write(page: u64, bytes: Bytes) -> Self {
+        Self::Write { offset: page * PAGE, parts: smallvec![bytes] }
+    }
+
+    pub(crate) fn discard(pages: Range<u64>) -> Self {
+        Self::Discard { offset: pages.start * PAGE, length: (pages.end - pages.start) * PAGE }
+    }
+}
+
+impl Outcome {
+    /// What was read. Unreadable pages become noise, which checksums then refuse.
+    pub(crate) fn into_pages(self, count: usize) -> Bytes {
+        match self {
+            Self::Read(bytes) => {
+                assert_eq!(bytes.len(), count * PAGE_BYTES, "the driver read another length");
+                bytes
+            }
+            Self::Unreadable => vec![0xA5; count * PAGE_BYTES].into(),
+            Self::Done => panic!("the driver finished a read without bytes"),
+        }
+    }
+}
+
+/// Reads and waits. One bad page does not cost its neighbours.
+pub(crate) fn read_pages(device: &mut dyn Device, page: u64, count: usize) -> io::Result<Bytes> {
+    match device.perform(&Action::read(page, count))? {
+        Outcome::Unreadable if count > 1 => {
+            let pages = (page..).take(count).map(|page| read_pages(device, page, 1));
+            Ok(pages.collect::<io::Result<Vec<_>>>()?.concat().into())
+        }
+        outcome => Ok(outcome.into_pages(count)),
+    }
 }

@@ -1,3 +1,82 @@
+//! Where things lie on the device, counted in pages of 4 KiB.
+//!
+//! ```text
+//! | label, root, seal | label, root, seal | journal of even rounds | of odd rounds | extents ...
+//! ```
+//!
+//! An extent is 4 MiB. It holds one object's data, or many objects' tables, or part of the catalogue.
+
+use std::num::NonZeroU32;
+use std::ops::Range;
+
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
+use serde::{Deserialize, Serialize};
+
 pub(crate) const SECTOR_BYTES: usize = 512;
-pub(crate) const PAGE_BYTES: usize = 4096;
-pub(crate) const PAGE: u64 = 4096;
+pub(crate) const PAGE_BYTES: usize = BLOCK_BYTES;
+pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
+
+/// Everything before the journal. File systems and partition tables leave their marks in here too.
+pub(crate) const HEAD_PAGES: usize = 32;
+pub(crate) const LABELS: [u64; 2] = [0, 16];
+pub(crate) const ROOTS: [u64; 2] = [1, 17];
+pub(crate) const ROOT_PAGES: usize = 4;
+pub(crate) const JOURNAL_SEAL: u64 = 8;
+pub(crate) const CHECKPOINT_SEAL: u64 = 24;
+
+pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;
+pub(crate) const TABLE_PAGES: u8 = 7;
+const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
+/// So that every table has a number. It comes to 112 TiB.
+pub(crate) const MOST_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
+
+/// Numbered from the start of the device, so the first few do not exist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Extent(NonZeroU32);
+
+impl Extent {
+    pub(crate) fn new(number: u32) -> Self {
+        Self(NonZeroU32::new(number).expect("the head of the device is no extent"))
+    }
+
+    pub(crate) fn number(self) -> u32 {
+        self.0.get()
+    }
+
+    pub(crate) fn page(self, block: u16) -> u64 {
+        self.pages().start + u64::from(block)
+    }
+
+    pub(crate) fn pages(self) -> Range<u64> {
+        let start = u64::from(self.number()) * EXTENT_PAGES;
+        start..start + EXTENT_PAGES
+    }
+
+    /// The tables that it holds when it is used for tables.
+    pub(crate) fn tables(self) -> impl ExactSizeIterator<Item = Table> {
+        (self.number() * EXTENT_TABLES..(self.number() + 1) * EXTENT_TABLES).map(Table)
+    }
+}
+
+/// The place of one object's stamp table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Table(u32);
+
+impl Table {
+    pub(crate) fn extent(self) -> Extent {
+        Extent::new(self.0 / EXTENT_TABLES)
+    }
+
+    pub(crate) fn page(self, part: u8) -> u64 {
+        self.pages().start + u64::from(part)
+    }
+
+    pub(crate) fn pages(self) -> Range<u64> {
+        let start = self.extent().pages().start + u64::from(self.0 % EXTENT_TABLES * u32::from(TABLE_PAGES));
+        start..start + u64::from(TABLE_PAGES)
+    }
+}
+
+pub(crate) fn pages_in(bytes: &[u8]) -> u64 {
+    (bytes.len() / PAGE_BYTES) as u64
+}

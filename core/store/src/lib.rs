@@ -1,15 +1,41 @@
 //! The crash-safe block store, as a state machine over device operations.
+//!
+//! A block and its stamp change together or not at all, whatever the power does. Bit rot is
+//! mended, or shows as a damaged block, or is listed as a loss: it never gives wrong data.
+//!
+//! A write changes the [`contents`] in memory and joins the next commit of the [`journal`]. Later
+//! a [`checkpoint`] puts its data in the object's extent, its stamp in the object's [`table`] and
+//! its [`index`] record in the [`catalogue`]. The journal's share between two checkpoints is a
+//! *round*. [`layout`] says where each of these lies, and [`recovery`] reads them back.
 
+#![allow(rustdoc::private_intra_doc_links)]
+
+mod catalogue;
+mod checkpoint;
+mod commit;
+mod contents;
 mod device;
 mod error;
+mod frame;
+mod index;
+mod inspect;
+mod journal;
+mod label;
 mod layout;
 mod memory;
 mod op;
+mod parity;
+mod recovery;
 mod settings;
+mod space;
 mod store;
+mod table;
+mod table_cache;
+mod unsettled;
 
 pub use device::{Action, Device, Io, IoId, Outcome};
 pub use error::OpenError;
+pub use inspect::{InspectedBlock, Inspection};
 pub use memory::MemoryDevice;
 pub use op::{Done, Losses, Op, OpError};
 pub use settings::{Owner, Settings};

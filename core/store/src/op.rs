@@ -70,3 +70,30 @@ pub enum Losses {
     Slots(Vec<SlotId>),
     All,
 }
+
+impl Losses {
+    /// Beyond this many, a list would not fit a page of the catalogue, and the disk is dying anyway.
+    const MOST_SLOTS: usize = 512;
+
+    pub fn contains(&self, slot: SlotId) -> bool {
+        match self {
+            Self::None => false,
+            Self::Slots(slots) => slots.binary_search(&slot).is_ok(),
+            Self::All => true,
+        }
+    }
+
+    pub(crate) fn with(&self, slot: SlotId) -> Self {
+        match self {
+            _ if self.contains(slot) => self.clone(),
+            Self::None => Self::Slots(vec![slot]),
+            Self::Slots(slots) if slots.len() < Self::MOST_SLOTS => {
+                let (below, above) = slots.split_at(slots.partition_point(|&lost| lost < slot));
+                Self::Slots([below, &[slot], above].concat())
+            }
+            Self::Slots(_) | Self::All => Self::All,
+        }
+    }
+}
+
+pub(crate) type Reply = (u64, Result<Done, OpError>);

@@ -1,0 +1,162 @@
+//! Moves one round from the journal to its lasting places, a little at a time, beside the next round.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Action;
+use crate::catalogue::Log;
+use crate::commit::Seal;
+use crate::contents::{Contents, Pending};
+use crate::frame::Kind;
+use crate::label::Label;
+use crate::layout::{CHECKPOINT_SEAL, EXTENT_PAGES, PAGE, PAGE_BYTES, ROOT_PAGES, ROOTS};
+use crate::space::{Place, Space};
+
+/// Keeps the device's queue short for the commits and reads that guests wait for.
+const MOST_IN_FLIGHT: usize = 32;
+const LONGEST_WRITE_PAGES: usize = 64;
+
+#[derive(Debug)]
+pub(crate) struct Checkpoint {
+    pub(crate) seal: Seal,
+    seal_frame: Bytes,
+    root_frame: Bytes,
+    /// The first is under way.
+    steps: &'static [Step],
+    in_flight: usize,
+    next_data_page: u64,
+    next_table_page: u64,
+    /// Reusable once the checkpoint is over.
+    pub(crate) freed: Vec<Place>,
+}
+
+/// Where recovery starts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Root {
+    /// The first round to replay.
+    pub(crate) round: u64,
+    /// The last commit before that round.
+    pub(crate) sequence: u64,
+    pub(crate) log: Log,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// From here on the round's last commit has left traces, so recovery must not take it for torn.
+    Seal,
+    Pages,
+    /// The two copies go one after the other, so that one is always whole.
+    Root(usize),
+    Sync,
+}
+
+const STEPS: &[Step] =
+    &[Step::Seal, Step::Sync, Step::Pages, Step::Sync, Step::Root(0), Step::Sync, Step::Root(1), Step::Sync];
+
+/// What an operation of a checkpoint saves.
+#[derive(Clone, Debug)]
+pub(crate) enum Saving {
+    Data(Range<u64>),
+    Tables(Range<u64>),
+    Progress,
+}
+
+impl Checkpoint {
+    pub(crate) fn begin(label: &Label, seal: Seal, contents: &mut Contents, space: &mut Space) -> Self {
+        let mut freed = std::mem::take(&mut contents.freed);
+        let catalogue = contents.catalogue.freeze(space, &mut freed);
+        let root =
+            Root { round: seal.round + 1, sequence: seal.sequence, log: contents.catalogue.log.clone() };
+        contents.freeze(catalogue);
+        let root_frame = label.key(Kind::Root).encode(&root);
+        assert!(root_frame.len() <= ROOT_PAGES * PAGE_BYTES, "the catalogue outgrew the root");
+        let seal_frame = label.key(Kind::Seal).encode(&seal);
+        Self {
+            seal,
+            seal_frame,
+            root_frame,
+            steps: STEPS,
+            in_flight: 0,
+            next_data_page: 0,
+            next_table_page: 0,
+            freed,
+        }
+    }
+
+    pub(crate) fn next(&mut self, contents: &Contents) -> Option<(Action, Saving)> {
+        let next = loop {
+            let action = match *self.steps.first()? {
+                Step::Pages if self.in_flight >= MOST_IN_FLIGHT => return None,
+                Step::Pages => match self.next_data(contents).or_else(|| self.next_tables(contents)) {
+                    Some(next) => break next,
+                    None => None,
+                },
+                _ if self.in_flight > 0 => return None,
+                Step::Seal => Some(Action::write(CHECKPOINT_SEAL, self.seal_frame.clone())),
+                Step::Root(copy) => Some(Action::write(ROOTS[copy], self.root_frame.clone())),
+                Step::Sync => Some(Action::Sync),
+            };
+            match action {
+                Some(action) => break (action, Saving::Progress),
+                None if self.in_flight > 0 => return None,
+                None => self.steps = &self.steps[1..],
+            }
+        };
+        self.in_flight += 1;
+        Some(next)
+    }
+
+    /// Says whether the checkpoint is over.
+    pub(crate) fn finished(&mut self, saving: Saving, contents: &mut Contents) -> bool {
+        self.in_flight -= 1;
+        match saving {
+            Saving::Data(pages) => pages.for_each(|page| drop(contents.frozen.remove(&page))),
+            Saving::Tables(pages) => pages.for_each(|page| contents.tables.written(page)),
+            Saving::Progress => self.steps = &self.steps[1..],
+        }
+        self.steps.is_empty()
+    }
+
+    fn next_data(&mut self, contents: &Contents) -> Option<(Action, Saving)> {
+        let (start, run) = adjacent(contents.frozen.range(self.next_data_page..))?;
+        let mut run = run.peekable();
+        let (action, count) = if let Some(Pending::Hole) = run.peek() {
+            let holes = (0..EXTENT_PAGES).zip(run).take_while(|(_, page)| matches!(page, Pending::Hole));
+            let count = holes.count() as u64;
+            (Action::discard(start..start + count), count)
+        } else {
+            let data = run
+                .map_while(|page| if let Pending::Data(bytes) = page { Some(bytes.clone()) } else { None });
+            write(start, data)
+        };
+        self.next_data_page = start + count;
+        Some((action, Saving::Data(start..start + count)))
+    }
+
+    fn next_tables(&mut self, contents: &Contents) -> Option<(Action, Saving)> {
+        let (start, run) = adjacent(contents.tables.frozen.range(self.next_table_page..))?;
+        let (action, count) = write(start, run.map(|page| page.encode()));
+        self.next_table_page = start + count;
+        Some((action, Saving::Tables(start..start + count)))
+    }
+}
+
+/// The number of the first page, and the pages that follow from there without a gap.
+fn adjacent<'a, T: 'a>(
+    pages: impl Iterator<Item = (&'a u64, &'a T)>,
+) -> Option<(u64, impl Iterator<Item = &'a T>)> {
+    let mut pages = pages.peekable();
+    let start = *pages.peek()?.0;
+    Some((
+        start,
+        pages.zip(start..).map_while(|((&number, page), expected)| (number == expected).then_some(page)),
+    ))
+}
+
+fn write(start: u64, pages: impl Iterator<Item = Bytes>) -> (Action, u64) {
+    let parts: smallvec::SmallVec<_> = pages.take(LONGEST_WRITE_PAGES).collect();
+    let count = parts.len() as u64;
+    (Action::Write { offset: start * PAGE, parts }, count)
+}

@@ -1,0 +1,149 @@
+//! A commit as it lies in the journal.
+//!
+//! ```text
+//! | frame: header, parity, items | data of the writes | the frame again |
+//! ```
+//!
+//! The frame is there twice because without it nobody could say which slots had lost stamps.
+//! The parity covers the commit's data. It mends a rotten sector in the very last commit, which
+//! could otherwise not be told from a torn write.
+
+use std::io;
+
+use bytes::Bytes;
+use paddock_types::{BlockRange, ObjectId, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::Device;
+use crate::device::read_pages;
+use crate::frame::{self, Key, Kind};
+use crate::index::{Change, Record};
+use crate::journal::LARGEST_COMMIT_PAGES;
+use crate::label::Label;
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES};
+use crate::parity::Sector;
+use crate::table::Entry;
+
+const PAGES_PER_READ: u64 = 64;
+
+#[derive(Debug)]
+pub(crate) struct Commit {
+    pub(crate) header: Header,
+    pub(crate) parity: Sector,
+    pub(crate) items: Vec<Item>,
+    frame_pages: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// Counts the store's commits.
+    pub(crate) sequence: u64,
+    pub(crate) first_page: u64,
+    pub(crate) data_pages: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Change(Change),
+    Write(Written),
+}
+
+/// The blocks that a write did replace, and its object's record afterwards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Written {
+    pub(crate) object: ObjectId,
+    pub(crate) record: Record,
+    pub(crate) runs: SmallVec<[Run; 1]>,
+    /// One for each block with data.
+    pub(crate) checksums: SmallVec<[u32; 2]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub(crate) range: BlockRange,
+    pub(crate) version: Version,
+    /// The data went straight to the extent, and is not in the journal.
+    pub(crate) in_place: bool,
+}
+
+/// Says that the commits up to this one were whole, so that a flaw in them is rot and not a torn write.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    pub(crate) round: u64,
+    pub(crate) sequence: u64,
+}
+
+impl Written {
+    /// Each block's number and entry, and whether it was written in place.
+    pub(crate) fn blocks(&self) -> impl Iterator<Item = (u16, Entry, bool)> {
+        let mut checksums = self.checksums.iter().copied();
+        self.runs.iter().flat_map(|run| run.range.iter().map(move |block| (block, run))).map(
+            move |(block, run)| {
+                let checksum = run.version.has_data().then(|| checksums.next()).flatten().unwrap_or(0);
+                (block, Entry { version: run.version, checksum }, run.in_place)
+            },
+        )
+    }
+}
+
+pub(crate) fn encode(label: &Label, round: u64, header: Header, parity: &Sector, items: &[u8]) -> Bytes {
+    let mut body = Vec::with_capacity(size_of::<Header>() * 2 + SECTOR_BYTES + items.len());
+    frame::append(&mut body, &header);
+    body.extend_from_slice(parity);
+    body.extend_from_slice(items);
+    key(label, round).wrap(&body)
+}
+
+fn key(label: &Label, round: u64) -> Key {
+    label.key(Kind::Commit).and(round)
+}
+
+impl Commit {
+    /// Every commit of the round of which either frame is sound, also those behind a gap.
+    pub(crate) fn find_all(device: &mut dyn Device, label: &Label, round: u64) -> io::Result<Vec<Self>> {
+        let (mut commits, mut area) = (Vec::new(), label.journal(round));
+        while let Some(commit) = Self::find(device, key(label, round), area.start, area.end)? {
+            area.start = commit.first_data_page() + commit.header.data_pages + commit.frame_pages;
+            commits.push(commit);
+        }
+        Ok(commits)
+    }
+
+    pub(crate) fn first_data_page(&self) -> u64 {
+        self.header.first_page + self.frame_pages
+    }
+
+    fn find(device: &mut dyn Device, key: Key, start: u64, end: u64) -> io::Result<Option<Self>> {
+        // Far enough to find the next commit if the whole of this one is gone.
+        let reach = end.min(start + LARGEST_COMMIT_PAGES + 1);
+        let mut from = start;
+        while from < reach {
+            let pages = from..reach.min(from + if from == start { 1 } else { PAGES_PER_READ });
+            let bytes = read_pages(device, from, pages.clone().count())?;
+            from = pages.end;
+            for (page, bytes) in pages.zip(bytes.chunks(PAGE_BYTES)) {
+                let Some(count) = key.pages(bytes).filter(|&count| count as u64 <= end - page) else {
+                    continue;
+                };
+                let commit = Self::decode(key, &read_pages(device, page, count)?, count as u64);
+                if let Some(commit) =
+                    commit.filter(|commit| commit.header.first_page >= start && commit.has_frame_at(page))
+                {
+                    return Ok(Some(commit));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn decode(key: Key, frame: &[u8], frame_pages: u64) -> Option<Self> {
+        let (header, rest) = postcard::take_from_bytes(key.unwrap(frame)?).ok()?;
+        let (&parity, items) = rest.split_first_chunk()?;
+        Some(Self { header, parity, items: frame::split(items)?, frame_pages })
+    }
+
+    fn has_frame_at(&self, page: u64) -> bool {
+        page == self.header.first_page || page == self.first_data_page() + self.header.data_pages
+    }
+}

@@ -1,0 +1,176 @@
+//! What the store holds, with every change that has been journalled, durable yet or not.
+//!
+//! A running store and recovery change it through the same two methods, so they cannot disagree.
+
+use std::collections::BTreeMap;
+use std::{io, iter};
+
+use bytes::Bytes;
+use paddock_types::{BlockRange, ObjectId};
+use smallvec::SmallVec;
+
+use crate::Device;
+use crate::catalogue::Catalogue;
+use crate::commit::Written;
+use crate::device::read_pages;
+use crate::frame::Key;
+use crate::index::{Change, Index, Record};
+use crate::space::Place;
+use crate::table::{self, Entry, TablePage};
+use crate::table_cache::{Presence, TableCache};
+
+/// A pending hole takes far less memory than a page. This many count as one.
+const HOLES_PER_PAGE: u64 = 32;
+/// Zeroed space is given back without waiting for other work once there is 1 MiB of it.
+const HOLES_WORTH_A_CHECKPOINT: u64 = 256;
+
+#[derive(Debug)]
+pub(crate) struct Contents {
+    pub(crate) index: Index,
+    pub(crate) catalogue: Catalogue,
+    pub(crate) tables: TableCache,
+    table_key: Key,
+    /// The pages of extents that this round has changed.
+    dirty: BTreeMap<u64, Pending>,
+    /// Those that the running checkpoint has yet to write.
+    pub(crate) frozen: BTreeMap<u64, Pending>,
+    holes: u64,
+    /// What this round has stopped using.
+    pub(crate) freed: Vec<Place>,
+}
+
+/// What a page is to become.
+#[derive(Clone, Debug)]
+pub(crate) enum Pending {
+    Data(Bytes),
+    Hole,
+}
+
+impl Contents {
+    pub(crate) fn new(index: Index, catalogue: Catalogue, table_key: Key) -> Self {
+        let (dirty, frozen) = (BTreeMap::new(), BTreeMap::new());
+        Self {
+            index,
+            catalogue,
+            tables: TableCache::default(),
+            table_key,
+            dirty,
+            frozen,
+            holes: 0,
+            freed: Vec::new(),
+        }
+    }
+
+    pub(crate) fn change(&mut self, change: &Change) {
+        self.index.apply(change, &mut self.freed);
+        self.catalogue.record(change, &self.index);
+    }
+
+    /// `data` has an item for each block with data: None if there is nothing to put in its place.
+    /// The table pages that the write touches must have been loaded; rotten ones are passed over.
+    pub(crate) fn write(&mut self, written: &Written, data: impl IntoIterator<Item = Option<Bytes>>) {
+        let &Written { object, record, .. } = written;
+        let old_parts = self.index.get(object).map_or(0, |old| old.parts);
+        for part in (0..8).filter(|part| (record.parts & !old_parts) & (1 << part) != 0) {
+            let page = record.table.page(part);
+            self.tables.create(page, TablePage::unwritten(table::page_key(self.table_key, object, page)));
+        }
+        let mut data = data.into_iter();
+        for (block, entry, _) in written.blocks() {
+            if let Some(page) = self.tables.get_mut(record.table.page(table::part_of(block))) {
+                page.set(block, entry);
+            }
+            let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
+            if !entry.version.has_data() {
+                self.dirty.insert(page, Pending::Hole);
+                self.holes += 1;
+            } else if let Some(bytes) = data.next().expect("each block has its data") {
+                self.dirty.insert(page, Pending::Data(bytes));
+            } else {
+                self.dirty.remove(&page);
+            }
+        }
+        self.change(&Change::Object(object, record));
+    }
+
+    pub(crate) fn pending(&self, page: u64) -> Option<&Pending> {
+        self.dirty.get(&page).or_else(|| self.frozen.get(&page))
+    }
+
+    /// The entries of blocks whose table pages are present.
+    pub(crate) fn entries(&self, record: Option<Record>, range: BlockRange) -> SmallVec<[Entry; 1]> {
+        let mut entries = SmallVec::with_capacity(range.count().into());
+        for part in table::parts_of(range) {
+            let blocks = table::blocks_in(part, range);
+            match record.filter(|record| record.has_part(part)) {
+                Some(record) => {
+                    let page =
+                        self.tables.get(record.table.page(part)).expect("a table page was used unread");
+                    entries.extend(blocks.map(|block| page.get(block)));
+                }
+                None => entries.extend(iter::repeat_n(Entry::default(), blocks.len())),
+            }
+        }
+        entries
+    }
+
+    /// Says whether the table pages of these blocks are all present, and names the absent ones.
+    pub(crate) fn touch(
+        &mut self,
+        record: Record,
+        range: BlockRange,
+        mut absent: impl FnMut(u64),
+    ) -> Presence {
+        let pages =
+            table::parts_of(range).filter(|&part| record.has_part(part)).map(|part| record.table.page(part));
+        pages.fold(Presence::Present, |worst, page| {
+            let presence = self.tables.touch(page);
+            if presence == Presence::Absent {
+                absent(page);
+            }
+            worst.max(presence)
+        })
+    }
+
+    /// Takes a table page from the device, unless its object has been removed meanwhile.
+    pub(crate) fn loaded(&mut self, object: ObjectId, page: u64, bytes: &[u8]) {
+        if self.index.get(object).is_some_and(|record| record.table.pages().contains(&page)) {
+            self.tables.insert(page, TablePage::decode(table::page_key(self.table_key, object, page), bytes));
+        }
+    }
+
+    /// Reads the table pages of these blocks, and waits for them.
+    pub(crate) fn load(
+        &mut self,
+        device: &mut dyn Device,
+        object: ObjectId,
+        range: BlockRange,
+    ) -> io::Result<Presence> {
+        let Some(record) = self.index.get(object) else { return Ok(Presence::Present) };
+        let mut absent = Vec::new();
+        self.touch(record, range, |page| absent.push(page));
+        for page in absent {
+            self.loaded(object, page, &read_pages(device, page, 1)?);
+        }
+        Ok(self.touch(record, range, drop))
+    }
+
+    /// The memory that this round holds, beside the data that is in the journal too.
+    pub(crate) fn backlog_pages(&self) -> u64 {
+        self.tables.dirty_pages() + self.catalogue.pending_pages() + self.holes / HOLES_PER_PAGE
+    }
+
+    pub(crate) fn has_space_to_give_back(&self) -> bool {
+        !self.freed.is_empty() || self.holes >= HOLES_WORTH_A_CHECKPOINT
+    }
+
+    /// Sets the round's pages aside for a checkpoint, and the catalogue's with them.
+    pub(crate) fn freeze(&mut self, catalogue: Vec<(u64, Bytes)>) {
+        assert!(self.frozen.is_empty(), "a checkpoint began before the last one ended");
+        self.frozen = std::mem::take(&mut self.dirty);
+        self.frozen.extend(catalogue.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
+        self.tables.freeze();
+        self.holes = 0;
+        self.catalogue.begin_round(&self.index);
+    }
+}

@@ -1,0 +1,94 @@
+//! A look into a stopped store, as its node would find it. Nothing is written.
+
+use std::io;
+
+use paddock_types::{BlockRange, Digest, Epoch, Mark, ObjectId, SlotId, Version};
+
+use crate::contents::Pending;
+use crate::device::read_pages;
+use crate::label::Label;
+use crate::layout::PAGE;
+use crate::recovery::Recovered;
+use crate::table::checksum;
+use crate::table_cache::Presence;
+use crate::{Device, Losses, OpenError, Owner};
+
+#[derive(Debug)]
+pub struct Inspection<D> {
+    device: D,
+    label: Label,
+    recovered: Recovered,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct InspectedBlock {
+    pub block: u16,
+    pub version: Version,
+    /// Where its data lies now: in its extent, or still in the journal.
+    pub offset: Option<u64>,
+    /// False if the bytes there fail their checksum.
+    pub intact: bool,
+}
+
+impl<D: Device> Inspection<D> {
+    pub fn open(mut device: D) -> Result<Self, OpenError> {
+        let label = Label::find(&mut device)?;
+        let recovered = Recovered::read(&mut device, &label)?;
+        Ok(Self { device, label, recovered })
+    }
+
+    pub fn owner(&self) -> Owner {
+        self.label.owner
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark {
+            boot: self.recovered.contents.index.boot,
+            commits: self.recovered.end.sequence,
+            store: self.label.store,
+        }
+    }
+
+    pub fn lost(&self) -> &Losses {
+        &self.recovered.contents.index.losses
+    }
+
+    pub fn data_bytes(&self) -> u64 {
+        self.recovered.contents.index.data_blocks * PAGE
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
+        self.recovered.contents.index.tenures.iter().map(|(&slot, &tenure)| (slot, tenure))
+    }
+
+    pub fn objects(&self) -> impl Iterator<Item = (ObjectId, Digest)> {
+        self.recovered.contents.index.objects.iter().map(|(&object, record)| (object, record.digest))
+    }
+
+    /// Each block of the range with its data checked, or None if its stamps are lost.
+    pub fn blocks(&mut self, object: ObjectId, range: BlockRange) -> io::Result<Option<Vec<InspectedBlock>>> {
+        let Recovered { contents, journalled, .. } = &mut self.recovered;
+        contents.tables.trim(0);
+        if contents.load(&mut self.device, object, range)? == Presence::Rotten {
+            return Ok(None);
+        }
+        let record = contents.index.get(object);
+        let mut blocks = Vec::new();
+        for (block, entry) in range.iter().zip(contents.entries(record, range)) {
+            let extent = record.and_then(|record| record.extent).filter(|_| entry.version.has_data());
+            let page = extent.map(|extent| extent.page(block)).map(|page| match contents.pending(page) {
+                Some(Pending::Data(_)) => journalled[&page],
+                Some(Pending::Hole) | None => page,
+            });
+            let data = page.map(|page| read_pages(&mut self.device, page, 1)).transpose()?;
+            let intact = data.is_none_or(|data| checksum(&data) == entry.checksum);
+            blocks.push(InspectedBlock {
+                block,
+                version: entry.version,
+                offset: page.map(|page| page * PAGE),
+                intact,
+            });
+        }
+        Ok(Some(blocks))
+    }
+}

@@ -1,0 +1,209 @@
+//! Group commit. One commit is in flight at a time, while the next one gathers.
+//!
+//! So a commit that is found on the device proves that all before it were durable. When none
+//! follows, a seal does the same.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use paddock_types::Epoch;
+use smallvec::SmallVec;
+
+use crate::Action;
+use crate::commit::{self, Header, Item, Seal};
+use crate::frame::{self, Kind};
+use crate::label::Label;
+use crate::layout::{EXTENT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::op::Reply;
+use crate::parity::{self, Sector};
+
+/// A whole object with a version for each block, in a commit's two frames.
+pub(crate) const LARGEST_OP_PAGES: u64 = EXTENT_PAGES + 32;
+/// A commit takes no more operations once it is this long.
+const FULL_COMMIT_PAGES: u64 = 1024;
+pub(crate) const LARGEST_COMMIT_PAGES: u64 = FULL_COMMIT_PAGES + LARGEST_OP_PAGES;
+
+#[derive(Debug)]
+pub(crate) struct Journal {
+    label: Label,
+    pub(crate) round: u64,
+    /// How many pages the round's commits take so far.
+    round_pages: u64,
+    gathering: Batch,
+    in_flight: Option<Flight>,
+    pub(crate) durable: Durable,
+    sealed: u64,
+    sealing: bool,
+}
+
+/// How far the journal has come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Durable {
+    pub(crate) sequence: u64,
+    pub(crate) boot: Epoch,
+    round: u64,
+}
+
+#[derive(Debug)]
+struct Batch {
+    items: Vec<u8>,
+    data: Vec<Bytes>,
+    data_pages: u64,
+    /// Data that skips the journal, and the page where it starts.
+    in_place: Vec<(u64, Bytes)>,
+    in_place_pages: u64,
+    parity: Sector,
+    replies: Vec<Reply>,
+}
+
+#[derive(Debug)]
+struct Flight {
+    batch: Batch,
+    outcome: Durable,
+    /// None once the sync has been handed out.
+    writes_left: Option<usize>,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        let (items, data, in_place, replies) = Default::default();
+        Self { items, data, data_pages: 0, in_place, in_place_pages: 0, parity: [0; SECTOR_BYTES], replies }
+    }
+}
+
+impl Batch {
+    /// Roughly what it will take of the journal.
+    fn pages(&self) -> u64 {
+        self.data_pages + 2 * self.items.len().div_ceil(PAGE_BYTES) as u64
+    }
+}
+
+impl Journal {
+    pub(crate) fn new(label: Label, round: u64, sequence: u64, boot: Epoch) -> Self {
+        let durable = Durable { sequence, boot, round };
+        let gathering = Batch::default();
+        Self {
+            label,
+            round,
+            round_pages: 0,
+            gathering,
+            in_flight: None,
+            durable,
+            sealed: sequence,
+            sealing: false,
+        }
+    }
+
+    /// The sequence that the gathering commit will have.
+    pub(crate) fn next_sequence(&self) -> u64 {
+        self.durable.sequence + 1 + u64::from(self.in_flight.is_some())
+    }
+
+    /// The commit that ends with the latest change.
+    pub(crate) fn latest_sequence(&self) -> u64 {
+        self.next_sequence() - u64::from(!self.is_gathering())
+    }
+
+    pub(crate) fn is_gathering(&self) -> bool {
+        !self.gathering.items.is_empty()
+    }
+
+    pub(crate) fn has_room_in_commit(&self) -> bool {
+        self.gathering.pages() + self.gathering.in_place_pages < FULL_COMMIT_PAGES
+    }
+
+    pub(crate) fn backlog_pages(&self) -> u64 {
+        self.round_pages + self.gathering.pages()
+    }
+
+    pub(crate) fn add(&mut self, item: &Item) {
+        frame::append(&mut self.gathering.items, item);
+    }
+
+    /// Adds the data of a run, in the order of the items and their runs.
+    pub(crate) fn add_data(&mut self, data: Bytes, in_place_at: Option<u64>) {
+        let batch = &mut self.gathering;
+        parity::add(&mut batch.parity, &data);
+        if let Some(page) = in_place_at {
+            batch.in_place_pages += pages_in(&data);
+            batch.in_place.push((page, data));
+        } else {
+            batch.data_pages += pages_in(&data);
+            batch.data.push(data);
+        }
+    }
+
+    /// The data of a page that is being written in place, or is about to be.
+    pub(crate) fn in_place(&self, page: u64) -> Option<Bytes> {
+        let batches = self.in_flight.iter().map(|flight| &flight.batch).chain([&self.gathering]);
+        batches.flat_map(|batch| &batch.in_place).find_map(|(start, data)| {
+            let block = data.chunks(PAGE_BYTES).nth(page.checked_sub(*start)?.try_into().ok()?)?;
+            Some(data.slice_ref(block))
+        })
+    }
+
+    /// Puts the reply in `done` as soon as the commit is durable.
+    pub(crate) fn reply_after(&mut self, sequence: u64, reply: Reply, done: &mut VecDeque<Reply>) {
+        match &mut self.in_flight {
+            _ if sequence <= self.durable.sequence => done.push_back(reply),
+            Some(flight) if sequence == flight.outcome.sequence => flight.batch.replies.push(reply),
+            _ => self.gathering.replies.push(reply),
+        }
+    }
+
+    /// Closes the gathering commit if it may start now, and returns its writes.
+    pub(crate) fn start(&mut self, boot: Epoch) -> Option<impl Iterator<Item = Action> + use<>> {
+        if self.in_flight.is_some() || !self.is_gathering() {
+            return None;
+        }
+        let (mut batch, area) = (std::mem::take(&mut self.gathering), self.label.journal(self.round));
+        let (sequence, first_page) = (self.next_sequence(), area.start + self.round_pages);
+        let header = Header { sequence, first_page, data_pages: batch.data_pages };
+        let frame = commit::encode(&self.label, self.round, header, &batch.parity, &batch.items);
+        self.round_pages += 2 * pages_in(&frame) + batch.data_pages;
+        assert!(area.start + self.round_pages <= area.end, "a commit overran the journal");
+
+        let parts: SmallVec<_> =
+            [frame.clone()].into_iter().chain(batch.data.drain(..)).chain([frame]).collect();
+        let in_place = batch.in_place.clone().into_iter().map(|(page, data)| Action::write(page, data));
+        let outcome = Durable { sequence, boot, round: self.round };
+        self.in_flight = Some(Flight { batch, outcome, writes_left: Some(1 + in_place.len()) });
+        Some(in_place.chain([Action::Write { offset: first_page * PAGE, parts }]))
+    }
+
+    /// Takes the end of one of the commit's operations, and returns the next if it is due.
+    pub(crate) fn finished(&mut self, done: &mut VecDeque<Reply>) -> Option<Action> {
+        let flight = self.in_flight.as_mut().expect("a commit is in flight");
+        if let Some(left) = flight.writes_left {
+            flight.writes_left = (left > 1).then_some(left - 1);
+            return (left == 1).then_some(Action::Sync);
+        }
+        self.durable = flight.outcome;
+        done.extend(flight.batch.replies.drain(..));
+        self.in_flight = None;
+        None
+    }
+
+    /// Seals the last commit if no other is on its way. Nothing waits for the seal, and the next
+    /// sync makes it durable.
+    pub(crate) fn start_seal(&mut self) -> Option<Action> {
+        let Durable { sequence, round, .. } = self.durable;
+        if self.sealing || self.sealed == sequence || self.latest_sequence() > sequence {
+            return None;
+        }
+        (self.sealing, self.sealed) = (true, sequence);
+        Some(Action::write(JOURNAL_SEAL, self.label.key(Kind::Seal).encode(&Seal { round, sequence })))
+    }
+
+    pub(crate) fn seal_finished(&mut self) {
+        self.sealing = false;
+    }
+
+    /// Starts the next round, and returns what seals the one that ends.
+    pub(crate) fn end_round(&mut self) -> Seal {
+        assert!(!self.is_gathering(), "a round ended in the middle of a commit");
+        let seal = Seal { round: self.round, sequence: self.latest_sequence() };
+        (self.round, self.round_pages) = (self.round + 1, 0);
+        seal
+    }
+}

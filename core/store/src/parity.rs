@@ -1,0 +1,28 @@
+//! One extra sector from which any one other can be rebuilt.
+
+use crate::layout::SECTOR_BYTES;
+
+pub(crate) type Sector = [u8; SECTOR_BYTES];
+
+/// Adds each sector of `bytes` to the sum. Adding a sector twice takes it out again.
+pub(crate) fn add(sum: &mut Sector, bytes: &[u8]) {
+    for sector in bytes.as_chunks::<SECTOR_BYTES>().0 {
+        sum.iter_mut().zip(sector).for_each(|(sum, byte)| *sum ^= byte);
+    }
+}
+
+pub(crate) fn of(bytes: &[u8]) -> Sector {
+    let mut sum = [0; SECTOR_BYTES];
+    add(&mut sum, bytes);
+    sum
+}
+
+/// `error` is the sum of all sectors and their parity. Tries it on each sector of the suspect in
+/// turn, and returns the result that passes the check.
+pub(crate) fn mend(suspect: &[u8], error: &Sector, is_sound: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+    (0..suspect.len() / SECTOR_BYTES).find_map(|sector| {
+        let mut mended = suspect.to_vec();
+        add(&mut mended.as_chunks_mut().0[sector], error);
+        is_sound(&mended).then_some(mended)
+    })
+}

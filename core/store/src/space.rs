@@ -1,0 +1,210 @@
+//! Which extents and tables are free, and how much data the store may take.
+//!
+//! Nothing here is stored: it follows from the index. A place comes back only after the checkpoint
+//! that frees it, because until then recovery could replay an old write into it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+
+use paddock_types::OBJECT_BYTES;
+
+use crate::OpenError;
+use crate::index::Index;
+use crate::label::Label;
+use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Table};
+
+/// A file may grow this long. It stays under the 16 TiB that ext4 allows.
+const SPARSE_BYTES: u64 = 15 << 40;
+const MOST_OBJECTS: u64 = 8 << 20;
+/// Both copies of an object's records, when the catalogue is at its longest.
+const CATALOGUE_BYTES_PER_OBJECT: u64 = 400;
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    pub(crate) limits: Limits,
+    /// Extents that have never been used. The lowest goes first, so a file grows only as needed.
+    untouched: Range<u32>,
+    free_extents: BTreeSet<Extent>,
+    free_tables: BTreeSet<Table>,
+    /// How many tables are taken, in each extent of tables.
+    table_counts: BTreeMap<Extent, usize>,
+    /// Freed for good, but not yet discarded.
+    to_discard: VecDeque<Place>,
+    discarding: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place {
+    Extent(Extent),
+    Table(Table),
+}
+
+impl Place {
+    pub(crate) fn pages(self) -> Range<u64> {
+        match self {
+            Self::Extent(extent) => extent.pages(),
+            Self::Table(table) => table.pages(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Limits {
+    pub(crate) capacity_bytes: u64,
+    /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
+    pub(crate) sparse: bool,
+    pub(crate) most_objects: u64,
+    extents: Range<u32>,
+    /// Kept back, because a checkpoint cannot fail for lack of space.
+    catalogue_extents: u64,
+}
+
+impl Limits {
+    pub(crate) fn new(label: &Label, capacity_bytes: u64) -> Result<Self, OpenError> {
+        let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
+        let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
+        let most_objects = MOST_OBJECTS.min(u64::from(end) * 8);
+        let catalogue_bytes =
+            most_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
+        let catalogue_extents = 12 + catalogue_bytes / OBJECT_BYTES;
+        let table_extents = 1 + u64::from(end) / 64;
+        let overhead = (u64::from(label.first_extent()) + catalogue_extents + table_extents) * OBJECT_BYTES;
+        let needed = overhead + 4 * OBJECT_BYTES;
+        if device_bytes < needed {
+            return Err(OpenError::TooSmall { found: device_bytes, needed });
+        }
+        Ok(Self {
+            capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
+            sparse: label.fixed_bytes.is_none(),
+            most_objects,
+            extents: label.first_extent()..end,
+            catalogue_extents,
+        })
+    }
+
+    pub(crate) fn used_bytes(&self, index: &Index) -> u64 {
+        self.bytes(index.data_blocks, index.data_extents)
+    }
+
+    pub(crate) fn bytes(&self, blocks: u64, extents: u64) -> u64 {
+        if self.sparse { blocks * PAGE } else { extents * OBJECT_BYTES }
+    }
+
+    /// The last of the capacity is kept for write-backs and repairs, so that reads work on a full store.
+    pub(crate) fn usable_bytes(&self, may_use_reserve: bool) -> u64 {
+        let reserve = (self.capacity_bytes / 32).max(self.bytes(1, 1));
+        self.capacity_bytes.saturating_sub(if may_use_reserve { 0 } else { reserve })
+    }
+}
+
+impl Space {
+    pub(crate) fn new(limits: Limits, taken: impl Iterator<Item = Place>) -> Self {
+        let (mut extents, mut tables) = (Vec::new(), Vec::new());
+        for place in taken {
+            match place {
+                Place::Extent(extent) => extents.push(extent),
+                Place::Table(table) => tables.push(table),
+            }
+        }
+        tables.sort_unstable();
+        assert!(tables.is_sorted_by(|a, b| a < b), "two objects share a table");
+        let (mut table_counts, mut free_tables) = (BTreeMap::new(), BTreeSet::new());
+        for taken in tables.chunk_by(|a, b| a.extent() == b.extent()) {
+            table_counts.insert(taken[0].extent(), taken.len());
+            free_tables.extend(missing(taken[0].extent().tables(), taken));
+        }
+        extents.extend(table_counts.keys());
+        extents.sort_unstable();
+        assert!(extents.is_sorted_by(|a, b| a < b), "an extent is used twice");
+        let untouched =
+            extents.last().map_or(limits.extents.start, |last| last.number() + 1)..limits.extents.end;
+        let free_extents =
+            missing((limits.extents.start..untouched.start).map(Extent::new), &extents).collect();
+        Self {
+            limits,
+            untouched,
+            free_extents,
+            free_tables,
+            table_counts,
+            to_discard: VecDeque::new(),
+            discarding: 0,
+        }
+    }
+
+    pub(crate) fn has(&self, extent: bool, table: bool) -> bool {
+        let wanted = u64::from(extent) + u64::from(table && self.free_tables.is_empty());
+        let free = (self.free_extents.len() + self.untouched.len()) as u64;
+        wanted <= free.saturating_sub(self.limits.catalogue_extents)
+    }
+
+    pub(crate) fn take_extent(&mut self) -> Extent {
+        let extent = self.free_extents.pop_first().or_else(|| self.untouched.next().map(Extent::new));
+        extent.expect("space is checked or kept back before it is taken")
+    }
+
+    pub(crate) fn take_table(&mut self) -> Table {
+        if self.free_tables.is_empty() {
+            let extent = self.take_extent();
+            self.free_tables.extend(extent.tables());
+        }
+        let table = self.free_tables.pop_first().expect("an extent holds tables");
+        *self.table_counts.entry(table.extent()).or_default() += 1;
+        table
+    }
+
+    /// Takes back places that no recovery will touch again.
+    pub(crate) fn release(&mut self, places: Vec<Place>) {
+        self.to_discard.extend(places);
+    }
+
+    pub(crate) fn is_releasing(&self) -> bool {
+        self.discarding > 0 || !self.to_discard.is_empty()
+    }
+
+    /// One at a time: a discard is slow, and a file system may hold up writes while it runs.
+    pub(crate) fn next_discard(&mut self) -> Option<Place> {
+        let place = if self.discarding == 0 { self.to_discard.pop_front()? } else { return None };
+        self.discarding += 1;
+        Some(place)
+    }
+
+    pub(crate) fn discarded(&mut self, place: Place) {
+        self.discarding -= 1;
+        match place {
+            Place::Extent(extent) => _ = self.free_extents.insert(extent),
+            Place::Table(table) => self.free_table(table),
+        }
+    }
+
+    fn free_table(&mut self, table: Table) {
+        let extent = table.extent();
+        let count = self.table_counts.get_mut(&extent).expect("the table was taken");
+        *count -= 1;
+        self.free_tables.insert(table);
+        if *count == 0 {
+            self.table_counts.remove(&extent);
+            extent.tables().for_each(|table| _ = self.free_tables.remove(&table));
+            self.free_extents.insert(extent);
+        }
+    }
+
+    /// The pages of all free extents, in as few runs as can be.
+    pub(crate) fn free_runs(&self) -> Vec<Range<u64>> {
+        let rest =
+            u64::from(self.untouched.start) * EXTENT_PAGES..u64::from(self.untouched.end) * EXTENT_PAGES;
+        let mut runs: Vec<Range<u64>> = Vec::new();
+        for pages in self.free_extents.iter().map(|extent| extent.pages()).chain([rest]) {
+            match runs.last_mut() {
+                Some(run) if run.end == pages.start => run.end = pages.end,
+                _ => runs.push(pages),
+            }
+        }
+        runs
+    }
+}
+
+/// The members of `all` that are not in `taken`. Both ascend.
+fn missing<T: PartialEq>(all: impl Iterator<Item = T>, taken: &[T]) -> impl Iterator<Item = T> {
+    let mut taken = taken.iter().peekable();
+    all.filter(move |member| taken.next_if_eq(&member).is_none())
+}

@@ -1,0 +1,162 @@
+//! Hands out device operations, and takes their outcomes.
+
+use std::collections::VecDeque;
+
+use paddock_types::ObjectId;
+use rustc_hash::FxHashSet;
+use slab::Slab;
+
+use super::Store;
+use super::read::Wanted;
+use crate::checkpoint::{Checkpoint, Saving};
+use crate::layout::PAGE;
+use crate::space::Place;
+use crate::{Action, Io, IoId, Outcome};
+
+const MOST_LOADS: usize = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Ios {
+    purposes: Slab<Purpose>,
+    /// What an operation waits for, and the driver has not taken yet.
+    urgent: VecDeque<Io>,
+    loading: FxHashSet<u64>,
+    /// The unfinished reads that began in even and in odd rounds.
+    reads: [usize; 2],
+}
+
+#[derive(Debug)]
+enum Purpose {
+    Load { object: ObjectId, page: u64, round: u64 },
+    Read { reading: usize, wanted: Wanted, round: u64 },
+    Commit,
+    Seal,
+    Checkpoint(Saving),
+    Discard(Place),
+}
+
+impl Ios {
+    /// Sends for a table page. If too many are on their way, the caller asks again when one arrives.
+    pub(super) fn load(&mut self, object: ObjectId, page: u64, round: u64) {
+        if self.loading.len() < MOST_LOADS && self.loading.insert(page) {
+            *self.reads_of(round) += 1;
+            self.push(Action::read(page, 1), Purpose::Load { object, page, round });
+        }
+    }
+
+    pub(super) fn read(&mut self, reading: usize, wanted: Wanted, round: u64) {
+        *self.reads_of(round) += 1;
+        self.push(Action::read(wanted.page, wanted.count), Purpose::Read { reading, wanted, round });
+    }
+
+    fn reads_of(&mut self, round: u64) -> &mut usize {
+        &mut self.reads[usize::from(round % 2 == 1)]
+    }
+
+    fn push(&mut self, action: Action, purpose: Purpose) {
+        let io = self.begin(action, purpose);
+        self.urgent.push_back(io);
+    }
+
+    fn begin(&mut self, action: Action, purpose: Purpose) -> Io {
+        Io { id: IoId(self.purposes.insert(purpose)), action }
+    }
+}
+
+impl Store {
+    /// The next device operation that a submitted operation waits for.
+    /// Call it until None after every batch of submissions and outcomes.
+    pub fn poll_io(&mut self) -> Option<Io> {
+        while self.ios.urgent.is_empty() {
+            self.retry_waiting();
+            if !self.ios.urgent.is_empty() {
+                break;
+            }
+            if let Some(writes) = self.journal.start(self.contents.index.boot) {
+                writes.for_each(|write| self.ios.push(write, Purpose::Commit));
+                self.queue.stirred = true;
+            }
+            self.consider_checkpoint();
+            if !self.queue.stirred {
+                break;
+            }
+        }
+        self.ios.urgent.pop_front()
+    }
+
+    /// The next device operation that may wait a little. The driver must get to them all in the end,
+    /// and call [`Store::poll_io`] after their outcomes too.
+    pub fn poll_background_io(&mut self) -> Option<Io> {
+        let seal = self.journal.start_seal().map(|action| (action, Purpose::Seal));
+        let (action, purpose) = seal.or_else(|| self.next_of_checkpoint()).or_else(|| {
+            self.space.next_discard().map(|place| (Action::discard(place.pages()), Purpose::Discard(place)))
+        })?;
+        Some(self.ios.begin(action, purpose))
+    }
+
+    pub fn complete(&mut self, id: IoId, outcome: Outcome) {
+        match self.ios.purposes.remove(id.0) {
+            Purpose::Load { object, page, round } => {
+                *self.ios.reads_of(round) -= 1;
+                self.ios.loading.remove(&page);
+                self.contents.loaded(object, page, &outcome.into_pages(1));
+                self.queue.stirred = true;
+            }
+            Purpose::Read { reading, wanted, round } => {
+                *self.ios.reads_of(round) -= 1;
+                self.piece_read(reading, wanted.piece, outcome.into_pages(wanted.count));
+            }
+            Purpose::Commit => self.commit_advanced(),
+            Purpose::Seal => self.journal.seal_finished(),
+            Purpose::Checkpoint(saving) => self.checkpoint_advanced(saving),
+            Purpose::Discard(place) => {
+                self.space.discarded(place);
+                self.queue.stirred = true;
+            }
+        }
+    }
+
+    fn commit_advanced(&mut self) {
+        let before = self.journal.durable.sequence;
+        if let Some(sync) = self.journal.finished(&mut self.done) {
+            self.ios.push(sync, Purpose::Commit);
+        }
+        if self.journal.durable.sequence > before {
+            self.unsettled.settle(self.journal.durable.sequence);
+        }
+    }
+
+    fn consider_checkpoint(&mut self) {
+        let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, (self.label.backlog_pages / 2).into());
+        let is_due = self.backlog_pages() >= enough || self.contents.has_space_to_give_back();
+        if is_due && self.checkpoint.is_none() && !self.journal.is_gathering() {
+            self.begin_checkpoint();
+        }
+    }
+
+    pub(super) fn begin_checkpoint(&mut self) {
+        let seal = self.journal.end_round();
+        self.checkpoint = Some(Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space));
+        self.queue.stirred = true;
+    }
+
+    fn next_of_checkpoint(&mut self) -> Option<(Action, Purpose)> {
+        let checkpoint = self.checkpoint.as_mut()?;
+        // Nothing is overwritten before the journal can restore it, or while a read expects the old bytes.
+        if self.journal.durable.sequence < checkpoint.seal.sequence
+            || *self.ios.reads_of(checkpoint.seal.round) > 0
+        {
+            return None;
+        }
+        checkpoint.next(&self.contents).map(|(action, saving)| (action, Purpose::Checkpoint(saving)))
+    }
+
+    fn checkpoint_advanced(&mut self, saving: Saving) {
+        let checkpoint = self.checkpoint.as_mut().expect("a checkpoint is running");
+        if checkpoint.finished(saving, &mut self.contents) {
+            self.space.release(std::mem::take(&mut checkpoint.freed));
+            self.checkpoint = None;
+            self.queue.stirred = true;
+        }
+    }
+}

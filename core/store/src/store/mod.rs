@@ -1,0 +1,109 @@
+//! The store as its users see it. The modules below take an operation through it.
+
+mod io;
+mod open;
+mod queue;
+mod read;
+mod write;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use paddock_types::{Digest, Epoch, Mark, ObjectId, SlotId};
+use slab::Slab;
+
+use self::io::Ios;
+use self::queue::Queue;
+use self::read::Reading;
+use crate::checkpoint::Checkpoint;
+use crate::contents::Contents;
+use crate::index::slot_objects;
+use crate::journal::Journal;
+use crate::label::Label;
+use crate::op::Reply;
+use crate::space::Space;
+use crate::unsettled::Unsettled;
+use crate::{Done, Losses, OpError, Settings};
+
+/// Blocks and their versions, kept on one device.
+///
+/// [`Store::submit`] operations, carry out what [`Store::poll_io`] hands out, pass each outcome to
+/// [`Store::complete`], and collect [`Store::poll_done`]. All that is submitted between two polls
+/// for I/O goes into one commit. Checkpoints advance through [`Store::poll_background_io`].
+///
+/// The caller bounds how many operations it has outstanding; the store bounds everything else.
+#[derive(Debug)]
+pub struct Store {
+    label: Label,
+    settings: Settings,
+    contents: Contents,
+    unsettled: Unsettled,
+    journal: Journal,
+    checkpoint: Option<Checkpoint>,
+    space: Space,
+    /// As of the operations submitted, which may still be in the queue.
+    tenures: BTreeMap<SlotId, Epoch>,
+    queue: Queue,
+    readings: Slab<Reading>,
+    ios: Ios,
+    done: VecDeque<Reply>,
+}
+
+impl Store {
+    /// A finished operation, with the token that it was submitted under.
+    pub fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
+        self.done.pop_front()
+    }
+
+    pub fn has_done(&self) -> bool {
+        !self.done.is_empty()
+    }
+
+    /// As of the operations submitted so far.
+    pub fn tenure(&self, slot: SlotId) -> Option<Epoch> {
+        self.tenures.get(&slot).copied()
+    }
+
+    /// The slots that have a tenure, in order, as of the operations submitted so far.
+    pub fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
+        self.tenures.iter().map(|(&slot, &tenure)| (slot, tenure))
+    }
+
+    /// In order, from memory. A write shows only once it is durable; a removal may show before.
+    pub fn objects(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Digest)> {
+        let records =
+            (!range.is_empty()).then(|| self.contents.index.objects.range(range)).into_iter().flatten();
+        records
+            .map(|(&object, record)| (object, record.digest - self.unsettled.difference(object..=object)))
+            .filter(|&(_, digest)| digest != Digest::EMPTY)
+    }
+
+    /// The sum of what [`Self::objects`] gives for the slot.
+    pub fn slot_digest(&self, slot: SlotId) -> Digest {
+        self.contents.index.slot_digest(slot) - self.unsettled.difference(slot_objects(slot))
+    }
+
+    /// Durable. Only submitted operations move it, never recovery or a checkpoint.
+    pub fn mark(&self) -> Mark {
+        let durable = self.journal.durable;
+        Mark { boot: durable.boot, commits: durable.sequence, store: self.label.store }
+    }
+
+    /// A loss is listed from the moment it is found, across restarts, until the next boot.
+    pub fn lost(&self) -> Losses {
+        self.contents.index.losses.clone()
+    }
+
+    /// The space that holds data.
+    pub fn used_bytes(&self) -> u64 {
+        self.space.limits.used_bytes(&self.contents.index)
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.space.limits.capacity_bytes
+    }
+
+    fn reply_after(&mut self, sequence: u64, token: u64, result: Result<Done, OpError>) {
+        self.journal.reply_after(sequence, (token, result), &mut self.done);
+    }
+}

@@ -1,0 +1,91 @@
+//! Opens a store, or formats the device for one.
+
+use std::collections::VecDeque;
+use std::io;
+
+use paddock_types::StoreId;
+use slab::Slab;
+
+use super::{Ios, Queue, Store};
+use crate::journal::Journal;
+use crate::label::Label;
+use crate::recovery::Recovered;
+use crate::space::{Limits, Place, Space};
+use crate::unsettled::Unsettled;
+use crate::{Action, Device, Losses, OpenError, Settings};
+
+impl Store {
+    /// Recovers the store on the device, or formats the device if it is blank.
+    ///
+    /// A store that is ruined beyond what its second copies can mend starts again: empty, under a
+    /// fresh id, and with every slot listed as lost.
+    pub fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
+        let (label, recovered) = find(device, &settings)?;
+        let limits = Limits::new(&label, settings.capacity_bytes)?;
+        for (page, bytes) in &recovered.repairs {
+            device.perform(&Action::write(*page, bytes.clone()))?;
+        }
+        // This syncs, so what a killed process left in the page cache is durable before it is relied on.
+        label.write(device)?;
+        let mut store = Self::new(label, settings, limits, recovered);
+        store.first_checkpoint(device)?;
+        Ok(store)
+    }
+
+    fn new(label: Label, settings: Settings, limits: Limits, recovered: Recovered) -> Self {
+        let Recovered { contents, end, .. } = recovered;
+        let in_use = contents.index.objects.values().flat_map(|record| record.places());
+        let catalogue = contents.catalogue.log.extents.iter().copied().map(Place::Extent);
+        Self {
+            label,
+            settings,
+            space: Space::new(limits, in_use.chain(catalogue).chain(contents.freed.iter().copied())),
+            journal: Journal::new(label, end.round, end.sequence, contents.index.boot),
+            tenures: contents.index.tenures.clone(),
+            contents,
+            unsettled: Unsettled::default(),
+            checkpoint: None,
+            queue: Queue::default(),
+            readings: Slab::new(),
+            ios: Ios::default(),
+            done: VecDeque::new(),
+        }
+    }
+
+    /// Moves on to a round that the device has never seen, so that the remains of a torn commit
+    /// can never pass for a new one.
+    fn first_checkpoint(&mut self, device: &mut dyn Device) -> io::Result<()> {
+        self.begin_checkpoint();
+        while self.checkpoint.is_some() {
+            let io = self.poll_background_io().expect("a checkpoint with nothing in flight can go on");
+            self.complete(io.id, device.perform(&io.action)?);
+        }
+        self.contents.tables.trim(0);
+        if self.space.limits.sparse {
+            // The last process may have died before it gave these back.
+            for run in self.space.free_runs() {
+                device.perform(&Action::discard(run))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Label, Recovered), OpenError> {
+    let mut fresh = Label::new(settings, device.fixed_bytes());
+    let label = match Label::find(device) {
+        Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh, Losses::None))),
+        found => found?,
+    };
+    label.check(settings.owner, device.fixed_bytes())?;
+    match Recovered::read(device, &label) {
+        Err(OpenError::Ruined) => {
+            // Every checksum depends on the id, so a new one voids all that the old store wrote.
+            if fresh.store == label.store {
+                fresh.store = StoreId(label.store.0.wrapping_add(1));
+            }
+            Ok((fresh, Recovered::empty(&fresh, Losses::All)))
+        }
+        recovered => Ok((label, recovered?)),
+    }
+}

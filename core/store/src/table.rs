@@ -1,0 +1,126 @@
+//! An object's table: the version of each block, and the checksum of its data.
+//!
+//! A page is seven sectors of entries and one of parity. Each sector has its own checksum, so a
+//! torn page is a harmless mix of old and new sectors, and one rotten sector is rebuilt.
+
+use std::ops::RangeInclusive;
+
+use bytes::{Buf, BufMut, Bytes};
+use paddock_types::{BlockRange, Content, Generation, OBJECT_BLOCKS, ObjectId, Stamp, Version};
+
+use crate::frame::Key;
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES, TABLE_PAGES};
+use crate::parity;
+
+const ENTRY_BYTES: usize = 21;
+const SECTOR_ENTRIES: u16 = 24;
+const CHECKSUM_AT: usize = ENTRY_BYTES * SECTOR_ENTRIES as usize;
+const PARITY_AT: usize = PAGE_BYTES - SECTOR_BYTES;
+const PAGE_ENTRIES: u16 = 7 * SECTOR_ENTRIES;
+const CONTENTS: [Content; 4] = [Content::Unwritten, Content::Damaged, Content::Zero, Content::Data];
+
+const _: () = assert!(CHECKSUM_AT + 8 == SECTOR_BYTES && PAGE_ENTRIES * TABLE_PAGES as u16 >= OBJECT_BLOCKS);
+
+#[derive(Clone, Debug)]
+pub(crate) struct TablePage {
+    key: Key,
+    /// The sectors of entries. Their checksums are brought up to date only on the way out.
+    bytes: Box<[u8]>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Entry {
+    pub(crate) version: Version,
+    pub(crate) checksum: u32,
+}
+
+/// How a page came back from the device.
+#[derive(Debug)]
+pub(crate) enum Loaded {
+    Sound(TablePage),
+    Mended(TablePage),
+    Rotten,
+}
+
+pub(crate) fn checksum(block: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(block)
+}
+
+/// Which page of its table holds a block's entry.
+pub(crate) fn part_of(block: u16) -> u8 {
+    (block / PAGE_ENTRIES).try_into().expect("a table has few pages")
+}
+
+pub(crate) fn parts_of(range: BlockRange) -> RangeInclusive<u8> {
+    part_of(range.start)..=part_of(range.end - 1)
+}
+
+/// The blocks of the range whose entries are in one page.
+pub(crate) fn blocks_in(part: u8, range: BlockRange) -> std::ops::Range<u16> {
+    let start = u16::from(part) * PAGE_ENTRIES;
+    start.max(range.start)..(start + PAGE_ENTRIES).min(range.end)
+}
+
+/// Binds a page to its object and its place, so that a misplaced write shows.
+pub(crate) fn page_key(tables: Key, object: ObjectId, page: u64) -> Key {
+    tables.and(object.layer.0).and(u64::from(object.slot.0) << 32 | u64::from(object.index.0)).and(page)
+}
+
+impl TablePage {
+    pub(crate) fn unwritten(key: Key) -> Self {
+        Self { key, bytes: vec![0; PARITY_AT].into() }
+    }
+
+    pub(crate) fn decode(key: Key, page: &[u8]) -> Loaded {
+        let is_sound = |entries: &[u8]| {
+            let mut sectors = (0..).zip(entries.chunks(SECTOR_BYTES));
+            sectors.all(|(number, sector)| sector[CHECKSUM_AT..] == sector_checksum(key, number, sector))
+        };
+        let (entries, error) = (&page[..PARITY_AT], parity::of(page));
+        match is_sound(entries) {
+            true if error == [0; SECTOR_BYTES] => Loaded::Sound(Self { key, bytes: entries.into() }),
+            true => Loaded::Mended(Self { key, bytes: entries.into() }),
+            false => parity::mend(entries, &error, is_sound)
+                .map_or(Loaded::Rotten, |mended| Loaded::Mended(Self { key, bytes: mended.into() })),
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut page = Vec::with_capacity(PAGE_BYTES);
+        for (number, sector) in (0..).zip(self.bytes.chunks(SECTOR_BYTES)) {
+            page.put_slice(&sector[..CHECKSUM_AT]);
+            page.put_slice(&sector_checksum(self.key, number, sector));
+        }
+        page.put_slice(&parity::of(&page));
+        page.into()
+    }
+
+    pub(crate) fn get(&self, block: u16) -> Entry {
+        let mut entry = &self.bytes[offset_of(block)..][..ENTRY_BYTES];
+        let stamp = Stamp { generation: Generation(entry.get_u64_le()), sequence: entry.get_u64_le() };
+        let version = Version { stamp, content: CONTENTS[usize::from(entry.get_u8())] };
+        Entry { version, checksum: entry.get_u32_le() }
+    }
+
+    pub(crate) fn set(&mut self, block: u16, Entry { version, checksum }: Entry) {
+        let mut entry = &mut self.bytes[offset_of(block)..][..ENTRY_BYTES];
+        entry.put_u64_le(version.stamp.generation.0);
+        entry.put_u64_le(version.stamp.sequence);
+        entry.put_u8(match version.content {
+            Content::Unwritten => 0,
+            Content::Damaged => 1,
+            Content::Zero => 2,
+            Content::Data => 3,
+        });
+        entry.put_u32_le(checksum);
+    }
+}
+
+fn sector_checksum(key: Key, number: u64, sector: &[u8]) -> [u8; 8] {
+    key.and(number).checksum(&sector[..CHECKSUM_AT]).to_le_bytes()
+}
+
+fn offset_of(block: u16) -> usize {
+    let entry = block % PAGE_ENTRIES;
+    usize::from(entry / SECTOR_ENTRIES) * SECTOR_BYTES + usize::from(entry % SECTOR_ENTRIES) * ENTRY_BYTES
+}

@@ -1,0 +1,100 @@
+//! What a store should hold, in the plainest terms.
+
+use std::collections::BTreeMap;
+
+use paddock_store::Op;
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Digest, Epoch, LayerId, ObjectId, SlotId, Stamp, Version,
+};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct SlotModel {
+    pub(crate) tenure: Option<Epoch>,
+    pub(crate) blocks: BTreeMap<(ObjectId, u16), Version>,
+}
+
+impl SlotModel {
+    /// Says whether the operation changed anything.
+    pub(crate) fn apply(&mut self, op: &Op) -> bool {
+        let before = (self.tenure, self.blocks.len());
+        let mut replaced = false;
+        match *op {
+            Op::Write { object, ref blocks, .. } => {
+                for (block, version, _) in blocks.iter() {
+                    if version > self.version(object, block) {
+                        self.blocks.insert((object, block), version);
+                        replaced = true;
+                    }
+                }
+            }
+            Op::BeginTenure { tenure, .. } => *self = Self { tenure: Some(tenure), ..Self::default() },
+            Op::DropSlot { tenure, .. } if self.tenure == Some(tenure) => *self = Self::default(),
+            Op::DropLayer { layer, .. } => self.blocks.retain(|(object, _), _| object.layer != layer),
+            _ => {}
+        }
+        replaced || before != (self.tenure, self.blocks.len())
+    }
+
+    pub(crate) fn version(&self, object: ObjectId, block: u16) -> Version {
+        self.blocks.get(&(object, block)).copied().unwrap_or_default()
+    }
+
+    /// The answer to a read.
+    pub(crate) fn read(&self, op: &Op) -> Option<Blocks> {
+        let &Op::Read { slot, ref layers, index, range, with_data } = op else { return None };
+        let highest =
+            |block| layers.iter().map(|&layer| self.version(ObjectId { slot, layer, index }, block)).max();
+        Some(build(range, with_data, |block| highest(block).unwrap_or_default()))
+    }
+
+    pub(crate) fn digests(&self) -> BTreeMap<ObjectId, Digest> {
+        let mut digests = BTreeMap::<_, Digest>::new();
+        for (&(object, block), &version) in &self.blocks {
+            *digests.entry(object).or_default() += Digest::of_block(object, block, version);
+        }
+        digests
+    }
+
+    pub(crate) fn data_bytes(&self) -> u64 {
+        (self.blocks.values().filter(|version| version.has_data()).count() * BLOCK_BYTES) as u64
+    }
+}
+
+pub(crate) fn slot_of(op: &Op) -> Option<SlotId> {
+    match *op {
+        Op::Write { object: ObjectId { slot, .. }, .. }
+        | Op::Read { slot, .. }
+        | Op::BeginTenure { slot, .. }
+        | Op::DropSlot { slot, .. }
+        | Op::DropLayer { slot, .. } => Some(slot),
+        Op::Barrier | Op::Boot { .. } => None,
+    }
+}
+
+/// Data follows from its stamp and its block, and differs in every sector.
+pub(crate) fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
+    let mut data = vec![0; BLOCK_BYTES];
+    let mut random = fastrand::Rng::with_seed(stamp.sequence << 10 | u64::from(block));
+    data.chunks_mut(512).for_each(|sector| random.fill(&mut sector[..16]));
+    data
+}
+
+pub(crate) fn build(
+    range: BlockRange,
+    with_data: bool,
+    mut version_of: impl FnMut(u16) -> Version,
+) -> Blocks {
+    let mut blocks = BlocksBuilder::new(range.start);
+    for block in range.iter() {
+        let version = version_of(block);
+        blocks.push(
+            version,
+            (with_data && version.has_data()).then(|| data_of(version.stamp, block)).as_deref(),
+        );
+    }
+    blocks.finish()
+}
+
+pub(crate) fn object(slot: u32, layer: u64, index: u32) -> ObjectId {
+    ObjectId { slot: SlotId(slot), layer: LayerId(layer), index: paddock_types::ObjectIndex(index) }
+}

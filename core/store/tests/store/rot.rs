@@ -1,0 +1,143 @@
+//! Damage anywhere on the device is mended, shown as a damaged block, or listed as a loss.
+
+use fastrand::Rng;
+use paddock_store::{Action, Device, Losses, MemoryDevice, Op, OpError, OpenError, Outcome, Store};
+use paddock_types::{Content, Epoch, Version};
+
+use crate::bench::{Bench, version, write};
+use crate::for_each_seed;
+use crate::model::{SlotModel, object};
+use crate::workload::{SLOTS, Workload};
+
+#[test]
+fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp() {
+    for_each_seed(150, |seed| {
+        let (mut random, device, bench, expected) = stopped_store(seed, MemoryDevice::lose_power);
+        for _ in 0..8 {
+            let mut device = device.clone();
+            let page = random.choice(device.pages()).unwrap();
+            device.damage(page + random.u64(..4096), &[1 << random.u8(..8)]);
+            let mut bench = Bench::on(device, bench.settings);
+            assert!(count_damaged(&mut bench, &expected) <= 1);
+            assert_eq!(bench.store.lost(), Losses::None);
+        }
+    });
+}
+
+#[test]
+fn a_ruined_or_misplaced_page_costs_at_most_one_slot() {
+    for_each_seed(150, |seed| {
+        let (mut random, device, bench, expected) = stopped_store(seed, MemoryDevice::kill);
+        for _ in 0..8 {
+            let mut device = device.clone();
+            let page = random.choice(device.pages()).unwrap();
+            ruin(&mut device, page, &mut random);
+            let mut bench = Bench::on(device, bench.settings);
+            assert!(count_damaged(&mut bench, &expected) <= 1);
+            assert!(SLOTS.iter().filter(|&&slot| bench.store.lost().contains(slot)).count() <= 1);
+        }
+    });
+}
+
+#[test]
+fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
+    for_each_seed(400, |seed| {
+        let (mut random, mut device, bench, expected) = stopped_store(seed, MemoryDevice::kill);
+        let (pages, one_in) = (device.pages(), random.u32(2..40));
+        // Without its seal, a ruined last commit looks torn. Only the mark can show that (R10).
+        let spared = 8 * 4096;
+        for page in pages.into_iter().filter(|&page| page != spared) {
+            if random.u32(..one_in) == 0 {
+                ruin(&mut device, page, &mut random);
+            }
+        }
+        let store = match Store::open(&mut device, bench.settings) {
+            Err(OpenError::Foreign) => return,
+            store => store.unwrap(),
+        };
+        let mut bench = Bench { store, device, ..bench };
+        count_damaged(&mut bench, &expected);
+        let losses = bench.store.lost();
+        bench.lose_power();
+        assert!(SLOTS.iter().all(|&slot| !losses.contains(slot) || bench.store.lost().contains(slot)));
+
+        // Once the losses are owned up to, whatever is left must be sound in itself.
+        for slot in SLOTS {
+            while bench.contents(slot) == Err(OpError::LostStamps) {
+                bench.apply(Op::Boot { epoch: Epoch(u64::MAX) });
+            }
+        }
+        bench.apply(write(object(0, 0, 0), 0..1024, version(u64::MAX, Content::Zero)));
+    });
+}
+
+#[test]
+fn rot_under_a_running_store_never_reaches_a_reader() {
+    for_each_seed(200, |seed| {
+        let mut workload = Workload::new(seed);
+        for _ in 0..10 {
+            workload.run(20).unwrap();
+            let page = workload.random.choice(workload.bench.device.pages()).unwrap();
+            ruin(&mut workload.bench.device, page, &mut workload.random);
+        }
+        workload.settle();
+        for (_, result) in &workload.history {
+            let Some(Ok(paddock_store::Done::Blocks(blocks))) = result else { continue };
+            for (block, version, data) in blocks.iter() {
+                assert!(data.is_none_or(|data| data == crate::model::data_of(version.stamp, block)));
+            }
+        }
+    });
+}
+
+/// A device on which every operation was answered, the bench it came from, and what it holds.
+fn stopped_store(seed: u64, stop: fn(&mut MemoryDevice)) -> (Rng, MemoryDevice, Bench, [SlotModel; 3]) {
+    let mut workload = Workload::new(seed);
+    let operations = workload.random.usize(1..150);
+    workload.run(operations).unwrap();
+    workload.settle();
+    let Workload { random, mut bench, .. } = workload;
+    let mut device = bench.device.clone();
+    stop(&mut device);
+    let expected = SLOTS.map(|slot| bench.contents(slot).unwrap());
+    (random, device, bench, expected)
+}
+
+/// Replaces a page with noise, with zeroes, or with another page.
+fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
+    let mut other = random.choice(device.pages()).unwrap();
+    let mut read = |offset| match device.perform(&Action::Read { offset, length: 4096 }).unwrap() {
+        Outcome::Read(bytes) => bytes.to_vec(),
+        outcome => panic!("a read gave {outcome:?}"),
+    };
+    let mut mask = read(page);
+    match random.u8(..3) {
+        0 => random.fill(&mut mask),
+        1 => {}
+        _ => {
+            // One seal on top of the other is a lost write, which no checksum can show.
+            other += if other == 8 * 4096 || other == 24 * 4096 { 4096 } else { 0 };
+            mask.iter_mut().zip(read(other)).for_each(|(mask, byte)| *mask ^= byte);
+        }
+    }
+    device.damage(page, &mask);
+}
+
+/// Checks that every slot is as expected but for damaged blocks, or else is listed as lost.
+fn count_damaged(bench: &mut Bench, expected: &[SlotModel; 3]) -> usize {
+    let mut damaged = 0;
+    for (slot, expected) in SLOTS.into_iter().zip(expected) {
+        let found = bench.contents(slot);
+        if bench.store.lost().contains(slot) {
+            continue;
+        }
+        let found = found.unwrap();
+        assert_eq!(found.tenure, expected.tenure);
+        assert!(found.blocks.keys().eq(expected.blocks.keys()), "slot {slot} has other blocks");
+        for (found, &expected) in found.blocks.into_values().zip(expected.blocks.values()) {
+            assert!(found == expected || found == Version { content: Content::Damaged, ..expected });
+            damaged += usize::from(found != expected);
+        }
+    }
+    damaged
+}

@@ -1,0 +1,191 @@
+//! One promise at a time.
+
+use paddock_store::{
+    Action, Device, Done, Inspection, Losses, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store,
+};
+use paddock_types::Content::{Damaged, Data, Zero};
+use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectId, SlotId, Time};
+
+use crate::bench::{Bench, MIB, OWNER, read, settings, version, write};
+use crate::crashes::Dying;
+use crate::model::{build, object};
+
+const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
+
+fn offset_of(bench: &Bench, object: ObjectId) -> u64 {
+    let mut inspection = Inspection::open(bench.device.clone()).unwrap();
+    inspection.blocks(object, FIRST).unwrap().unwrap()[0].offset.unwrap()
+}
+
+#[test]
+fn what_is_submitted_together_shares_one_commit() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    for index in 0..50 {
+        bench.store.submit(index.into(), write(object(0, 0, index), 0..1, version(1, Data)));
+    }
+    bench.settle();
+    assert_eq!(std::iter::from_fn(|| bench.store.poll_done()).count(), 50);
+    assert_eq!(bench.store.mark().commits, 1);
+}
+
+#[test]
+fn nobody_hears_of_a_write_before_it_is_durable() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let object = object(0, 0, 0);
+    bench.store.submit(1, write(object, 0..1, version(1, Data)));
+    bench.store.submit(2, read(object, FIRST));
+    bench.store.submit(3, read(object, BlockRange::new(1, 2)));
+    assert_eq!(bench.store.poll_done().unwrap().0, 3, "a read of another block does not wait");
+
+    bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+    assert!(!bench.store.has_done() && bench.digests(SlotId(0)).is_empty(), "it is written, but not synced");
+    bench.settle();
+    assert!(bench.store.has_done() && bench.digests(SlotId(0)).contains_key(&object));
+}
+
+#[test]
+fn restarts_and_checkpoints_leave_the_mark_alone() {
+    let mut bench = Bench::new(settings(64 * MIB).tiny());
+    bench.apply(Op::Boot { epoch: Epoch(5) });
+    bench.apply(write(object(0, 0, 0), 0..100, version(1, Data)));
+    let mark = bench.store.mark();
+    for _ in 0..3 {
+        bench.lose_power();
+        bench.settle();
+        assert_eq!(bench.store.mark(), mark);
+    }
+    assert_eq!((mark.boot, mark.commits), (Epoch(5), 2));
+}
+
+#[test]
+fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes() {
+    for device in [MemoryDevice::new(1), MemoryDevice::fixed(1, 256 * MIB)] {
+        let mut bench = Bench::on(device, settings(64 * MIB));
+        let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+        let filled = (0..).find(|&index| bench.attempt(fill(index)) == Err(OpError::Full)).unwrap();
+        assert_eq!((filled, bench.store.used_bytes()), (15, 60 * MIB));
+
+        bench.apply(write(object(0, 0, 0), 0..1024, version(2, Data)));
+        let blocks = build(BlockRange::OBJECT, true, |_| version(1, Data));
+        bench.apply(Op::Write { object: object(0, 1, 0), blocks, may_use_reserve: true });
+        bench.apply(write(object(0, 0, 99), 0..1024, version(1, Zero)));
+        bench.apply(write(object(0, 0, 1), 0..1024, version(2, Zero)));
+        bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(1) });
+        bench.apply(fill(filled));
+    }
+}
+
+#[test]
+fn zeroed_and_deleted_data_leaves_the_device() {
+    let mut bench = Bench::new(settings(1024 * MIB));
+    for index in 0..8 {
+        bench.apply(write(object(index, 0, 0), 0..1024, version(1, Data)));
+    }
+    assert!(bench.device_bytes() < 33 * MIB, "large writes to fresh space skip the journal");
+    for index in 0..8 {
+        bench.apply(write(object(index, 0, 0), 0..512, version(2, Zero)));
+    }
+    assert!(bench.store.used_bytes() == 16 * MIB && bench.device_bytes() < 17 * MIB);
+    for slot in 0..8 {
+        bench.apply(Op::BeginTenure { slot: SlotId(slot), tenure: Epoch(1) });
+    }
+    assert!(bench.store.used_bytes() == 0 && bench.device_bytes() < MIB / 2);
+}
+
+#[test]
+fn the_catalogue_stays_short_and_complete_however_long_the_store_runs() {
+    let mut bench = Bench::new(settings(1024 * MIB).tiny());
+    bench.apply(Op::Boot { epoch: Epoch(3) });
+    for slot in 0..200 {
+        bench.apply(Op::BeginTenure { slot: SlotId(slot), tenure: Epoch(slot.into()) });
+    }
+    for sequence in 1..20_000 {
+        let index = if sequence < 500 { sequence } else { sequence % 7 };
+        bench.apply(write(object(1, 0, index), 0..1, version(sequence.into(), Zero)));
+        if sequence % 997 == 0 {
+            let before = (bench.digests(SlotId(1)), bench.store.mark());
+            bench.lose_power();
+            assert_eq!((bench.digests(SlotId(1)), bench.store.mark()), before);
+            assert_eq!(bench.store.slots().count(), 200);
+        }
+    }
+    assert!(bench.device_bytes() < 8 * MIB, "{} bytes", bench.device_bytes());
+}
+
+#[test]
+fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let object = object(0, 0, 0);
+    bench.apply(write(object, 0..2, version(1, Data)));
+    let sound = bench.digests(SlotId(0));
+    bench.reopen();
+    bench.device.damage(offset_of(&bench, object), &[1]);
+
+    let expected =
+        build(BlockRange::new(0, 2), true, |block| version(1, if block == 0 { Damaged } else { Data }));
+    assert_eq!(bench.read(object, BlockRange::new(0, 2)), Ok(expected));
+    bench.lose_power();
+    assert_ne!(bench.digests(SlotId(0)), sound, "a merge will see the difference");
+
+    bench.apply(write(object, 0..1, version(1, Data)));
+    assert_eq!(bench.digests(SlotId(0)), sound);
+}
+
+#[test]
+fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let (object, neighbour) = (object(0, 0, 0), object(1, 0, 0));
+    bench.apply(write(object, 0..1, version(1, Data)));
+    bench.apply(write(neighbour, 0..1, version(1, Data)));
+    bench.reopen();
+    // The first table lies in the extent before the first data.
+    let offset = offset_of(&bench, object) - 4 * MIB;
+    let stale = bench.device.perform(&Action::Read { offset, length: 4096 }).unwrap();
+    bench.apply(write(object, 0..1, version(2, Data)));
+    bench.reopen();
+    bench.reopen();
+    let paddock_store::Outcome::Read(stale) = stale else { panic!("not read") };
+    bench.device.perform(&Action::Write { offset, parts: [stale].into() }).unwrap();
+
+    assert_eq!(bench.read(object, BlockRange::OBJECT), Err(OpError::LostStamps));
+    bench.lose_power();
+    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
+    assert_eq!(bench.read(object, FIRST), Err(OpError::LostStamps));
+    assert!(bench.read(neighbour, FIRST).is_ok());
+
+    assert_eq!(bench.attempt(Op::Boot { epoch: Epoch(2) }), Ok(Done::Ok));
+    bench.lose_power();
+    assert_eq!(bench.store.lost(), Losses::None);
+}
+
+#[test]
+fn what_is_not_ours_is_refused_untouched() {
+    let refusal = |device: &MemoryDevice, owner| {
+        let mut read_only = Dying { device: &mut device.clone(), changes_left: 0 };
+        Store::open(&mut read_only, Settings { owner, ..settings(64 * MIB) }).unwrap_err()
+    };
+    let ours = Bench::new(settings(64 * MIB)).device;
+    assert!(matches!(refusal(&ours, Owner { cluster: 8, ..OWNER }), OpenError::OtherCluster { .. }));
+    assert!(matches!(refusal(&ours, Owner { node: NodeId(2), ..OWNER }), OpenError::OtherNode { .. }));
+    assert!(matches!(refusal(&MemoryDevice::fixed(1, 8 * MIB), OWNER), OpenError::TooSmall { .. }));
+
+    let mut ext4 = MemoryDevice::new(1);
+    ext4.damage(1080, &[0x53, 0xEF]);
+    assert!(matches!(refusal(&ext4, OWNER), OpenError::Foreign));
+
+    let mut newer = MemoryDevice::new(1);
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[2], u64::from_le_bytes(*b"PDCKlabl"));
+    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[2]].concat());
+    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 2, known: 1 }));
+}
+
+#[test]
+fn formatting_can_be_cut_short_anywhere() {
+    for seed in 0..200 {
+        let mut device = MemoryDevice::new(seed);
+        let changes_left = usize::try_from(seed % 14).unwrap();
+        let _ = Store::open(&mut Dying { device: &mut device, changes_left }, settings(64 * MIB));
+        device.lose_power();
+        Bench::on(device, settings(64 * MIB)).apply(write(object(0, 0, 0), 0..1, version(1, Data)));
+    }
+}

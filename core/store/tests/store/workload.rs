@@ -1,0 +1,123 @@
+//! Random operations that collide often, with a record of what became of each.
+
+use fastrand::Rng;
+use paddock_store::{Done, MemoryDevice, Op, OpError, Settings};
+use paddock_types::{BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version};
+
+use crate::bench::{Bench, MIB, settings, version};
+use crate::model::{build, object};
+
+pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
+
+pub(crate) struct Workload {
+    pub(crate) random: Rng,
+    pub(crate) bench: Bench,
+    pub(crate) history: Vec<(Op, Option<Result<Done, OpError>>)>,
+    counter: u64,
+}
+
+impl Workload {
+    pub(crate) fn new(seed: u64) -> Self {
+        let mut random = Rng::with_seed(seed);
+        let (device, capacity) = match random.u8(..6) {
+            0 => (MemoryDevice::fixed(seed, 120 * MIB), u64::MAX),
+            1 => (MemoryDevice::new(seed), MIB / 2),
+            _ => (MemoryDevice::new(seed), 1024 * MIB),
+        };
+        let settings = match random.u8(..4) {
+            0 => settings(capacity),
+            1 => Settings { backlog_bytes: MIB, cache_bytes: 0, ..settings(capacity).tiny() },
+            _ => settings(capacity).tiny(),
+        };
+        Self { random, bench: Bench::on(device, settings), history: Vec::new(), counter: 0 }
+    }
+
+    /// Submits operations while the device finishes its own at a random pace.
+    pub(crate) fn run(&mut self, operations: usize) -> std::io::Result<()> {
+        let pace = 1 << self.random.u8(1..6);
+        for _ in 0..operations {
+            let op = self.draw();
+            self.bench.store.submit(self.history.len() as u64, op.clone());
+            self.history.push((op, None));
+            let steps = self.random.u8(..pace);
+            self.step(steps.into())?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn step(&mut self, steps: usize) -> std::io::Result<()> {
+        let Bench { device, store, .. } = &mut self.bench;
+        let result =
+            (0..steps).map(|_| device.step(Time::ZERO, store)).find(|step| !matches!(step, Ok(true)));
+        while let Some((token, result)) = store.poll_done() {
+            let earlier = self.history[usize::try_from(token).unwrap()].1.replace(result);
+            assert_eq!(earlier, None, "an operation finished twice");
+        }
+        result.transpose().map(drop)
+    }
+
+    pub(crate) fn settle(&mut self) {
+        self.step(usize::MAX).unwrap();
+        assert!(self.history.iter().all(|(_, result)| result.is_some()), "an operation never finished");
+    }
+
+    fn draw(&mut self) -> Op {
+        self.counter += 1;
+        let object = object(self.random.u32(..3), self.random.u64(..2), self.random.u32(..2));
+        let ObjectId { slot, layer, index } = object;
+        let (range, tenure) = (self.range(), Epoch(self.counter));
+        match self.random.u8(..100) {
+            0 => Op::BeginTenure { slot, tenure },
+            1 => Op::DropSlot {
+                slot,
+                tenure: self.bench.store.tenure(slot).filter(|_| self.random.bool()).unwrap_or(tenure),
+            },
+            2 => Op::DropLayer { slot, layer },
+            3 => Op::Boot { epoch: tenure },
+            4..7 => Op::Barrier,
+            7..35 => {
+                let layers = if self.random.bool() { vec![layer] } else { vec![LayerId(1), LayerId(0)] };
+                Op::Read { slot, layers: layers.into(), index, range, with_data: self.random.u8(..4) > 0 }
+            }
+            35..37 => {
+                let zero = version(self.counter, Content::Zero);
+                Op::Write {
+                    object,
+                    blocks: build(BlockRange::OBJECT, true, |_| zero),
+                    may_use_reserve: false,
+                }
+            }
+            _ => self.write(object, range),
+        }
+    }
+
+    /// Mostly one new stamp, as from a gateway; sometimes a patchwork of older ones, as from a merge.
+    fn write(&mut self, object: ObjectId, range: BlockRange) -> Op {
+        let (random, newest) = (&mut self.random, self.counter);
+        let mut current = version(newest, if random.u8(..5) == 0 { Content::Zero } else { Content::Data });
+        let is_patchwork = random.u8(..4) == 0;
+        let blocks = build(range, true, |_| {
+            if is_patchwork && random.bool() {
+                let content = random.choice([
+                    Content::Unwritten,
+                    Content::Damaged,
+                    Content::Zero,
+                    Content::Data,
+                    Content::Data,
+                ]);
+                let written = content.filter(|&content| content != Content::Unwritten);
+                current =
+                    written.map_or(Version::UNWRITTEN, |content| version(random.u64(1..=newest), content));
+            }
+            current
+        });
+        Op::Write { object, blocks, may_use_reserve: random.bool() }
+    }
+
+    /// Near the object's ends, or across the border of two table pages.
+    fn range(&mut self) -> BlockRange {
+        let start = self.random.choice([0, 0, 160, 1008]).unwrap() + self.random.u16(..16);
+        let longest = self.random.choice([1, 1, 1, 3, 8, 8, 24]).unwrap();
+        BlockRange::new(start, OBJECT_BLOCKS.min(start + self.random.u16(1..=longest)))
+    }
+}
