@@ -1,0 +1,79 @@
+//! Measures the state, the steward and `status` at 600 nodes and 40,000 disks.
+//!
+//! `cargo run --release -p paddock-membership --example larchfield`
+
+#[path = "../tests/cluster/mod.rs"]
+mod cluster;
+
+use std::time::{Duration, Instant};
+
+use cluster::*;
+use paddock_membership::*;
+
+fn main() {
+    let mut cluster = timed("join 600 nodes", || Cluster::new(600, 20));
+    let before = resident_mib();
+    timed("create 40,000 disks, one an entry, keeping the last view", || {
+        for i in 0..40_000 {
+            let _view = cluster.state.clone();
+            cluster.command(Command::CreateDisk { name: format!("vm-{i}"), size: 50 * GIB }).unwrap();
+            cluster.log.clear();
+        }
+    });
+    println!("{} slots in {} MiB", cluster.state.slots().count(), resident_mib() - before);
+
+    let snapshot = timed("encode a snapshot", || postcard::to_stdvec(&cluster.state).unwrap());
+    let before = resident_mib();
+    let decoded: State = timed("decode it", || postcard::from_bytes(&snapshot).unwrap());
+    println!("{} KiB encoded, {} MiB decoded", snapshot.len() >> 10, resident_mib() - before);
+    assert!(decoded == cluster.state);
+
+    let wave = Command::BeginMaintenance { nodes: cluster.state.waves().remove(0), lasts: seconds(900), grace: None };
+    timed("check a wave", || cluster.command(wave).unwrap());
+    timed("status, calm", || cluster.health());
+    (1..=31).for_each(|i| cluster.stop(&format!("n{i}")));
+    let health = timed("status, a crash during the wave", || cluster.health());
+    println!("{}", health.verdict);
+    cluster.wipe("n31");
+    timed("return with an empty store", || cluster.start("n31"));
+
+    cluster.state = decoded;
+    (601..=660).for_each(|i| cluster.join(&format!("n{i}"), &format!("z{}", i % 20 + 1)));
+    rebalance(&mut cluster);
+}
+
+/// Newcomers fill at once, so this measures planning alone.
+fn rebalance(cluster: &mut Cluster) {
+    let (start, epoch, copies) = (cluster.now, cluster.state.epoch(), cluster.state.slots().count() * 3);
+    let (mut longest_poll, mut longest_apply, mut end) = (Duration::ZERO, Duration::ZERO, start);
+    while cluster.now - start < seconds(60) {
+        let clock = Instant::now();
+        let mut events = cluster.steward.poll(cluster.now, &cluster.state, &cluster.reports);
+        longest_poll = longest_poll.max(clock.elapsed());
+        events.extend(cluster.fill_notices());
+        if events.is_empty() {
+            cluster.now = cluster.steward.deadline();
+        } else {
+            let (_view, clock) = (cluster.state.clone(), Instant::now());
+            end = cluster.order_all(events).epoch.map_or(end, |_| cluster.now);
+            longest_apply = longest_apply.max(clock.elapsed());
+        }
+    }
+    assert_eq!(cluster.health().slots.moving, 0);
+    let (moves, epochs) = (cluster.moves_opened(), cluster.state.epoch().0 - epoch.0);
+    println!("60 join: {moves} moves (the minimum is {}) in {epochs} epochs and {:?}", copies * 60 / 660, end - start);
+    println!("longest poll {longest_poll:?}, longest apply {longest_apply:?}");
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    println!("{what}: {:.1?}", start.elapsed());
+    result
+}
+
+fn resident_mib() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmRSS")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+}

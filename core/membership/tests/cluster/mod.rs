@@ -1,0 +1,205 @@
+//! A cluster without processes: the state, a steward on a virtual clock, and nodes that do as told.
+#![allow(dead_code, unreachable_pub, reason = "each test file uses its own part")]
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_membership::*;
+use paddock_types::*;
+
+pub const GIB: u64 = 1 << 30;
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn id(name: &str) -> NodeId {
+    NodeId::of(name)
+}
+
+pub struct Cluster {
+    pub state: State,
+    pub steward: Steward,
+    pub now: Time,
+    pub reports: Reports,
+    /// Every entry so far, and what came of it.
+    pub log: Vec<(Entry, Applied)>,
+    /// Whether newcomers fill their moves as time passes.
+    pub fills: bool,
+    proposals: u128,
+}
+
+impl Cluster {
+    /// Nodes n1, n2, ... in zones z1, z2, ..., which are consecutive groups of them.
+    pub fn new(nodes: usize, zones: usize) -> Self {
+        let mut cluster = Self {
+            state: State::genesis(Settings::default()),
+            steward: Steward::new(Tuning::default()),
+            now: Time::ZERO,
+            reports: Reports::new(),
+            log: Vec::new(),
+            fills: true,
+            proposals: 0,
+        };
+        for i in 0..nodes {
+            cluster.join(&format!("n{}", i + 1), &format!("z{}", i * zones / nodes + 1));
+        }
+        cluster
+    }
+
+    /// With disks d1, d2, ... of 50 GiB.
+    pub fn with_disks(mut self, disks: usize) -> Self {
+        for i in 1..=disks {
+            self.command(Command::CreateDisk { name: format!("d{i}"), size: 50 * GIB }).unwrap();
+        }
+        self
+    }
+
+    pub fn propose(&mut self, event: Event) -> Proposal {
+        self.proposals += 1;
+        Proposal { id: ProposalId(self.proposals), event }
+    }
+
+    pub fn commit(&mut self, proposals: Vec<Proposal>) -> Applied {
+        let entry = Entry { position: self.state.position().next(), term: 1, proposals };
+        let applied = self.state.apply(&entry);
+        self.log.push((entry, applied.clone()));
+        applied
+    }
+
+    pub fn order_all(&mut self, events: Vec<Event>) -> Applied {
+        let proposals = events.into_iter().map(|event| self.propose(event)).collect();
+        self.commit(proposals)
+    }
+
+    pub fn order(&mut self, event: Event) -> Outcome {
+        self.order_all(vec![event]).outcomes.remove(0).1
+    }
+
+    pub fn command(&mut self, command: Command) -> Outcome {
+        self.order(Event::Command(command))
+    }
+
+    pub fn member(&self, name: &str) -> &Member {
+        self.state.member(id(name)).unwrap()
+    }
+
+    pub fn disk(&self, name: &str) -> &Disk {
+        self.state.disk_named(name).unwrap()
+    }
+
+    pub fn store(&mut self, name: &str) -> &mut StoreReport {
+        let fresh = StoreReport { capacity_bytes: 1000 * GIB, ..StoreReport::default() };
+        self.reports.entry(Peer::Node(id(name))).or_default().report.store.get_or_insert(fresh)
+    }
+
+    /// What a new process of the node would say, with its store as it left it.
+    pub fn arrival(&mut self, name: &str, zone: &str) -> Arrival {
+        self.proposals += 1;
+        Arrival {
+            name: name.into(),
+            zone: zone.into(),
+            weight: 1,
+            address: format!("{name}:7400"),
+            session: Session(self.proposals.try_into().unwrap()),
+            follows: self.state.member(id(name)).map(|member| member.return_epoch),
+            found: self.store(name).mark,
+            heard: None,
+            lost: Lost::Nothing,
+        }
+    }
+
+    pub fn arrive(&mut self, arrival: Arrival) -> Outcome {
+        let name = arrival.name.clone();
+        self.order(Event::Arrive(Box::new(arrival)))?;
+        self.store(&name).mark.boot = self.state.epoch();
+        Ok(())
+    }
+
+    pub fn join(&mut self, name: &str, zone: &str) {
+        let arrival = self.arrival(name, zone);
+        self.arrive(arrival).unwrap();
+    }
+
+    pub fn start(&mut self, name: &str) {
+        self.join(name, "");
+    }
+
+    pub fn wipe(&mut self, name: &str) {
+        let store = self.store(name);
+        store.mark = Mark { store: StoreId(store.mark.store.0 + 1), ..Mark::default() };
+    }
+
+    pub fn departure(&self, name: &str) -> Event {
+        let return_epoch = self.member(name).return_epoch;
+        Event::Leave { node: id(name), return_epoch, cause: Departure::Gone, mark: None }
+    }
+
+    pub fn stop(&mut self, name: &str) {
+        self.order(self.departure(name)).unwrap();
+    }
+
+    pub fn catch_up(&mut self, name: &str) {
+        self.order(Event::CaughtUp { node: id(name), return_epoch: self.member(name).return_epoch }).unwrap();
+    }
+
+    pub fn rebuild(&mut self, name: &str) -> Outcome {
+        let (node, return_epoch) = (id(name), self.member(name).return_epoch);
+        self.order(Event::Rebuilt { node, return_epoch, slots: self.state.distrusted_slots(node).collect() })
+    }
+
+    /// A notice from each newcomer, for all its moves.
+    pub fn fill_notices(&self) -> Vec<Event> {
+        let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.filled) {
+            unfilled.entry(moving.newcomer).or_default().push((slot, moving.epoch));
+        }
+        let notice = |(node, moves)| {
+            Event::Filled { node, return_epoch: self.state.member(node).unwrap().return_epoch, moves }
+        };
+        unfilled.into_iter().map(notice).collect()
+    }
+
+    pub fn elect(&mut self) {
+        self.steward = Steward::new(Tuning::default());
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            let mut events = self.steward.poll(self.now, &self.state, &self.reports);
+            events.extend(if self.fills { self.fill_notices() } else { Vec::new() });
+            if !events.is_empty() {
+                self.order_all(events);
+            } else if self.now < end {
+                assert!(self.steward.deadline() > self.now, "the steward would spin");
+                self.now = self.steward.deadline().min(end);
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        Health::of(&self.state, &self.reports)
+    }
+
+    pub fn codes(&self) -> Vec<Code> {
+        self.health().exceptions.iter().map(|exception| exception.code).collect()
+    }
+
+    /// Runs until `paddock wait` would return, and says how long that took.
+    pub fn settle(&mut self) -> Duration {
+        let start = self.now;
+        while !self.health().is_settled(Duration::ZERO) {
+            assert!(self.now - start < seconds(120), "never settled: {:#?}", self.health());
+            self.run_for(seconds(1));
+        }
+        self.now - start
+    }
+
+    pub fn moves_opened(&self) -> usize {
+        let events = self.log.iter().flat_map(|(entry, _)| &entry.proposals).map(|proposal| &proposal.event);
+        events.map(|event| if let Event::Rebalance(steps) = event { steps.open.len() } else { 0 }).sum()
+    }
+}

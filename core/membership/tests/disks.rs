@@ -1,0 +1,103 @@
+//! Disks and their attachments (R5, R8).
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+fn hello(cluster: &mut Cluster, name: &str, session: u64) -> Attachment {
+    cluster.order(Event::GatewayHello { name: name.into(), session: Session(session) }).unwrap();
+    Attachment { gateway: GatewayId::of(name), session: Session(session) }
+}
+
+fn attach(cluster: &mut Cluster, to: Attachment) -> Outcome {
+    let disk = cluster.disk("d1");
+    cluster.order(Event::Attach { disk: disk.id, to, replaces: disk.generation })
+}
+
+#[test]
+fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
+    let create = |name: &str, size| Command::CreateDisk { name: name.into(), size };
+    let mut cluster = Cluster::new(4, 2);
+    assert_eq!(cluster.command(create("d1", GIB)), Err(Refusal::TooFewZones { zones: 2 }));
+    cluster.join("n5", "");
+    for size in [0, 1000, u64::MAX - 511] {
+        assert_eq!(cluster.command(create("d1", size)), Err(Refusal::BadSize { size }));
+    }
+    for name in ["", "-d", "a/b", "a@b"] {
+        assert_eq!(cluster.command(create(name, GIB)), Err(Refusal::BadName { name: name.into() }));
+    }
+    cluster.command(create("d1", GIB)).unwrap();
+    assert_eq!(cluster.command(create("d1", GIB)), Err(Refusal::DiskExists { name: "d1".into() }));
+}
+
+#[test]
+fn a_command_ordered_twice_takes_effect_once() {
+    let mut cluster = Cluster::new(3, 3);
+    let create = cluster.propose(Event::Command(Command::CreateDisk { name: "d1".into(), size: GIB }));
+    cluster.commit(vec![create.clone()]);
+    cluster.command(Command::RemoveDisk { disk: cluster.disk("d1").id, force: false }).unwrap();
+    assert_eq!(cluster.commit(vec![create.clone()]).outcomes, [(create.id, Ok(()))]);
+    assert_eq!((cluster.state.disks().count(), cluster.state.slots().count()), (0, 0));
+}
+
+#[test]
+fn growing_into_new_slots_makes_an_epoch() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, epoch) = (cluster.disk("d1").id, cluster.state.epoch());
+    cluster.command(Command::GrowDisk { disk, size: 64 * GIB }).unwrap();
+    assert_eq!(cluster.state.epoch(), epoch);
+    cluster.command(Command::GrowDisk { disk, size: 65 * GIB }).unwrap();
+    assert_eq!((cluster.state.epoch(), cluster.state.slots().count()), (epoch.next(), 32));
+    assert!(matches!(cluster.command(Command::GrowDisk { disk, size: GIB }), Err(Refusal::Shrinks { .. })));
+}
+
+#[test]
+fn a_disk_in_use_is_refused_by_the_holders_name_until_it_is_gone_restarted_or_overruled() {
+    let releases: [fn(&mut Cluster); 3] = [
+        |cluster| {
+            let gateway = GatewayId::of("g1");
+            let since = cluster.state.gateway(gateway).unwrap().since;
+            cluster.order(Event::GatewayGone { gateway, since }).unwrap();
+        },
+        |cluster| _ = hello(cluster, "g1", 2),
+        |cluster| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
+    ];
+    for release in releases {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        let (first, second) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
+        attach(&mut cluster, first).unwrap();
+        let Disk { id: disk, generation, .. } = *cluster.disk("d1");
+        let in_use = Err(Refusal::InUse { name: "d1".into(), holder: "g1".into() });
+        assert_eq!(attach(&mut cluster, second), in_use);
+        assert_eq!(cluster.command(Command::RemoveDisk { disk, force: false }), in_use);
+
+        release(&mut cluster);
+        attach(&mut cluster, second).unwrap();
+        let fenced = [
+            Event::Attach { disk, to: first, replaces: generation },
+            Event::Detach { disk, generation },
+            Event::Swept { disk, generation },
+        ];
+        assert!(cluster.order_all(fenced.into()).outcomes.iter().all(|(_, outcome)| outcome.is_err()));
+        assert!(cluster.disk("d1").unswept && cluster.disk("d1").attachment == Some(second));
+    }
+}
+
+#[test]
+fn draining_needs_no_sweep_but_cancels_none() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (gateway, disk) = (hello(&mut cluster, "g1", 1), cluster.disk("d1").id);
+    let drain_and_attach = |cluster: &mut Cluster| {
+        cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
+        attach(cluster, gateway).unwrap();
+        cluster.disk("d1").unswept
+    };
+    attach(&mut cluster, gateway).unwrap();
+    assert!(!drain_and_attach(&mut cluster));
+    attach(&mut cluster, gateway).unwrap();
+    assert!(drain_and_attach(&mut cluster));
+    cluster.order(Event::Swept { disk, generation: cluster.disk("d1").generation }).unwrap();
+    assert!(!drain_and_attach(&mut cluster));
+}

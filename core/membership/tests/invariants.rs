@@ -1,0 +1,186 @@
+//! Random histories, with proposals delayed, repeated, batched and made up, against the rules.
+//!
+//! `SEEDS=1000..2000 cargo test -p paddock-membership --test invariants` runs other seeds.
+
+mod cluster;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cluster::*;
+use fastrand::Rng;
+use paddock_membership::*;
+use paddock_types::*;
+
+const NAMES: [&str; 9] = ["n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"];
+
+#[test]
+fn no_history_breaks_a_rule_and_every_one_heals() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let (mut handovers, mut losses) = (0, 0);
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        println!("SEEDS={seed}..{}", seed + 1);
+        let mut history = History::new(seed);
+        (0..400).for_each(|_| history.step());
+        history.heal();
+        let causes = || history.cluster.log.iter().filter_map(|(_, applied)| applied.epoch.as_ref());
+        handovers += causes().filter(|record| record.cause.contains("handed over")).count();
+        losses += causes().filter(|record| record.cause.contains("accepted as lost")).count();
+    }
+    println!("{handovers} epochs with handovers, {losses} with accepted losses");
+    assert!(handovers > 0 && losses > 0, "the histories are too tame");
+}
+
+struct History {
+    cluster: Cluster,
+    rng: Rng,
+    /// Applies the same entries, and is often replaced by a snapshot of itself.
+    follower: State,
+    pending: Vec<Proposal>,
+    rezones: bool,
+}
+
+impl History {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let mut cluster = Cluster::new(rng.usize(3..=6), 3).with_disks(2);
+        cluster.command(Command::SetGrace(seconds(rng.u64(1..20)))).unwrap();
+        Self { follower: cluster.state.clone(), cluster, pending: Vec::new(), rezones: rng.bool(), rng }
+    }
+
+    fn step(&mut self) {
+        let Cluster { steward, now, state, reports, .. } = &mut self.cluster;
+        *now += Duration::from_millis(self.rng.u64(..1500));
+        let mut events = steward.poll(*now, state, reports);
+        events.extend(self.cluster.fill_notices().into_iter().filter(|_| self.rng.bool()));
+        events.extend(self.random_event());
+        self.pending.extend(events.into_iter().map(|event| self.cluster.propose(event)));
+
+        self.rng.shuffle(&mut self.pending);
+        let mut batch = self.pending.split_off(self.rng.usize(..=self.pending.len()));
+        let (earlier, _) = &self.cluster.log[self.rng.usize(..self.cluster.log.len())];
+        batch.extend(earlier.proposals.iter().cloned());
+
+        let before = self.cluster.state.clone();
+        let applied = self.cluster.commit(batch);
+        let (entry, _) = self.cluster.log.last().unwrap();
+        if self.rng.u8(..20) == 0 {
+            self.follower = postcard::from_bytes(&postcard::to_stdvec(&self.follower).unwrap()).unwrap();
+            assert_eq!(self.follower, before);
+        }
+        assert_eq!(self.follower.apply(entry), applied);
+        check_state(&self.cluster.state, !self.rezones);
+        check_change(&before, &self.cluster.state, entry, &applied);
+    }
+
+    fn random_event(&mut self) -> Option<Event> {
+        let name = self.rng.choice(NAMES)?;
+        let (node, zone) = (id(name), format!("z{}", self.rng.u8(1..=4)));
+        let roll = self.rng.u8(..100);
+        if roll < 2 {
+            self.cluster.wipe(name);
+        }
+        if roll < 20 {
+            return Some(Event::Arrive(Box::new(self.cluster.arrival(name, &zone))));
+        }
+        let state = &self.cluster.state;
+        let return_epoch = state.member(node)?.return_epoch;
+        Some(match roll {
+            ..32 => self.cluster.departure(name),
+            32..50 => Event::CaughtUp { node, return_epoch },
+            50..62 => Event::Rebuilt { node, return_epoch, slots: state.distrusted_slots(node).collect() },
+            62..72 => {
+                let steps = state.slots().map(|(slot, holders)| Step { slot, leaver: holders[self.rng.usize(..3)], newcomer: node });
+                let hand_over = state.moves().map(|(slot, moving)| (slot, moving.epoch)).collect();
+                Event::Rebalance(Rebalance { hand_over, call_off: Vec::new(), open: steps.collect() })
+            }
+            72..74 => Event::Retire { node },
+            74..76 => return (self.cluster.elect(), None).1,
+            _ => Event::Command(self.random_command(node, zone)?),
+        })
+    }
+
+    fn random_command(&mut self, node: NodeId, zone: String) -> Option<Command> {
+        let (state, rng) = (&self.cluster.state, &mut self.rng);
+        let (name, size) = (format!("d{}", rng.u8(1..4)), OBJECT_BYTES * rng.u64(1..20));
+        Some(match rng.u8(..11) {
+            0 => Command::CreateDisk { name, size },
+            1 => Command::RemoveDisk { disk: state.disk_named(&name).filter(|_| rng.bool())?.id, force: true },
+            2 => Command::GrowDisk { disk: state.disk_named(&name)?.id, size },
+            3 => Command::SetIntent { node, intent: rng.choice([Intent::Drain, Intent::Remove])? },
+            4 | 5 => Command::SetIntent { node, intent: Intent::Serve },
+            6 => Command::SetWeight { node, weight: rng.u32(..4) },
+            7 => self.rezones.then_some(Command::SetZone { node, zone })?,
+            8 => Command::AcceptLoss { slots: state.slots().map(|(slot, _)| slot).collect() },
+            9 => Command::BeginMaintenance { nodes: vec![node], lasts: seconds(20), grace: None },
+            _ => Command::PauseRecovery(rng.u8(..4) == 0),
+        })
+    }
+
+    /// Once the faults stop and the operator has done what status asks, the cluster must settle.
+    fn heal(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.command(Command::PauseRecovery(false)).unwrap();
+        for name in NAMES {
+            _ = cluster.command(Command::SetIntent { node: id(name), intent: Intent::Serve });
+            cluster.join(name, "z4");
+            _ = cluster.order(Event::CaughtUp { node: id(name), return_epoch: cluster.state.epoch() });
+        }
+        _ = cluster.command(Command::AcceptLoss { slots: cluster.state.lost_slots() });
+        NAMES.into_iter().for_each(|name| _ = cluster.rebuild(name));
+        cluster.settle();
+        check_state(&cluster.state, cluster.state.placement().zones() >= 3);
+    }
+}
+
+fn check_state(state: &State, in_three_zones: bool) {
+    let used: BTreeSet<_> = state.disks().flat_map(Disk::slots).collect();
+    assert!(state.slots().map(|(slot, _)| slot).eq(used), "exactly the slots of disks have rows");
+    for (id, holders) in state.slots() {
+        let slot = state.slot(id).unwrap();
+        assert_eq!(slot.all_holders().collect::<BTreeSet<_>>().len(), slot.all_holders().count());
+        assert!(slot.all_holders().all(|node| slot.tenure(node) <= Some(state.epoch())));
+        let zones = BTreeSet::from(holders.map(|node| &state.member(node).unwrap().zone));
+        assert!(!in_three_zones || zones.len() == 3);
+    }
+    for (slot, moving) in state.moves() {
+        let newcomer = state.member(moving.newcomer).unwrap();
+        assert!(newcomer.state.is_present() && newcomer.return_epoch <= moving.epoch && newcomer.reservation.is_none());
+        assert!(state.slot(slot).unwrap().is_old_holder(moving.leaver));
+    }
+    for (node, member) in state.members() {
+        assert_eq!(state.held_by(node) as usize, state.slots_of(node).count());
+        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_old_holder(node)));
+        assert!(member.state != MemberState::Away || member.absence.is_some());
+    }
+}
+
+fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied) {
+    let made_epoch = applied.epoch.is_some();
+    assert_eq!(after.epoch().0, before.epoch().0 + u64::from(made_epoch));
+    let events = || entry.proposals.iter().map(|proposal| &proposal.event);
+    let states = |state: &State| state.members().map(|(node, it)| (node, it.state, it.return_epoch)).collect::<Vec<_>>();
+    assert!(made_epoch || states(before) == states(after));
+    if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }))) {
+        return;
+    }
+    let accepts_loss = applied.epoch.as_ref().is_some_and(|record| record.cause.contains("accepted as lost"));
+    for (id, old, new) in before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap())) {
+        assert!(made_epoch || old.all_holders().eq(new.all_holders()));
+        for Holder { node, tenure } in new.holders {
+            let said = |event: &Event| matches!(event, Event::Filled { node: n, moves, .. } if *n == node && moves.contains(&(id, tenure)));
+            let filled = old.moving.is_some_and(|moving| {
+                (moving.newcomer, moving.epoch) == (node, tenure) && (moving.filled || events().any(said))
+            });
+            let kept = old.holders.contains(&Holder { node, tenure });
+            assert!(kept || filled || accepts_loss && !after.trusts(node, id), "{node} has no data of slot {id}");
+
+            let (was, is) = (before.member(node), after.member(node).unwrap());
+            let wiped = was.is_some_and(|was| was.mark.store != is.mark.store);
+            assert!(!(wiped && after.trusts(node, id)), "{node} is trusted with another store");
+            let rebuilt = |event: &Event| matches!(event, Event::Rebuilt { node: n, return_epoch, .. } if (*n, *return_epoch) == (node, was.unwrap().return_epoch));
+            assert!(!kept || before.trusts(node, id) || !after.trusts(node, id) || events().any(rebuilt));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Waves and reservations.
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+
+fn begin(names: &[&str]) -> Command {
+    let nodes = names.iter().map(|name| id(name)).collect();
+    Command::BeginMaintenance { nodes, lasts: seconds(1800), grace: Some(seconds(3600)) }
+}
+
+fn refusal(cluster: &mut Cluster, names: &[&str]) -> Unsafe {
+    let Err(Refusal::Unsafe(cause)) = cluster.command(begin(names)) else { panic!("{names:?} may stop") };
+    cause
+}
+
+#[test]
+fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
+    let mut cluster = Cluster::new(30, 5).with_disks(64);
+    let mut rebooted = 0;
+    for nodes in cluster.state.waves() {
+        let names: Vec<_> = nodes.iter().map(|&node| cluster.state.name_of(node)).collect();
+        cluster.command(Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None }).unwrap();
+        names.iter().for_each(|name| cluster.stop(name));
+        cluster.run_for(seconds(240));
+        assert_eq!(cluster.health().level, Level::Degraded);
+        for name in &names {
+            cluster.start(name);
+            cluster.catch_up(name);
+            rebooted += 1;
+        }
+        cluster.command(Command::EndMaintenance { nodes }).unwrap();
+    }
+    assert_eq!((rebooted, cluster.moves_opened()), (30, 0));
+}
+
+#[test]
+fn two_operators_cannot_both_get_a_yes() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    let applied = cluster.order_all(vec![Event::Command(begin(&["n1"])), Event::Command(begin(&["n4"]))]);
+    let reserved = Unsafe::Reserved { node: "n4".into(), peer: "n1".into() };
+    assert_eq!((&applied.outcomes[0].1, &applied.outcomes[1].1), (&Ok(()), &Err(reserved.into())));
+}
+
+#[test]
+fn a_wave_is_refused_until_the_other_copies_are_whole() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    assert!(matches!(refusal(&mut cluster, &["n1", "n4"]), Unsafe::SpansZones { .. }));
+    cluster.stop("n4");
+    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::PeerAway { .. }));
+    cluster.wipe("n4");
+    cluster.start("n4");
+    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::PeerCatchingUp { .. }));
+    cluster.catch_up("n4");
+    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::LosesQuorum { peer, .. } if peer == "n4"));
+    cluster.rebuild("n4").unwrap();
+    cluster.command(begin(&["n1", "n2", "n3"])).unwrap();
+}
+
+#[test]
+fn a_reservation_extends_grace_until_it_expires() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    cluster.command(begin(&["n1", "n2"])).unwrap();
+    cluster.stop("n1");
+    cluster.run_for(seconds(1799));
+    assert_eq!(cluster.codes(), [Code::NodesAway, Code::Maintenance]);
+    cluster.run_for(seconds(2));
+    assert_eq!((cluster.member("n1").state, cluster.member("n2").reservation), (MemberState::Out, None));
+}
+
+#[test]
+fn a_reserved_node_is_given_no_slot() {
+    let mut cluster = Cluster::new(3, 3).with_disks(4);
+    cluster.fills = false;
+    cluster.join("n4", "z4");
+    cluster.run_for(seconds(5));
+    cluster.command(begin(&["n4"])).unwrap();
+    cluster.fills = true;
+    cluster.run_for(seconds(60));
+    assert!(cluster.moves_opened() > 0 && cluster.state.held_by(id("n4")) == 0);
+}

@@ -1,0 +1,171 @@
+//! Joining, leaving, grace and trust.
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+#[test]
+fn events_that_come_together_make_one_epoch_and_notices_make_none() {
+    let mut cluster = Cluster::new(9, 3).with_disks(1);
+    assert_eq!(cluster.state.epoch(), Epoch(9));
+    let applied = cluster.order_all(["n1", "n2", "n3"].map(|name| cluster.departure(name)).into());
+    let record = applied.epoch.unwrap();
+    assert_eq!((record.epoch, record.cause.as_str()), (Epoch(10), "n1, n2 and n3 fell silent"));
+}
+
+#[test]
+fn a_node_back_within_grace_moves_nothing() {
+    let mut cluster = Cluster::new(9, 3).with_disks(8);
+    cluster.stop("n1");
+    cluster.run_for(seconds(599));
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+    cluster.start("n1");
+    cluster.run_for(seconds(3600));
+    cluster.catch_up("n1");
+    cluster.settle();
+    assert_eq!(cluster.moves_opened(), 0);
+}
+
+#[test]
+fn elections_lengthen_grace_a_little_and_never_restart_it() {
+    let mut cluster = Cluster::new(9, 3);
+    cluster.stop("n1");
+    for _ in 0..6 {
+        cluster.run_for(seconds(99));
+        cluster.elect();
+    }
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+    cluster.run_for(seconds(61));
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
+}
+
+#[test]
+fn grace_does_not_run_while_the_leader_is_frozen() {
+    let mut cluster = Cluster::new(9, 3);
+    cluster.stop("n1");
+    cluster.run_for(seconds(10));
+    cluster.now += seconds(3600);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+}
+
+#[test]
+fn only_catching_up_restarts_grace() {
+    let mut cluster = Cluster::new(9, 3);
+    for _ in 0..149 {
+        cluster.stop("n1");
+        cluster.stop("n2");
+        cluster.run_for(seconds(4));
+        cluster.start("n1");
+        cluster.start("n2");
+        cluster.catch_up("n2");
+        cluster.run_for(seconds(4));
+    }
+    cluster.stop("n1");
+    cluster.stop("n2");
+    cluster.run_for(seconds(5));
+    assert_eq!([cluster.member("n1").state, cluster.member("n2").state], [MemberState::Out, MemberState::Away]);
+}
+
+#[test]
+fn late_news_of_an_earlier_absence_changes_nothing() {
+    let mut cluster = Cluster::new(9, 3);
+    let gone = cluster.departure("n1");
+    cluster.stop("n1");
+    let expiry = Used { node: id("n1"), since: cluster.state.epoch(), used: seconds(600) };
+    cluster.start("n1");
+    cluster.catch_up("n1");
+    assert_eq!(cluster.order(gone), Err(Refusal::Stale));
+    cluster.stop("n1");
+    assert_eq!(cluster.order(Event::GraceUsed(vec![expiry])), Err(Refusal::Stale));
+}
+
+#[test]
+fn a_repeated_arrival_or_a_predecessors_is_void() {
+    let mut cluster = Cluster::new(3, 3);
+    let (predecessor, own) = (cluster.arrival("n1", ""), cluster.arrival("n1", ""));
+    cluster.arrive(own.clone()).unwrap();
+    assert_eq!(cluster.arrive(own.clone()), Err(Refusal::Stale));
+    assert_eq!(cluster.arrive(predecessor), Err(Refusal::Stale));
+    assert_eq!(cluster.member("n1").session, own.session);
+}
+
+#[test]
+fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
+    let distrusted = |change: fn(&mut Arrival)| {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        cluster.store("n1").mark.commits = 100;
+        cluster.run_for(seconds(6));
+        let mut arrival = cluster.arrival("n1", "");
+        change(&mut arrival);
+        cluster.arrive(arrival).unwrap();
+        cluster.state.distrusted_slots(id("n1")).count()
+    };
+    assert_eq!(distrusted(|_| {}), 0);
+    assert_eq!(distrusted(|it| it.found.commits = 99), 16, "behind the logged mark");
+    assert_eq!(distrusted(|it| it.heard = Some(Mark { commits: 101, ..it.found })), 16, "behind a heard mark");
+    assert_eq!(distrusted(|it| it.found.store = StoreId(9)), 16, "another store");
+    assert_eq!(distrusted(|it| it.lost = Lost::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])), 1);
+}
+
+#[test]
+fn distrust_outlives_restarts_and_ends_only_by_a_notice_of_the_latest_return() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.wipe("n1");
+    cluster.start("n1");
+    let (node, return_epoch) = (id("n1"), cluster.state.epoch());
+    cluster.start("n1");
+    cluster.catch_up("n1");
+    let late = Event::Rebuilt { node, return_epoch, slots: cluster.disk("d1").slots() };
+    assert_eq!(cluster.order(late), Err(Refusal::Stale));
+    assert_eq!(cluster.codes(), [Code::Rebuilding]);
+    cluster.rebuild("n1").unwrap();
+    assert_eq!(cluster.health().level, Level::Ok);
+}
+
+#[test]
+fn an_idle_cluster_logs_nothing_and_its_steward_sleeps() {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    cluster.run_for(seconds(10));
+    let entries = cluster.log.len();
+    cluster.run_for(seconds(3600));
+    assert_eq!(cluster.log.len(), entries);
+    cluster.now = cluster.steward.deadline();
+    cluster.run_for(seconds(0));
+    assert!(cluster.steward.deadline() - cluster.now >= seconds(5));
+}
+
+#[test]
+fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
+    let mut cluster = Cluster::new(6, 3).with_disks(8);
+    let remove = |name| Command::SetIntent { node: id(name), intent: Intent::Remove };
+    cluster.command(remove("n1")).unwrap();
+    assert_eq!(cluster.command(remove("n2")), Err(Refusal::TooFewZones { zones: 2 }));
+    assert_eq!(cluster.order(Event::Retire { node: id("n1") }), Err(Refusal::Stale));
+    cluster.settle();
+    assert_eq!((cluster.member("n1").state, cluster.state.held_by(id("n1"))), (MemberState::Out, 0));
+
+    let again = cluster.arrival("n1", "z1");
+    assert_eq!(cluster.arrive(again), Err(Refusal::Removed { name: "n1".into() }));
+    cluster.wipe("n1");
+    cluster.join("n1", "z1");
+    assert!(cluster.member("n1").is_target());
+}
+
+#[test]
+fn wait_needs_a_fresh_and_clean_report_from_every_process() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let settled = |cluster: &Cluster| cluster.health().is_settled(seconds(2));
+    assert!(settled(&cluster));
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    assert!(!settled(&cluster));
+    for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
+        let report = Report { store: None, gateway: GatewayReport { hints_owed, ..GatewayReport::default() } };
+        cluster.reports.insert(Peer::Gateway(GatewayId::of("g1")), Heard { age: seconds(age), report });
+        assert_eq!(settled(&cluster), expected);
+    }
+    cluster.store("n2").slots_behind = 3;
+    assert_eq!((cluster.health().slots.degraded, settled(&cluster)), (3, false));
+}

@@ -1,0 +1,191 @@
+//! Recovery and rebalancing (R11), and loss (R12).
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+/// Nine nodes, and open moves to a tenth that it has not filled.
+fn mid_move() -> (Cluster, SlotId, Move) {
+    let mut cluster = Cluster::new(9, 3).with_disks(4);
+    cluster.fills = false;
+    cluster.join("n10", "z1");
+    cluster.run_for(seconds(5));
+    let (slot, moving) = cluster.state.moves().next().unwrap();
+    (cluster, slot, moving)
+}
+
+fn hand_over(slot: SlotId, moving: Move) -> Event {
+    Event::Rebalance(Rebalance { hand_over: vec![(slot, moving.epoch)], ..Rebalance::default() })
+}
+
+fn open(slot: SlotId, leaver: NodeId, newcomer: NodeId) -> Event {
+    Event::Rebalance(Rebalance { open: vec![Step { slot, leaver, newcomer }], ..Rebalance::default() })
+}
+
+#[test]
+fn a_node_away_past_grace_is_replaced_and_nothing_else_moves() {
+    let mut cluster = Cluster::new(9, 3).with_disks(32);
+    let held = cluster.state.held_by(id("n1")) as usize;
+    cluster.stop("n1");
+    cluster.run_for(seconds(600));
+    assert_eq!(cluster.codes(), [Code::NodesOut, Code::Rebalancing]);
+    cluster.settle();
+    assert_eq!((cluster.moves_opened(), cluster.state.held_by(id("n1"))), (held, 0));
+}
+
+#[test]
+fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
+    let mut cluster = Cluster::new(9, 3).with_disks(400);
+    for i in 10..=15 {
+        cluster.join(&format!("n{i}"), &format!("z{}", i % 3 + 1));
+        cluster.run_for(seconds(1));
+    }
+    let stormy = cluster.state.epoch();
+    assert!(cluster.settle() <= seconds(5));
+    let moved: u32 = (10..=15).map(|i| cluster.state.held_by(id(&format!("n{i}")))).sum();
+    assert_eq!(cluster.moves_opened(), moved as usize);
+    assert!(moved > 7000 && cluster.state.epoch().0 - stormy.0 <= 16);
+}
+
+#[test]
+fn a_slot_is_handed_over_only_once_filled_and_keeps_the_newcomers_tenure() {
+    let (mut cluster, slot, moving) = mid_move();
+    assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
+    assert_eq!(cluster.order_all(cluster.fill_notices()).epoch, None);
+    let before = cluster.state.clone();
+    cluster.order(hand_over(slot, moving)).unwrap();
+    let after = cluster.state.slot(slot).unwrap();
+    assert_eq!((after.tenure(moving.newcomer), after.tenure(moving.leaver)), (Some(moving.epoch), None));
+    assert_eq!(cluster.state.slots_changed_since(&before), [slot]);
+}
+
+#[test]
+fn a_newcomer_that_leaves_or_returns_loses_its_moves_and_its_notices() {
+    for interrupt in [Cluster::stop, Cluster::start] {
+        let (mut cluster, slot, moving) = mid_move();
+        let notices = cluster.fill_notices();
+        cluster.order_all(notices.clone());
+        interrupt(&mut cluster, "n10");
+        assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
+        cluster.start("n10");
+        cluster.run_for(seconds(2));
+        cluster.order_all(notices);
+        assert!(!cluster.state.slot(slot).unwrap().moving.unwrap().filled);
+    }
+}
+
+#[test]
+fn a_move_is_called_off_when_its_target_changes() {
+    let (mut cluster, slot, moving) = mid_move();
+    cluster.order_all(cluster.fill_notices());
+    cluster.command(Command::SetIntent { node: id("n10"), intent: Intent::Drain }).unwrap();
+    cluster.order(hand_over(slot, moving)).unwrap();
+    cluster.settle();
+    assert_eq!(cluster.state.held_by(id("n10")), 0);
+}
+
+#[test]
+fn no_move_opens_that_would_lose_a_zone_or_lack_two_sources() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.join("n4", "z1");
+    cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Drain }).unwrap();
+    cluster.join("n5", "z2");
+    cluster.command(Command::SetIntent { node: id("n2"), intent: Intent::Drain }).unwrap();
+    let slot = cluster.disk("d1").slots()[0];
+    assert_eq!(cluster.order(open(slot, id("n2"), id("n4"))), Err(Refusal::Stale), "two copies in z1");
+    cluster.stop("n2");
+    assert_eq!(cluster.order(open(slot, id("n1"), id("n4"))), Err(Refusal::Stale), "the absent holder goes first");
+    cluster.wipe("n3");
+    cluster.start("n3");
+    assert_eq!(cluster.order(open(slot, id("n2"), id("n5"))), Err(Refusal::Stale), "one source");
+    cluster.rebuild("n3").unwrap();
+    assert_eq!(cluster.order(open(slot, id("n2"), id("n5"))), Ok(()));
+}
+
+#[test]
+fn slots_that_lack_a_copy_move_first() {
+    let mut cluster = Cluster::new(6, 3).with_disks(200);
+    cluster.fills = false;
+    cluster.stop("n1");
+    cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
+    cluster.join("n7", "z1");
+    cluster.run_for(seconds(5));
+    assert!(cluster.state.moves().filter(|(_, moving)| moving.newcomer == id("n7")).count() > 100);
+    assert!(cluster.state.moves().all(|(_, moving)| moving.leaver == id("n1")));
+}
+
+#[test]
+fn with_two_zones_left_slots_keep_their_holders() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.stop("n1");
+    cluster.run_for(seconds(700));
+    assert_eq!(cluster.health().slots, SlotCounts { in_use: 16, degraded: 16, ..SlotCounts::default() });
+    assert_eq!(cluster.codes(), [Code::NodesOut, Code::TooFewZones]);
+}
+
+#[test]
+fn recovery_is_held_loudly_until_the_data_fits() {
+    let mut cluster = Cluster::new(4, 4).with_disks(8);
+    for name in ["n1", "n2", "n3", "n4"] {
+        cluster.store(name).used_bytes = 750 * GIB;
+    }
+    cluster.stop("n1");
+    cluster.run_for(seconds(700));
+    assert!(cluster.moves_opened() == 0 && cluster.codes().contains(&Code::RecoveryHeld));
+    cluster.join("n5", "z1");
+    cluster.settle();
+}
+
+#[test]
+fn a_full_node_is_given_nothing_and_a_paused_recovery_opens_nothing() {
+    let mut cluster = Cluster::new(3, 3).with_disks(8);
+    cluster.join("n4", "z1");
+    cluster.store("n4").used_bytes = 901 * GIB;
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.codes(), [Code::RecoveryHeld, Code::NearFull, Code::Rebalancing]);
+    cluster.command(Command::PauseRecovery(true)).unwrap();
+    cluster.store("n4").used_bytes = 0;
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.moves_opened(), 0);
+    cluster.command(Command::PauseRecovery(false)).unwrap();
+    cluster.settle();
+}
+
+#[test]
+fn a_preview_names_what_will_move() {
+    let mut cluster = Cluster::new(9, 3).with_disks(16);
+    for name in (1..=9).map(|i| format!("n{i}")) {
+        cluster.store(&name).used_bytes = u64::from(cluster.state.held_by(id(&name))) * GIB;
+    }
+    let command = Command::SetWeight { node: id("n1"), weight: 3 };
+    let preview = Preview::of(&cluster.state, &cluster.reports, &command).unwrap();
+    cluster.command(command).unwrap();
+    assert_eq!(cluster.health().bytes_left, preview.bytes);
+    cluster.settle();
+    let copies = cluster.moves_opened() as u64;
+    assert!(copies > 0 && preview == Preview { copies, bytes: copies * GIB, fits: true });
+}
+
+#[test]
+fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
+    let mut cluster = Cluster::new(6, 3).with_disks(1);
+    let accept = Command::AcceptLoss { slots: cluster.disk("d1").slots() };
+    cluster.stop("n1");
+    cluster.stop("n3");
+    assert_eq!(cluster.health().stalled_disks, ["d1"]);
+    assert_eq!(cluster.command(accept.clone()), Err(Refusal::NothingLost), "they may still return");
+
+    cluster.run_for(seconds(3600));
+    let lost = cluster.state.lost_slots();
+    assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
+    cluster.command(accept).unwrap();
+    assert!(cluster.disk("d1").unswept && cluster.disk("d1").generation.position() == cluster.state.position());
+    assert!(cluster.state.distrusted_slots(id("n2")).eq(lost.iter().copied()));
+
+    cluster.rebuild("n2").unwrap();
+    assert!(!cluster.state.slot(lost[0]).unwrap().loss_accepted, "two sources are needed again");
+    cluster.rebuild("n4").unwrap();
+    cluster.settle();
+}

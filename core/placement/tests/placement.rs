@@ -1,0 +1,116 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_placement::{Candidate, Placement, SLOT_COUNT, objects_in, slot_of, slots_of};
+use paddock_types::{Lineage, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
+
+/// Nodes n1, n2, ..., dealt out to the zones in turn.
+fn cluster(nodes: u32, zones: u32, weight: impl Fn(u32) -> u32) -> Placement {
+    let names: Vec<_> = (0..nodes).map(|i| format!("z{}", i % zones)).collect();
+    Placement::new((0..nodes).zip(&names).map(|(i, zone)| Candidate { node: node(i), zone, weight: weight(i) }))
+}
+
+fn node(i: u32) -> NodeId {
+    NodeId::of(&format!("n{}", i + 1))
+}
+
+fn targets(placement: &Placement, step: usize) -> Vec<[NodeId; 3]> {
+    (0..SLOT_COUNT).step_by(step).map(|slot| placement.target(SlotId(slot)).unwrap()).collect()
+}
+
+fn shares(targets: &[[NodeId; 3]]) -> BTreeMap<NodeId, f64> {
+    let mut shares = BTreeMap::new();
+    for &node in targets.as_flattened() {
+        *shares.entry(node).or_insert(0.0) += 1.0 / targets.len() as f64;
+    }
+    shares
+}
+
+/// If this fails, the change would strand the data of every existing cluster.
+#[test]
+fn placement_never_changes() {
+    let slots = [0, 1, 16, 16_384].map(|index| slot_of(Lineage(1), ObjectIndex(index)).0);
+    assert_eq!(slots, [0, 0, 0, 0]);
+
+    let checksum = |placement: Placement| {
+        let nodes = targets(&placement, 1).concat();
+        nodes.iter().fold(0, |sum: u64, node| sum.wrapping_mul(31).wrapping_add(node.0.into()))
+    };
+    assert_eq!([checksum(cluster(9, 3, |_| 1)), checksum(cluster(40, 5, |i| 1 + i % 7))], [0, 0]);
+}
+
+#[test]
+fn the_three_copies_are_in_three_zones_or_there_is_no_target() {
+    let zone_of: BTreeMap<_, _> = (0..30).map(|i| (node(i), i % 4)).collect();
+    for target in targets(&cluster(30, 4, |i| 1 + i % 3), 7) {
+        assert_eq!(BTreeSet::from(target.map(|node| zone_of[&node])).len(), 3);
+    }
+    assert_eq!(cluster(30, 2, |_| 1).target(SlotId(0)), None);
+    assert_eq!(cluster(3, 3, |i| i).target(SlotId(0)), None, "a node of no weight does not make a zone");
+}
+
+#[test]
+fn the_fullest_of_600_nodes_holds_at_most_a_tenth_over_the_mean() {
+    let shares = shares(&targets(&cluster(600, 20, |_| 1), 1));
+    assert_eq!(shares.len(), 600);
+    let fullest = shares.into_values().fold(0.0, f64::max) * 200.0;
+    assert!(fullest <= 1.10, "{fullest}");
+}
+
+#[test]
+fn a_join_moves_copies_only_to_the_new_nodes_and_no_more_than_their_share() {
+    let (before, after) = (targets(&cluster(600, 20, |_| 1), 5), targets(&cluster(660, 20, |_| 1), 5));
+    let joined: BTreeSet<_> = (600..660).map(node).collect();
+    let mut moved = 0.0;
+    for (before, after) in before.iter().zip(&after) {
+        for newcomer in after.iter().filter(|node| !before.contains(node)) {
+            assert!(joined.contains(newcomer));
+            moved += 1.0;
+        }
+    }
+    let minimum = before.len() as f64 * 3.0 * 60.0 / 660.0;
+    assert!((0.97..=1.03).contains(&(moved / minimum)), "{moved} against {minimum}");
+}
+
+#[test]
+fn the_first_node_of_another_weight_disturbs_no_other() {
+    let (before, after) = (cluster(30, 5, |_| 4), cluster(31, 5, |i| if i < 30 { 4 } else { 9 }));
+    for (before, after) in targets(&before, 3).iter().zip(targets(&after, 3)) {
+        assert!(after.iter().all(|held| before.contains(held) || *held == node(30)));
+    }
+}
+
+#[test]
+fn nodes_share_their_zones_copies_by_weight() {
+    let weight = |i| [1, 2, 5][i as usize / 3];
+    let shares = shares(&targets(&cluster(9, 3, weight), 1));
+    for i in 0..9 {
+        let (share, fair) = (shares[&node(i)], f64::from(weight(i)) / 8.0);
+        assert!((share / fair - 1.0).abs() < 0.02, "{share} against {fair}");
+    }
+}
+
+#[test]
+fn a_lost_nodes_slots_are_shared_out_evenly() {
+    let before = targets(&cluster(60, 20, |_| 1), 1);
+    let after = targets(&cluster(60, 20, |i| u32::from(i != 0)), 1);
+    let mut gained: BTreeMap<_, usize> = BTreeMap::new();
+    for (before, after) in before.iter().zip(&after) {
+        after.iter().filter(|node| !before.contains(node)).for_each(|&node| *gained.entry(node).or_default() += 1);
+    }
+    let mean = gained.values().sum::<usize>() / 59;
+    assert!(gained.len() == 59 && gained.values().all(|&slots| (mean / 2..mean * 3 / 2).contains(&slots)), "{gained:?}");
+}
+
+#[test]
+fn a_disk_uses_sixteen_slots_for_each_64_gib_and_every_object_is_in_one() {
+    let lineage = Lineage(7);
+    assert_eq!([512, OBJECT_BYTES + 512, 50 << 30, 200 << 30].map(|size| slots_of(lineage, size).len()), [1, 2, 16, 64]);
+
+    let size = (64 << 30) + 5 * OBJECT_BYTES;
+    let mut objects = Vec::new();
+    for slot in slots_of(lineage, size) {
+        objects.extend(objects_in(lineage, size, slot).inspect(|&index| assert_eq!(slot_of(lineage, index), slot)));
+    }
+    objects.sort();
+    assert!(objects.into_iter().eq((0..16_389).map(ObjectIndex)));
+}
