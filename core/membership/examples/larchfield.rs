@@ -28,7 +28,11 @@ fn main() {
     println!("{} KiB encoded, {} MiB decoded", snapshot.len() >> 10, resident_mib() - before);
     assert!(decoded == cluster.state);
 
-    let wave = Command::BeginMaintenance { nodes: cluster.state.waves().remove(0), lasts: seconds(900), grace: None };
+    let wave = Command::BeginMaintenance {
+        nodes: cluster.state.waves().remove(0),
+        lasts: seconds(900),
+        grace: None,
+    };
     timed("check a wave", || cluster.command(wave).unwrap());
     timed("status, calm", || cluster.health());
     (1..=31).for_each(|i| cluster.stop(&format!("n{i}")));
@@ -61,7 +65,11 @@ fn rebalance(cluster: &mut Cluster) {
     }
     assert_eq!(cluster.health().slots.moving, 0);
     let (moves, epochs) = (cluster.moves_opened(), cluster.state.epoch().0 - epoch.0);
-    println!("60 join: {moves} moves (the minimum is {}) in {epochs} epochs and {:?}", copies * 60 / 660, end - start);
+    println!(
+        "60 join: {moves} moves (the minimum is {}) in {epochs} epochs and {:?}",
+        copies * 60 / 660,
+        end - start
+    );
     println!("longest poll {longest_poll:?}, longest apply {longest_apply:?}");
 }
 

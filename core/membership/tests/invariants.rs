@@ -91,7 +91,11 @@ impl History {
             32..50 => Event::CaughtUp { node, return_epoch },
             50..62 => Event::Rebuilt { node, return_epoch, slots: state.distrusted_slots(node).collect() },
             62..72 => {
-                let steps = state.slots().map(|(slot, holders)| Step { slot, leaver: holders[self.rng.usize(..3)], newcomer: node });
+                let steps = state.slots().map(|(slot, holders)| Step {
+                    slot,
+                    leaver: holders[self.rng.usize(..3)],
+                    newcomer: node,
+                });
                 let hand_over = state.moves().map(|(slot, moving)| (slot, moving.epoch)).collect();
                 Event::Rebalance(Rebalance { hand_over, call_off: Vec::new(), open: steps.collect() })
             }
@@ -106,7 +110,9 @@ impl History {
         let (name, size) = (format!("d{}", rng.u8(1..4)), OBJECT_BYTES * rng.u64(1..20));
         Some(match rng.u8(..11) {
             0 => Command::CreateDisk { name, size },
-            1 => Command::RemoveDisk { disk: state.disk_named(&name).filter(|_| rng.bool())?.id, force: true },
+            1 => {
+                Command::RemoveDisk { disk: state.disk_named(&name).filter(|_| rng.bool())?.id, force: true }
+            }
             2 => Command::GrowDisk { disk: state.disk_named(&name)?.id, size },
             3 => Command::SetIntent { node, intent: rng.choice([Intent::Drain, Intent::Remove])? },
             4 | 5 => Command::SetIntent { node, intent: Intent::Serve },
@@ -146,7 +152,11 @@ fn check_state(state: &State, in_three_zones: bool) {
     }
     for (slot, moving) in state.moves() {
         let newcomer = state.member(moving.newcomer).unwrap();
-        assert!(newcomer.state.is_present() && newcomer.return_epoch <= moving.epoch && newcomer.reservation.is_none());
+        assert!(
+            newcomer.state.is_present()
+                && newcomer.return_epoch <= moving.epoch
+                && newcomer.reservation.is_none()
+        );
         assert!(state.slot(slot).unwrap().is_old_holder(moving.leaver));
     }
     for (node, member) in state.members() {
@@ -160,13 +170,21 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     let made_epoch = applied.epoch.is_some();
     assert_eq!(after.epoch().0, before.epoch().0 + u64::from(made_epoch));
     let events = || entry.proposals.iter().map(|proposal| &proposal.event);
-    let states = |state: &State| state.members().map(|(node, it)| (node, it.state, it.return_epoch)).collect::<Vec<_>>();
+    let states = |state: &State| {
+        state.members().map(|(node, it)| (node, it.state, it.return_epoch)).collect::<Vec<_>>()
+    };
     assert!(made_epoch || states(before) == states(after));
+    let either: BTreeSet<_> = before.slots().chain(after.slots()).map(|(slot, _)| slot).collect();
+    let holders = |state: &State, slot| state.slot(slot).map(|slot| slot.holders);
+    let changed = either.into_iter().filter(|&slot| holders(before, slot) != holders(after, slot));
+    assert!(changed.eq(after.slots_changed_since(before)));
     if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }))) {
         return;
     }
     let accepts_loss = applied.epoch.as_ref().is_some_and(|record| record.cause.contains("accepted as lost"));
-    for (id, old, new) in before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap())) {
+    for (id, old, new) in
+        before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap()))
+    {
         assert!(made_epoch || old.all_holders().eq(new.all_holders()));
         for Holder { node, tenure } in new.holders {
             let said = |event: &Event| matches!(event, Event::Filled { node: n, moves, .. } if *n == node && moves.contains(&(id, tenure)));
@@ -174,7 +192,10 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
                 (moving.newcomer, moving.epoch) == (node, tenure) && (moving.filled || events().any(said))
             });
             let kept = old.holders.contains(&Holder { node, tenure });
-            assert!(kept || filled || accepts_loss && !after.trusts(node, id), "{node} has no data of slot {id}");
+            assert!(
+                kept || filled || accepts_loss && !after.trusts(node, id),
+                "{node} has no data of slot {id}"
+            );
 
             let (was, is) = (before.member(node), after.member(node).unwrap());
             let wiped = was.is_some_and(|was| was.mark.store != is.mark.store);

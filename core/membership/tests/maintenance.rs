@@ -21,7 +21,9 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
     let mut rebooted = 0;
     for nodes in cluster.state.waves() {
         let names: Vec<_> = nodes.iter().map(|&node| cluster.state.name_of(node)).collect();
-        cluster.command(Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None }).unwrap();
+        cluster
+            .command(Command::BeginMaintenance { nodes: nodes.clone(), lasts: seconds(900), grace: None })
+            .unwrap();
         names.iter().for_each(|name| cluster.stop(name));
         cluster.run_for(seconds(240));
         assert_eq!(cluster.health().level, Level::Degraded);

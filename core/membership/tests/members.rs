@@ -66,7 +66,10 @@ fn only_catching_up_restarts_grace() {
     cluster.stop("n1");
     cluster.stop("n2");
     cluster.run_for(seconds(5));
-    assert_eq!([cluster.member("n1").state, cluster.member("n2").state], [MemberState::Out, MemberState::Away]);
+    assert_eq!(
+        [cluster.member("n1").state, cluster.member("n2").state],
+        [MemberState::Out, MemberState::Away]
+    );
 }
 
 #[test]
@@ -105,9 +108,16 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
     };
     assert_eq!(distrusted(|_| {}), 0);
     assert_eq!(distrusted(|it| it.found.commits = 99), 16, "behind the logged mark");
-    assert_eq!(distrusted(|it| it.heard = Some(Mark { commits: 101, ..it.found })), 16, "behind a heard mark");
+    assert_eq!(
+        distrusted(|it| it.heard = Some(Mark { commits: 101, ..it.found })),
+        16,
+        "behind a heard mark"
+    );
     assert_eq!(distrusted(|it| it.found.store = StoreId(9)), 16, "another store");
-    assert_eq!(distrusted(|it| it.lost = Lost::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])), 1);
+    assert_eq!(
+        distrusted(|it| it.lost = Lost::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
+        1
+    );
 }
 
 #[test]
@@ -162,7 +172,8 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
     assert!(!settled(&cluster));
     for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
-        let report = Report { store: None, gateway: GatewayReport { hints_owed, ..GatewayReport::default() } };
+        let report =
+            Report { store: None, gateway: GatewayReport { hints_owed, ..GatewayReport::default() } };
         cluster.reports.insert(Peer::Gateway(GatewayId::of("g1")), Heard { age: seconds(age), report });
         assert_eq!(settled(&cluster), expected);
     }

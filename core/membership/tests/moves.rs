@@ -96,7 +96,11 @@ fn no_move_opens_that_would_lose_a_zone_or_lack_two_sources() {
     let slot = cluster.disk("d1").slots()[0];
     assert_eq!(cluster.order(open(slot, id("n2"), id("n4"))), Err(Refusal::Stale), "two copies in z1");
     cluster.stop("n2");
-    assert_eq!(cluster.order(open(slot, id("n1"), id("n4"))), Err(Refusal::Stale), "the absent holder goes first");
+    assert_eq!(
+        cluster.order(open(slot, id("n1"), id("n4"))),
+        Err(Refusal::Stale),
+        "the absent holder goes first"
+    );
     cluster.wipe("n3");
     cluster.start("n3");
     assert_eq!(cluster.order(open(slot, id("n2"), id("n5"))), Err(Refusal::Stale), "one source");
@@ -181,7 +185,9 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     let lost = cluster.state.lost_slots();
     assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
     cluster.command(accept).unwrap();
-    assert!(cluster.disk("d1").unswept && cluster.disk("d1").generation.position() == cluster.state.position());
+    assert!(
+        cluster.disk("d1").unswept && cluster.disk("d1").generation.position() == cluster.state.position()
+    );
     assert!(cluster.state.distrusted_slots(id("n2")).eq(lost.iter().copied()));
 
     cluster.rebuild("n2").unwrap();

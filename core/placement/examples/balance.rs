@@ -23,7 +23,8 @@ fn main() {
         }))
     };
 
-    let mut fullest: Vec<_> = (0..CLUSTERS).map(|cluster| fullest_over_mean(&place(cluster, 1), &used)).collect();
+    let mut fullest: Vec<_> =
+        (0..CLUSTERS).map(|cluster| fullest_over_mean(&place(cluster, 1), &used)).collect();
     fullest.sort_by(f64::total_cmp);
     let (best, median, worst) = (fullest[0], fullest[fullest.len() / 2], fullest[fullest.len() - 1]);
     let over = fullest.iter().filter(|&&ratio| ratio > 1.10).count();

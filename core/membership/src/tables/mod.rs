@@ -3,6 +3,7 @@
 mod disks;
 mod members;
 mod outcomes;
+mod rows;
 mod slots;
 
 pub(crate) use disks::Disks;

@@ -154,8 +154,10 @@ impl Cluster {
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.filled) {
             unfilled.entry(moving.newcomer).or_default().push((slot, moving.epoch));
         }
-        let notice = |(node, moves)| {
-            Event::Filled { node, return_epoch: self.state.member(node).unwrap().return_epoch, moves }
+        let notice = |(node, moves)| Event::Filled {
+            node,
+            return_epoch: self.state.member(node).unwrap().return_epoch,
+            moves,
         };
         unfilled.into_iter().map(notice).collect()
     }
