@@ -38,7 +38,7 @@ pub(crate) struct Context {
 pub(crate) enum Job {
     Answer(Admitted),
     Merge(Local),
-    Scrub(SlotId),
+    Scrub(ObjectId),
     Standing,
     Nobody,
 }

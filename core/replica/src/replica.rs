@@ -170,7 +170,7 @@ impl Replica {
                     self.serve(|service, parts| service.store_done(parts, &admitted, result))
                 }
                 (Job::Merge(local), Some(merge)) => merge.store_done(&mut self.cx, local, result),
-                (Job::Scrub(slot), merge) => self.scrub.store_done(&mut self.cx, merge, slot, result),
+                (Job::Scrub(object), merge) => self.scrub.store_done(&mut self.cx, merge, object, result),
                 (Job::Merge(_) | Job::Standing | Job::Nobody, _) => {}
             }
         }

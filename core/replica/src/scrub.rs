@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_store::Done;
-use paddock_types::{BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, ObjectId, SlotId, Time};
+use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time};
 
 use crate::context::{Context, Job, StoreResult, after, read_one_layer, whole_slot};
 use crate::merge::Merge;
@@ -13,10 +13,9 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 512 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Scrub {
-    /// The next blocks to read, while a pass is under way.
-    cursor: Option<(ObjectId, u16)>,
-    /// An operator is waiting for this pass.
-    urgent: bool,
+    /// The object being read, while a pass is under way, and its pages of data still to read.
+    object: Option<ObjectId>,
+    pages: Vec<BlockRange>,
     /// `None` while the store is reading for us.
     due: Option<Time>,
     pub progress: ScrubProgress,
@@ -35,17 +34,13 @@ pub struct ScrubProgress {
 
 impl Scrub {
     pub(crate) fn new(cx: &Context) -> Self {
-        Self {
-            cursor: None,
-            urgent: false,
-            due: Some(cx.now + cx.tuning.scrub_rest),
-            progress: ScrubProgress::default(),
-        }
+        let due = Some(cx.now + cx.tuning.scrub_rest);
+        Self { object: None, pages: Vec::new(), due, progress: ScrubProgress::default() }
     }
 
-    /// Starts a pass from the beginning, at the pace of a merge.
+    /// Starts a pass from the beginning, at the pace of a merge, because an operator is waiting.
     pub(crate) fn start(&mut self, now: Time) {
-        (self.cursor, self.urgent) = (None, true);
+        self.object = None;
         self.progress = ScrubProgress { running: true, ..ScrubProgress::default() };
         self.due = self.due.map(|_| now);
     }
@@ -58,45 +53,50 @@ impl Scrub {
         if self.due.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
-        if self.cursor.is_none() {
-            self.progress = ScrubProgress { running: self.urgent, ..ScrubProgress::default() };
+        let from = match (self.object, self.pages.pop()) {
+            (Some(object), Some(page)) => {
+                return cx.submit(Job::Scrub(object), read_one_layer(object, page, true));
+            }
+            (Some(object), None) => after(object),
+            (None, _) => {
+                self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
+                Some(ObjectId::default())
+            }
+        };
+        let last = *whole_slot(SlotId(u32::MAX)).end();
+        self.pages.clear();
+        self.object = from.and_then(|from| cx.store.objects(from..=last).next()).map(|(object, _)| object);
+        match self.object {
+            // Reading all of an object's versions makes the store check its table, too.
+            Some(object) => cx.submit(Job::Scrub(object), read_one_layer(object, BlockRange::OBJECT, false)),
+            None => (self.progress.running, self.due) = (false, Some(cx.now + cx.tuning.scrub_rest)),
         }
-        let (from, block) = self.cursor.unwrap_or_default();
-        let Some((object, _)) = cx.store.objects(from..=*whole_slot(SlotId(u32::MAX)).end()).next() else {
-            (self.cursor, self.urgent, self.progress.running) = (None, false, false);
-            self.due = Some(cx.now + cx.tuning.scrub_rest);
-            return;
-        };
-        let start = if object == from { block } else { 0 };
-        let range = BlockRange::new(start, OBJECT_BLOCKS.min(start + cx.tuning.page_blocks));
-        self.cursor = if range.end < OBJECT_BLOCKS {
-            Some((object, range.end))
-        } else {
-            after(object).map(|next| (next, 0))
-        };
-        cx.submit(Job::Scrub(object.slot), read_one_layer(object, range, true));
     }
 
     pub(crate) fn store_done(
         &mut self,
         cx: &mut Context,
         merge: Option<&mut Merge>,
-        slot: SlotId,
+        object: ObjectId,
         result: StoreResult,
     ) {
         let mut bytes = 0;
         if let (Ok(Done::Blocks(blocks)), Some(merge)) = (result, merge) {
             bytes = blocks.data.len() as u64;
-            self.progress.damaged_blocks += merge.mend(cx, slot, &blocks);
+            self.progress.damaged_blocks += merge.mend(cx, object.slot, &blocks);
+            if !blocks.is_complete() {
+                let with_data = blocks.iter().filter(|(_, version, _)| version.has_data());
+                self.pages =
+                    BlockRange::covering(with_data.map(|(block, ..)| block), cx.tuning.page_blocks).collect();
+            }
         }
         self.progress.scrubbed_bytes += bytes;
         cx.counters.scrubbed_bytes += bytes;
-        let (rate, least) = match self.urgent {
-            true => (cx.background_bytes_per_second(), 0),
-            false => {
-                let in_time = cx.store.used_bytes() / cx.tuning.scrub_period.as_secs().max(1);
-                (in_time.max(SLOWEST_BYTES_PER_SECOND), u64::from(cx.tuning.page_blocks) * BLOCK_BYTES as u64)
-            }
+        let (rate, least) = if self.progress.running {
+            (cx.background_bytes_per_second(), 0)
+        } else {
+            let in_time = cx.store.used_bytes() / cx.tuning.scrub_period.as_secs().max(1);
+            (in_time.max(SLOWEST_BYTES_PER_SECOND), u64::from(cx.tuning.page_blocks) * BLOCK_BYTES as u64)
         };
         self.due = Some(cx.now + Duration::from_micros(bytes.max(least) * 1_000_000 / rate));
     }

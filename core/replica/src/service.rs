@@ -181,8 +181,12 @@ fn admit(Parts { cx, standing, merge }: &mut Parts, caller: Caller, request: &Re
         Ask::Write { fence, index, blocks, for_read } => {
             let disk = check_generation(&cx.view, *fence)?;
             check_writer(&cx.view, disk, caller.peer)?;
-            if blocks.highest_stamp().generation > fence.generation || index.offset() >= disk.size {
+            if blocks.highest_stamp().generation > fence.generation {
                 return Err(INVALID);
+            }
+            if index.offset() >= disk.size {
+                // A disk can grow without an epoch.
+                return Err(if request.position > cx.view.position() { Halt::Behind } else { INVALID });
             }
             let object = ObjectId { slot: disk.slot_of(*index), layer: disk.top, index: *index };
             let op = Op::Write { object, blocks: blocks.clone(), may_use_reserve: *for_read };
