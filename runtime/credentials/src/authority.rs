@@ -35,7 +35,7 @@ pub struct Fingerprint(pub [u8; 32]);
 
 impl Authority {
     pub fn generate() -> Result<Self, CredentialError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let mut params = params_for(&format!("Paddock cluster {:x}", Serial::now().0), AUTHORITY_LIFETIME);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
@@ -119,6 +119,11 @@ impl fmt::Display for Fingerprint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
     }
+}
+
+/// The library's default curve is P-384, whose handshakes take ten times as long.
+pub(crate) fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params_for(common_name: &str, lifetime: Duration) -> CertificateParams {

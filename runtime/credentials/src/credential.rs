@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
+use crate::authority::new_key;
 use crate::{CredentialError, Fingerprint, Identity, secret, tls};
 
 /// All that a process needs to prove who it is, and to recognise the rest of its cluster.
@@ -78,7 +79,7 @@ impl fmt::Debug for Credential {
 
 impl Application {
     pub fn new() -> Result<Self, CredentialError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(new_key()?))
     }
 
     pub fn public_key(&self) -> Vec<u8> {
