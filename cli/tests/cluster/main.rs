@@ -1,4 +1,5 @@
 //! Stories about real clusters: real processes, sockets and files, under real NBD clients.
 
+mod faults;
 mod lifecycle;
 mod rig;

@@ -40,7 +40,15 @@ impl Rig {
     }
 
     pub(crate) fn with(options: &Options) -> Self {
-        let scratch = Scratch::new();
+        Self::inside(Scratch::new(), options)
+    }
+
+    /// On the disk that holds the build, where syncs take time.
+    pub(crate) fn on_disk(options: &Options) -> Self {
+        Self::inside(Scratch::under(env!("CARGO_TARGET_TMPDIR").as_ref()), options)
+    }
+
+    fn inside(scratch: Scratch, options: &Options) -> Self {
         let cluster = Cluster::launch(scratch.path(), PADDOCK, options, Lifetime::Handle).unwrap();
         let rig = Self { cluster, _scratch: scratch };
         rig.await_service().unwrap();
@@ -210,10 +218,6 @@ static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 impl Scratch {
     pub(crate) fn new() -> Self {
-        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-        let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *RUNNING.1.wait_while(running, |running| *running >= limit).unwrap() += 1;
-
         // Memory spares the machine's disk thousands of syncs. TMPDIR says otherwise.
         let memory_has_room =
             rustix::fs::statvfs("/dev/shm").is_ok_and(|fs| fs.f_bavail * fs.f_frsize > 8 << 30);
@@ -222,6 +226,13 @@ impl Scratch {
         } else {
             env::temp_dir()
         };
+        Self::under(&parent)
+    }
+
+    fn under(parent: &Path) -> Self {
+        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
+        let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *RUNNING.1.wait_while(running, |running| *running >= limit).unwrap() += 1;
         Self(TempDir::with_prefix_in("paddock-test-", parent).unwrap())
     }
 

@@ -1,0 +1,108 @@
+//! Packets vanish. These need root and nftables.
+
+use paddock_dev::Partition;
+use paddock_load::{Client, Uri, nbd};
+
+use super::{DISKS, NEW, OLD, crowded};
+use crate::rig::{self, MOVED_BYTES, PATIENCE, Rig, keeps_writing};
+
+#[test]
+fn a_zone_that_is_cut_off_is_missed_by_no_guest_and_moves_nothing() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+
+    // One of the three has the leader.
+    for zone in ["z1", "z2", "z3"] {
+        keeps_writing(&load);
+        let partition = rig.cut_off(&rig.zone(zone));
+        rig.until_status("the zone is Away", |status| status.nodes.away == 3);
+        keeps_writing(&load);
+        drop(partition);
+        rig.settle();
+    }
+
+    load.stop().assert_clean();
+    assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn a_zone_that_hears_but_is_not_heard_is_reported_gone_and_returns() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    keeps_writing(&load);
+
+    let zone = rig.zone("z1");
+    let partition = Partition::one_way(&rig.addresses(&zone), &rig.addresses(&rig.all_but(&zone))).unwrap();
+    rig.until_status("the zone is Away", |status| status.nodes.away == 3);
+    keeps_writing(&load);
+    drop(partition);
+
+    rig.settle();
+    load.stop().assert_clean();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn a_zone_that_only_the_gateway_cannot_reach_serves_nothing_that_it_missed() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    let gateway = [rig.process("g1").address];
+
+    // No node is ever Away, so none catches up before the next zone's turn makes it part of every quorum.
+    for zone in ["z1", "z2", "z3", "z1"] {
+        let _partition = Partition::between(&gateway, &rig.addresses(&rig.zone(zone))).unwrap();
+        keeps_writing(&load);
+        keeps_writing(&load);
+    }
+
+    load.stop().assert_clean();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn the_minority_side_of_a_partition_acknowledges_nothing() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let zone = rig.zone("z2");
+    rig.run("disk create probe 4M");
+    let mut probe = Client::open(&Uri::unix(rig.process(&zone[0]).socket, "probe"), PATIENCE).unwrap();
+    probe.write(0, &OLD).unwrap();
+    let load = disks.start(&crowded()).unwrap();
+
+    let partition = rig.cut_off(&zone);
+    probe.patience = 3 * rig::options().lease;
+    assert!(matches!(probe.write(0, &NEW), Err(nbd::Error::Late(_))));
+    assert_eq!(rig.status().nodes.away, 3);
+    keeps_writing(&load);
+    drop(partition);
+
+    probe.patience = PATIENCE;
+    probe.wait().unwrap();
+    assert_eq!(probe.read(0, 4096).unwrap(), NEW);
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_cluster_split_three_ways_agrees_on_one_history_afterwards() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    keeps_writing(&load);
+
+    // The gateway still reaches everyone, but no side has a majority of the seats.
+    let [z1, z2, z3] = ["z1", "z2", "z3"].map(|zone| rig.addresses(&rig.zone(zone)));
+    let partitions = [(&z1, &z2), (&z2, &z3), (&z3, &z1)].map(|(a, b)| Partition::between(a, b).unwrap());
+    rig::until("the leases have run out", || load.report().longest_stall > rig::options().lease);
+    drop(partitions);
+
+    rig.settle();
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    rig.assert_one_history();
+    disks.read_back().unwrap().assert_clean();
+}

@@ -1,0 +1,55 @@
+//! A busy machine is not a dead one (R2).
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::thread;
+use std::time::Instant;
+
+use paddock_load::{Pace, Workload};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::{DISKS, crowded};
+use crate::rig::{self, Rig};
+
+const CORES: usize = 2;
+const SPINNERS: usize = 4 * CORES;
+
+#[test]
+fn with_cores_and_disk_saturated_for_ten_leases_no_node_is_reported_gone() {
+    confine_to_few_cores();
+    let rig = Rig::on_disk(&rig::options());
+    let mut disks = rig.filled_disks(2 * DISKS);
+    rig.settle();
+    let epoch = rig.status().epoch;
+
+    let duration = 10 * rig::options().lease;
+    let load = disks.start(&Workload { pace: Pace::Peak, duration, ..crowded() }).unwrap();
+    let end = Instant::now() + duration;
+    thread::scope(|scope| {
+        for _ in 0..SPINNERS {
+            scope.spawn(|| while Instant::now() < end {});
+        }
+        scope.spawn(|| keep_disk_busy(&rig.dir().join("ballast"), end));
+    });
+
+    load.finish().assert_clean();
+    rig.settle();
+    assert_eq!(rig.status().epoch, epoch, "{}", rig.run("epochs --node n1"));
+    disks.read_back().unwrap().assert_clean();
+}
+
+/// This thread, and all that it starts. Other tests keep the rest of the machine.
+fn confine_to_few_cores() {
+    let (allowed, mut few) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(CORES).for_each(|core| few.set(core));
+    sched_setaffinity(None, &few).unwrap();
+}
+
+fn keep_disk_busy(path: &Path, end: Instant) {
+    let (file, ballast) = (File::create(path).unwrap(), vec![0x5a; 64 << 20]);
+    while Instant::now() < end {
+        file.write_all_at(&ballast, 0).unwrap();
+        file.sync_data().unwrap();
+    }
+}

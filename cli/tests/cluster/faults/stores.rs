@@ -1,0 +1,248 @@
+//! Nodes' disks are replaced, rolled back, damaged and filled.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use paddock_dev::Options;
+use paddock_load::nbd::{self, Errno};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use rustix::fs::{SeekFrom, seek};
+
+use super::{DISKS, NEW, OLD, crowded};
+use crate::rig::{self, MOVED_BYTES, PATIENCE, Rig, keeps_writing, succeed, until};
+
+const REPAIR_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="repair"}"#;
+
+#[test]
+fn a_wiped_founder_is_rebuilt_and_founds_no_second_cluster() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    keeps_writing(&load);
+
+    rig.wipe(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.settle();
+    assert!(rig.metric("n1", REPAIR_BYTES) > 0);
+    assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
+    rig.assert_one_history();
+
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn a_wiped_node_does_not_vouch_for_what_it_forgot() {
+    a_holder_forgets_a_write(|rig, node| rig.wipe(&[node]).unwrap());
+}
+
+#[test]
+fn a_node_given_an_old_copy_of_its_folder_does_not_vouch_for_what_it_forgot() {
+    a_holder_forgets_a_write(Rig::restore);
+}
+
+/// Two holders have a write. One forgets it and the other is frozen, so that the two that
+/// answer agree on the old value. The read must wait.
+fn a_holder_forgets_a_write(forget: fn(&Rig, &str)) {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    rig.run("disk create probe 4M");
+    let mut probe = rig.client("probe");
+    probe.write(0, &OLD).unwrap();
+    let [forgetful, frozen, absent] = rig.holders("probe", 0).try_into().unwrap();
+    let load = disks.start(&crowded()).unwrap();
+    rig.back_up(&forgetful);
+
+    rig.kill(&[&absent]).unwrap();
+    probe.write(0, &NEW).unwrap();
+    keeps_writing(&load);
+    rig.pause(&[&frozen]).unwrap();
+    forget(&rig, &forgetful);
+    rig.start(&[&forgetful, &absent]).unwrap();
+
+    probe.patience = 4 * rig::options().lease;
+    let answer = probe.read(0, 4096).map(|data| data[0]);
+    assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
+    rig.resume(&[&frozen]).unwrap();
+    probe.patience = PATIENCE;
+    assert_eq!(probe.wait().unwrap(), NEW);
+
+    rig.settle();
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    rig.assert_one_history();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn an_old_copy_of_a_folder_is_noticed_even_when_everything_restarts_with_it() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    rig.back_up("n1");
+
+    // These writes are on two copies only, and n1's is about to be rolled back.
+    rig.kill(&rig.zone("z3")).unwrap();
+    keeps_writing(&load);
+    rig.kill(&rig.nodes()).unwrap();
+    rig.restore("n1");
+    rig.start(&rig.nodes()).unwrap();
+
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    rig.settle();
+    rig.assert_one_history();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
+fn scrub_finds_flipped_bytes_and_repairs_them() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let data = rig.write_noise("probe");
+    let load = disks.start(&crowded()).unwrap();
+    let holders = rig.holders("probe", 0);
+    let blocks: Vec<&[u8]> = data.chunks(4096).collect();
+
+    // Block 7 is left with one good copy.
+    rig.damage(&holders[0], &[blocks[0], blocks[7]]);
+    rig.damage(&holders[1], &[blocks[7], blocks[100]]);
+    let scrub: serde_json::Value = rig.json("scrub");
+    assert!(scrub["damaged_blocks"].as_u64() > Some(0), "{scrub}");
+
+    // Nothing has read the probe, so only the scrub can have brought these back.
+    for holder in &holders {
+        let is_whole =
+            || [0, 7, 100].iter().all(|&block| !find(&rig.store(holder), blocks[block]).is_empty());
+        until("the store has the right bytes again", is_whole);
+    }
+    load.stop().assert_clean();
+    rig.kill(&holders[2..]).unwrap();
+    assert!(rig.client("probe").read(0, 1 << 20).unwrap() == data);
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn damaged_bytes_are_never_returned_as_data() {
+    let rig = Rig::new();
+    let data = rig.write_noise("probe");
+    let blocks: Vec<&[u8]> = data.chunks(4096).collect();
+    // Each of the first three blocks keeps one good copy, each on another holder. The fourth keeps none.
+    for (spared, holder) in rig.holders("probe", 0).iter().enumerate() {
+        let victims: Vec<_> = (0..4).filter(|&block| block != spared).map(|block| blocks[block]).collect();
+        rig.damage(holder, &victims);
+    }
+
+    let mut probe = rig.client("probe");
+    assert!(probe.read(0, 3 * 4096).unwrap() == data[..3 * 4096]);
+    let answer = probe.read(3 * 4096, 4096).map(|_| "data");
+    assert!(matches!(answer, Err(nbd::Error::Failed(Errno::IO))), "{answer:?}");
+    probe.write(3 * 4096, &NEW).unwrap();
+    assert_eq!(probe.read(3 * 4096, 4096).unwrap(), NEW);
+}
+
+#[test]
+fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_removed() {
+    const CAPACITY: u64 = 128 << 20;
+
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: CAPACITY, ..rig::options() });
+    let mut disks = rig.filled_disks(1);
+    let load = disks.start(&crowded()).unwrap();
+    rig.run("disk create glutton 1G");
+    let mut glutton = rig.client("glutton");
+    let mebibyte = |number: u64| vec![number.to_le_bytes()[0] | 1; 1 << 20];
+
+    let refusal = |number| Some((number, glutton.write(number << 20, &mebibyte(number)).err()?));
+    let (fitted, error) = (0..=CAPACITY >> 20).find_map(refusal).expect("more than the capacity was stored");
+    assert!(matches!(error, nbd::Error::Failed(Errno::NO_SPACE)), "{error}");
+    assert!(
+        fitted > 0
+            && (0..fitted).all(|number| glutton.read(number << 20, 1 << 20).unwrap() == mebibyte(number))
+    );
+    // The other guest may have been refused too, but never deceived.
+    let report = load.stop();
+    assert!(report.violations.is_empty(), "{report}");
+    assert!(report.first_errors.iter().all(|failure| failure.cause.contains("No space left")), "{report}");
+    disks.read_back().unwrap().assert_clean();
+
+    rig.run("disk remove glutton --force --yes");
+    rig.run("disk create heir 4M");
+    let mut heir = rig.client("heir");
+    until("there is room again", || heir.write(0, &NEW).is_ok());
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+impl Rig {
+    fn folder(&self, node: &str) -> PathBuf {
+        self.manifest().unwrap().node(node).unwrap().data.clone()
+    }
+
+    fn store(&self, node: &str) -> File {
+        File::options().read(true).write(true).open(self.folder(node).join("store")).unwrap()
+    }
+
+    fn back_up(&self, node: &str) {
+        self.stop(&[node]).unwrap();
+        succeed(
+            Command::new("cp")
+                .args(["--archive", "--sparse=always"])
+                .args([self.folder(node), backup(self.dir())]),
+        );
+        self.start(&[node]).unwrap();
+        self.settle();
+    }
+
+    fn restore(&self, node: &str) {
+        self.kill(&[node]).unwrap();
+        fs::remove_dir_all(self.folder(node)).unwrap();
+        fs::rename(backup(self.dir()), self.folder(node)).unwrap();
+    }
+
+    /// Creates a disk with 1 MiB that occurs nowhere else, and waits until all three holders have it.
+    fn write_noise(&self, disk: &str) -> Vec<u8> {
+        let mut data = vec![0; 1 << 20];
+        SmallRng::seed_from_u64(1).fill_bytes(&mut data);
+        self.run(&format!("disk create {disk} 4M"));
+        self.client(disk).write(0, &data).unwrap();
+        for holder in self.holders(disk, 0) {
+            until("the holder has the data", || {
+                !find(&self.store(&holder), &data[data.len() - 4096..]).is_empty()
+            });
+        }
+        data
+    }
+
+    /// Flips a byte wherever the node keeps one of these blocks. It is stopped meanwhile, so no cache hides it.
+    fn damage(&self, node: &str, blocks: &[&[u8]]) {
+        self.stop(&[node]).unwrap();
+        let store = self.store(node);
+        for block in blocks {
+            let places = find(&store, block);
+            assert!(!places.is_empty(), "{node} does not have the block");
+            places.iter().for_each(|place| store.write_all_at(&[!block[1000]], place + 1000).unwrap());
+        }
+        self.start(&[node]).unwrap();
+        self.settle();
+    }
+}
+
+fn backup(dir: &Path) -> PathBuf {
+    dir.join("backup")
+}
+
+/// The offsets at which a sparse file has this block, on a sector's boundary.
+fn find(file: &File, block: &[u8]) -> Vec<u64> {
+    let (mut places, mut end) = (Vec::new(), 0);
+    while let Ok(start) = seek(file, SeekFrom::Data(end)) {
+        end = seek(file, SeekFrom::Hole(start)).unwrap();
+        let mut bytes = vec![0; (end - start).try_into().unwrap()];
+        file.read_exact_at(&mut bytes, start).unwrap();
+        let found = (0..bytes.len()).step_by(512).filter(|&at| bytes[at..].starts_with(block));
+        places.extend(found.map(|at| start + at as u64));
+    }
+    places
+}
