@@ -1,6 +1,7 @@
 //! Measures the state, the steward and `status` at 600 nodes and 40,000 disks.
 //!
 //! `cargo run --release -p paddock-membership --example larchfield`
+#![allow(clippy::disallowed_methods, reason = "a measurement needs a clock")]
 
 #[path = "../tests/cluster/mod.rs"]
 mod cluster;

@@ -3,8 +3,8 @@
 //! Every process applies the same entries and so holds the same [`State`]. This crate does not know
 //! how entries get their order, nor how blocks are read, written or stored.
 
-mod chain;
 mod apply;
+mod chain;
 mod command;
 mod disk;
 mod epoch;

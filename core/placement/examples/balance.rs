@@ -1,6 +1,7 @@
 //! Measures how evenly, and how fast, 600 nodes in 20 zones share the slots.
 //!
 //! `cargo run --release -p paddock-placement --example balance`
+#![allow(clippy::disallowed_methods, reason = "a measurement needs a clock")]
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;

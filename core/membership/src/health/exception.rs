@@ -53,7 +53,7 @@ macro_rules! codes {
 codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
-    NodesOut = "NODES_OUT", Degraded, "nothing, unless recovery is held: their copies are being made anew";
+    NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
