@@ -29,7 +29,8 @@ impl<'a> Space<'a> {
                 all_heard &= !member.is_target();
                 continue;
             };
-            if member.state.is_present() {
+            // A node that is rebuilding has less than its slots hold.
+            if member.state.is_present() && state.distrusted_slots(node).next().is_none() {
                 used += u128::from(store.used_bytes);
                 copies += u128::from(state.held_by(node));
             }

@@ -180,3 +180,12 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     cluster.store("n2").slots_behind = 3;
     assert_eq!((cluster.health().slots.degraded, settled(&cluster)), (3, false));
 }
+
+#[test]
+fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
+    let cluster = Cluster::new(100, 3);
+    let mut view = View::new(State::genesis(Settings::default()));
+    cluster.log.iter().for_each(|(entry, _)| _ = view.apply(entry.clone().into()));
+    assert!(view.entries_after(Position(97)).iter().map(|entry| entry.position.0).eq(98..=100));
+    assert!(view.entries_after(Position(1)).is_empty());
+}

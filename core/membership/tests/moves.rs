@@ -195,3 +195,17 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     cluster.rebuild("n4").unwrap();
     cluster.settle();
 }
+
+#[test]
+fn a_rebuild_shows_the_bytes_left_and_when_it_will_end() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.store("n2").used_bytes = 16 * GIB;
+    cluster.store("n3").used_bytes = 16 * GIB;
+    cluster.wipe("n1");
+    cluster.start("n1");
+    let earlier = cluster.health();
+    cluster.store("n1").merged_bytes = GIB;
+    let health = cluster.health();
+    assert_eq!(health.bytes_left, 16 * GIB);
+    assert_eq!(health.rates_since(&earlier, seconds(2)).eta, Some(seconds(32)));
+}
