@@ -2,6 +2,7 @@
 
 use plotters::coord::Shift;
 use plotters::prelude::*;
+use plotters::style::text_anchor::{HPos, Pos, VPos};
 
 use crate::trace::{Sample, Trace};
 
@@ -65,11 +66,15 @@ impl Panel<'_> {
             let corners = [(from.seconds, BOTTOM_MS), (to.seconds, top_ms)];
             chart.draw_series([Rectangle::new(corners, BLACK.mix(0.06).filled())])?;
         }
-        for (mark, row) in marks.iter().zip([0, 0, 12].into_iter().cycle()) {
+        // Each label has a row of its own, and leans towards the middle.
+        for (mark, row) in marks.iter().zip(0..) {
             let line = [(mark.seconds, BOTTOM_MS), (mark.seconds, top_ms)];
+            let (side, gap) = if mark.seconds < end / 2.0 { (HPos::Left, 3) } else { (HPos::Right, -3) };
+            let style = TextStyle::from((FONT, 12)).pos(Pos::new(side, VPos::Top));
             chart.draw_series([PathElement::new(line, BLACK.mix(0.4))])?;
-            chart
-                .draw_series([EmptyElement::at(line[1]) + Text::new(mark.label, (3, row + 2), (FONT, 12))])?;
+            chart.draw_series([
+                EmptyElement::at(line[1]) + Text::new(mark.label, (gap, 2 + 11 * row), style)
+            ])?;
         }
 
         for ((name, trace), colour) in self.traces.iter().zip(COLOURS.iter().cycle()) {
@@ -77,8 +82,8 @@ impl Panel<'_> {
             let lines =
                 [("slowest", slowest, colour.mix(1.0)), ("median", |sample| sample.p50_ms, colour.mix(0.4))];
             for (what, value, style) in lines {
-                let answered = trace.samples.iter().filter(|sample| sample.operations > 0);
-                let points = answered.map(|sample| (sample.seconds, value(sample).max(BOTTOM_MS)));
+                let known = trace.samples.iter().filter(|sample| value(sample) > 0.0);
+                let points = known.map(|sample| (sample.seconds, value(sample).max(BOTTOM_MS)));
                 chart
                     .draw_series(LineSeries::new(points, style))?
                     .label(format!("{name}, {what}"))

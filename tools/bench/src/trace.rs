@@ -37,6 +37,7 @@ pub(crate) struct Sample {
     pub(crate) seconds: f64,
     pub(crate) operations: u64,
     pub(crate) p50_ms: f64,
+    /// Counts the operations that are still waiting too.
     pub(crate) max_ms: f64,
 }
 
@@ -110,7 +111,7 @@ fn sample(title: &str, load: &Load<'_>, start: Instant, ended: Receiver<()>) -> 
             seconds: seconds_since(start),
             operations: latencies.count(),
             p50_ms: milliseconds(latencies.latency(0.5)),
-            max_ms: milliseconds(latencies.latency(1.0)),
+            max_ms: milliseconds(latencies.longest),
         };
         let (report, rate) = (load.report(), sample.operations as f64 / SAMPLE_EVERY.as_secs_f64());
         spinner.set_message(format!(

@@ -317,6 +317,7 @@ impl Ledger {
 
     fn waited(&mut self, wait: Duration, tally: &mut Tally) {
         tally.report.longest_stall = tally.report.longest_stall.max(wait);
+        tally.latencies.longest = tally.latencies.longest.max(wait);
         if wait >= STALL && !std::mem::replace(&mut self.stalled, true) {
             tally.report.stalled_disks += 1;
         }

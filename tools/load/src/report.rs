@@ -126,13 +126,15 @@ pub struct Latencies {
     answer: Histogram<u64>,
     /// Until the generator got round to the operation: its own share of the above.
     lag: Histogram<u64>,
+    /// Exact, and counts the operations that are still waiting too.
+    pub longest: Duration,
 }
 
 impl Default for Latencies {
     fn default() -> Self {
         const HOUR_MICROS: u64 = 3_600_000_000;
         let histogram = || Histogram::new_with_max(HOUR_MICROS, 2).expect("valid bounds");
-        Self { answer: histogram(), lag: histogram() }
+        Self { answer: histogram(), lag: histogram(), longest: Duration::ZERO }
     }
 }
 
@@ -153,6 +155,7 @@ impl Latencies {
     pub fn add(&mut self, other: &Self) {
         self.answer += &other.answer;
         self.lag += &other.lag;
+        self.longest = self.longest.max(other.longest);
     }
 
     pub(crate) fn record(&mut self, latency: Duration) {

@@ -152,7 +152,7 @@ impl Scenario {
         };
         let no_absence = |()| Vec::new();
 
-        stage.mark("begins");
+        stage.mark("fault begins");
         let written = match self {
             Self::Calm => Vec::new(),
             Self::Stop | Self::Scatter | Self::Idle => absence(Action::Stop, Action::Start)?,
@@ -182,7 +182,7 @@ impl Scenario {
             Self::Lose => paddock().lose(&members[0]).map(no_absence)?,
             Self::Join => paddock().add(plan.joiners).map(no_absence)?,
         };
-        stage.mark("ends");
+        stage.mark("fault ends");
         Ok(written)
     }
 }
