@@ -1,0 +1,225 @@
+//! What a seat does with proposals. The leader makes entries of them, and adds what nobody else
+//! proposes: who is gone, who has the seats, and the steward's plans. Any other seat passes them on.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use paddock_membership::{Departure, Event, Proposal, ProposalId, Reports, State, Steward};
+use paddock_types::{NodeId, Time};
+
+use crate::Tuning;
+use crate::codec::{budget, size_of};
+use crate::message::Request;
+use crate::order::Order;
+use crate::output::Outbox;
+use crate::proposer::Ids;
+use crate::pulse::{Roll, Stay};
+use crate::seats::Seating;
+
+/// Events that make an epoch wait this long for others of the same cause, such as a zone that stops.
+const GATHER: Duration = Duration::from_millis(5);
+/// Without a leader, proposals are kept this long. Their proposers retry anyway.
+const KEEP: Duration = Duration::from_secs(2);
+const REVIEW_GAP: Duration = Duration::from_millis(20);
+const MOST_QUEUED: usize = 16_384;
+
+pub(crate) struct Chair {
+    me: NodeId,
+    tuning: Tuning,
+    queue: VecDeque<(Time, Proposal)>,
+    /// Those in the queue or in the entry in flight.
+    known: BTreeSet<ProposalId>,
+    last_epoch_at: Option<Time>,
+    office: Option<Office>,
+    wake_at: Time,
+}
+
+/// What lasts only while this seat leads.
+struct Office {
+    term: u64,
+    steward: Steward,
+    reports: Reports,
+    /// The state or the roll has changed since the steward, and the seats, were last looked at.
+    steward_due: bool,
+    review_due: bool,
+    review_not_before: Time,
+    reported_gone: BTreeSet<Stay>,
+}
+
+/// What the chair works with.
+pub(crate) struct Table<'a> {
+    pub(crate) state: &'a State,
+    pub(crate) roll: &'a Roll,
+    pub(crate) order: &'a mut Order,
+    pub(crate) ids: &'a mut Ids,
+}
+
+impl Chair {
+    pub(crate) fn new(me: NodeId, tuning: Tuning) -> Self {
+        let (queue, known) = Default::default();
+        Self { me, tuning, queue, known, last_epoch_at: None, office: None, wake_at: Time::NEVER }
+    }
+
+    pub(crate) fn submit(&mut self, now: Time, proposal: Proposal) {
+        if self.queue.len() < MOST_QUEUED && self.known.insert(proposal.id) {
+            self.queue.push_back((now, proposal));
+        }
+    }
+
+    pub(crate) fn ordered(&mut self, id: ProposalId) {
+        self.known.remove(&id);
+    }
+
+    pub(crate) fn installed(&mut self, now: Time, new_epoch: bool, new_seats: bool) {
+        if new_epoch {
+            self.last_epoch_at = Some(now);
+        }
+        if let Some(office) = &mut self.office {
+            (office.steward_due, office.review_due) = (true, true);
+            if new_epoch || new_seats {
+                office.review_not_before = now;
+            }
+        }
+    }
+
+    pub(crate) fn roll_changed(&mut self, now: Time, roll: &Roll) {
+        if let Some(office) = &mut self.office {
+            office.reports = roll.reports(now);
+            (office.steward_due, office.review_due) = (true, true);
+        }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, table: &mut Table, outbox: &mut Outbox) {
+        self.wake_at = Time::NEVER;
+        let term = table.order.leads().then(|| table.order.ballot().term);
+        if self.office.as_ref().map(|office| office.term) != term {
+            self.office = term.map(|term| Office::new(term, &self.tuning, table.roll.reports(now)));
+            self.known = self.queue.iter().map(|(_, proposal)| proposal.id).collect();
+        }
+        if table.order.can_append() {
+            self.preside(now, table);
+        } else if !table.order.leads() {
+            self.pass_on(now, table.order.leader(now), outbox);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.wake_at
+    }
+
+    fn pass_on(&mut self, now: Time, leader: Option<NodeId>, outbox: &mut Outbox) {
+        if let Some(leader) = leader {
+            while !self.queue.is_empty() {
+                outbox.tell(leader, Request::Propose(self.take(|_| true)));
+            }
+            self.known.clear();
+        }
+        while let Some((_, proposal)) = self.queue.front().filter(|(at, _)| now - *at > KEEP) {
+            self.known.remove(&proposal.id);
+            self.queue.pop_front();
+        }
+    }
+
+    fn preside(&mut self, now: Time, table: &mut Table) {
+        let office = self.office.as_mut().expect("this seat leads");
+        let seat_change = office.review_seats(now, self.me, table);
+        let events = office.initiatives(now, table);
+        self.wake_at = office.deadline();
+        if !table.order.can_append() {
+            return;
+        }
+        for event in events {
+            let proposal = Proposal { id: table.ids.draw(), event };
+            self.known.insert(proposal.id);
+            self.queue.push_back((now, proposal));
+        }
+        let dues = self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event));
+        let epoch_due = dues.min().unwrap_or(Time::NEVER);
+        let mut proposals = self.take(|event| now >= epoch_due || !makes_epoch(event));
+        proposals.extend(seat_change.map(|event| Proposal { id: table.ids.draw(), event }));
+        if proposals.is_empty() {
+            self.wake_at = self.wake_at.min(epoch_due);
+        } else {
+            table.order.append(proposals);
+            self.wake_at = Time::NEVER;
+        }
+    }
+
+    /// When an event that came at `at` may make its epoch; `None` if it makes none.
+    fn epoch_due(&self, at: Time, event: &Event) -> Option<Time> {
+        let joins = matches!(event, Event::Arrive(arrival) if arrival.follows.is_none());
+        let gap = if joins { self.tuning.join_gap } else { self.tuning.epoch_gap };
+        makes_epoch(event).then(|| (at + GATHER).max(self.last_epoch_at.map_or(Time::ZERO, |last| last + gap)))
+    }
+
+    /// Takes one batch of the proposals that are `ready`, in order.
+    fn take(&mut self, ready: impl Fn(&Event) -> bool) -> Vec<Proposal> {
+        let mut fits = budget(self.tuning.batch_bytes);
+        let (batch, rest): (VecDeque<_>, _) =
+            self.queue.drain(..).partition(|(_, proposal)| ready(&proposal.event) && fits(size_of(proposal)));
+        self.queue = rest;
+        batch.into_iter().map(|(_, proposal)| proposal).collect()
+    }
+}
+
+/// The events that come in crowds and make epochs. An operator's rare commands need no pacing.
+fn makes_epoch(event: &Event) -> bool {
+    matches!(
+        event,
+        Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Rebalance(_) | Event::Retire { .. }
+    )
+}
+
+impl Office {
+    fn new(term: u64, tuning: &Tuning, reports: Reports) -> Self {
+        Self {
+            term,
+            steward: Steward::new(tuning.steward),
+            reports,
+            steward_due: true,
+            review_due: true,
+            review_not_before: Time::ZERO,
+            reported_gone: BTreeSet::new(),
+        }
+    }
+
+    fn deadline(&self) -> Time {
+        self.steward.deadline().min(if self.review_due { self.review_not_before } else { Time::NEVER })
+    }
+
+    /// Hands over the lead if this seat should not keep it. Otherwise yields the next change of seats.
+    fn review_seats(&mut self, now: Time, me: NodeId, table: &mut Table) -> Option<Event> {
+        if !self.review_due || now < self.review_not_before {
+            return None;
+        }
+        let Table { state, roll, order, .. } = table;
+        let seating = Seating::plan(state, |node| roll.fitness(node));
+        // Which seats take part changes without notice, so a plan that is held up is looked at again.
+        (self.review_due, self.review_not_before) = (!seating.is_reached(state), now + REVIEW_GAP);
+        if !seating.is_staying(me)
+            && let Some(successor) = state.seats().find(|&seat| seating.is_staying(seat) && order.hears(now, seat))
+        {
+            self.review_due = true;
+            order.hand_over(successor);
+            return None;
+        }
+        seating.next_step(state, me, |seat| order.hears(now, seat))
+    }
+
+    fn initiatives(&mut self, now: Time, table: &Table) -> Vec<Event> {
+        if !table.order.can_append() {
+            return Vec::new();
+        }
+        let mut events = Vec::new();
+        if std::mem::take(&mut self.steward_due) || now >= self.steward.deadline() {
+            events = self.steward.poll(now, table.state, &self.reports);
+        }
+        self.reported_gone.retain(|stay| stay.lasts(table.state));
+        for stay in table.roll.gone(now).filter(|stay| stay.lasts(table.state)) {
+            if self.reported_gone.insert(stay) {
+                events.push(stay.end(Departure::Gone, table.roll.mark(stay.peer())));
+            }
+        }
+        events
+    }
+}

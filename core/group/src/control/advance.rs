@@ -1,0 +1,155 @@
+//! What follows from the inputs so far, and from the passing of time.
+
+use std::mem;
+
+use paddock_membership::{Event, Outcome, ProposalId};
+use paddock_types::{Peer, Position, Time};
+
+use super::Control;
+use crate::chair::Table;
+use crate::feed::Shelf;
+use crate::follower::Needs;
+use crate::keeper::Wish;
+use crate::message::{Request, Statement};
+use crate::order::Tip;
+use crate::proposer::Batch;
+use crate::pulse::Standing;
+use crate::seats::Seating;
+use crate::{Notice, Output};
+
+impl Control {
+    pub(super) fn advance(&mut self, now: Time) {
+        self.order.tick(now);
+        self.install(now);
+        if let Some(seat) = &mut self.seat {
+            seat.restart.poll(now, self.ledger.state(), &mut self.order, &mut self.outbox);
+        }
+        self.follow(now);
+        self.speak_up(now);
+        if let Some(seat) = &mut self.seat {
+            let mut table = Table { state: self.ledger.state(), roll: &self.roll, order: &mut self.order, ids: &mut self.ids };
+            seat.chair.poll(now, &mut table, &mut self.outbox);
+        }
+        self.send_raft_messages();
+        let whole = self.seat.as_ref().is_some_and(|seat| seat.restart.is_whole());
+        let wish = Wish { whole, at_once: self.presence.is_leaving() };
+        self.keeper.poll(now, &mut self.order, &self.ledger, wish, &mut self.outbox);
+        self.order.trim();
+        self.feed.poll(now, Shelf { log: self.order.log(), head: self.position() }, &mut self.outbox);
+        self.censuses.poll(now, self.ledger.state(), &mut self.outbox);
+        self.notify_pulse();
+        self.consider_exit(now);
+    }
+
+    /// Installs what is committed. Others are told first, since this process may be paused at any moment,
+    /// and I/O stalls while it alone has an epoch.
+    pub(super) fn install(&mut self, now: Time) {
+        self.send_raft_messages();
+        if self.order.committed() == self.announced {
+            return;
+        }
+        let before = self.ledger.state().clone();
+        let mut outcomes = Vec::new();
+        while self.position() < self.order.committed() {
+            let position = self.position().next();
+            let entry = self.order.log().get(position).expect("entries are kept until installed").clone();
+            outcomes.extend(self.ledger.apply(entry).into_iter().map(|(id, outcome)| (id, position, outcome)));
+            self.order.installed(now, self.ledger.state());
+        }
+        let state = self.ledger.state();
+        let (new_epoch, new_seats) = (state.epoch() != before.epoch(), !state.seats().eq(before.seats()));
+        self.seat.iter_mut().for_each(|seat| seat.chair.installed(now, new_epoch, new_seats));
+        self.announced = state.position();
+        let shelf = Shelf { log: self.order.log(), head: self.announced };
+        self.feed.push(now, shelf, new_epoch || new_seats, &mut self.outbox);
+        self.outbox.push(Output::Install(self.ledger.view().clone()));
+        self.presence.installed(state, &mut self.outbox);
+        for (id, position, outcome) in outcomes {
+            self.ordered(now, id, position, outcome);
+        }
+    }
+
+    fn ordered(&mut self, now: Time, id: ProposalId, position: Position, outcome: Outcome) {
+        let mut is_barrier = false;
+        if let Some(seat) = &mut self.seat {
+            seat.chair.ordered(id);
+            is_barrier = seat.barrier == Some(id);
+            if self.ids.drew(id) && !self.order.is_cleared() {
+                self.order.clear(now, 0, Tip::default());
+            }
+        }
+        if self.proposer.ordered(id) && !self.presence.ordered(id, &outcome) && !is_barrier {
+            self.outbox.push(Output::Ordered { id, position, outcome });
+        }
+    }
+
+    fn send_raft_messages(&mut self) {
+        for (to, message) in self.order.take_outgoing() {
+            if message.awaits_disk() {
+                self.keeper.hold(to, Statement::Raft(message));
+            } else {
+                self.outbox.tell(to, Statement::Raft(message));
+            }
+        }
+    }
+
+    fn follow(&mut self, now: Time) {
+        let leader = self.order.leader(now).filter(|_| self.order.votes());
+        let needs = Needs { feed: leader.is_none(), lease_until: self.grant.until };
+        let new_source = self.follower.poll(now, self.ledger.state(), needs, &mut self.outbox);
+        if mem::replace(&mut self.leader, leader) != leader || new_source {
+            self.proposer.hurry();
+        }
+    }
+
+    /// Sends this process's own proposals.
+    fn speak_up(&mut self, now: Time) {
+        if self.ledger.is_blank() {
+            return;
+        }
+        if let Some(event) = self.presence.wish(now, self.ledger.state(), self.grant) {
+            let id = self.propose(now, event);
+            self.presence.proposed(id);
+        }
+        if self.order.has_seat() && !self.order.is_cleared() && self.seat.as_ref().is_some_and(|seat| seat.barrier.is_none()) {
+            let id = self.propose(now, Event::Barrier);
+            self.seat.iter_mut().for_each(|seat| seat.barrier = Some(id));
+        }
+        for Batch { proposals, attempt } in self.proposer.poll(now) {
+            let through_own_seat = self.order.leads() || (self.order.votes() && attempt.is_multiple_of(2));
+            // A voting seat takes every other turn itself, and must still get round all the others.
+            let nth = if self.order.votes() { attempt / 2 } else { attempt };
+            match self.follower.seat(self.ledger.state(), nth).filter(|_| !through_own_seat) {
+                Some(seat) => self.outbox.send(Peer::Node(seat), Request::Propose(proposals)),
+                None => self.take_proposals(now, self.config.peer(), proposals),
+            }
+        }
+    }
+
+    fn notify_pulse(&mut self) {
+        let standing = Standing {
+            cleared: self.order.is_cleared(),
+            leaving: self.presence.is_leaving(),
+            mark: self.order.has_seat().then(|| self.keeper.durable()),
+        };
+        let current = (self.position(), standing);
+        if !self.ledger.is_blank() && self.noticed.replace(current) != Some(current) {
+            self.outbox.push(Output::Pulse(Notice { view: self.ledger.view().clone(), standing }));
+        }
+    }
+
+    fn consider_exit(&mut self, now: Time) {
+        let (state, order, roll) = (self.ledger.state(), &self.order, &self.roll);
+        // A seat stays until it is replaced, if it can be, and until others who are leaving have left.
+        let has_duties = || {
+            let Some(me) = self.me.filter(|_| order.votes()) else { return false };
+            let seating = Seating::plan(state, |node| roll.fitness(node));
+            let has_successor = state.seats().any(|seat| seating.is_staying(seat) && order.hears(now, seat));
+            let lead_is_open = order.leader(now).is_none_or(|leader| leader == me && has_successor);
+            !seating.wants(me) || lead_is_open || roll.has_leavers(state)
+        };
+        if let Some(exit) = self.presence.exit(now, state, has_duties, self.keeper.is_idle()) {
+            self.outbox.push(Output::Exit(exit));
+        }
+    }
+}

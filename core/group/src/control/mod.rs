@@ -1,0 +1,216 @@
+//! Joins this layer's small machines into the one that a driver sees. This file holds what the
+//! process itself can ask; `receive` holds what peers can say, and `advance` what follows from either.
+
+mod advance;
+mod receive;
+
+use std::sync::Arc;
+
+use paddock_membership::{Entry, EpochRecord, Event, Lost, Proposal, ProposalId, View};
+use paddock_types::{Mark, NodeId, Peer, Position, Time};
+
+use crate::census::Censuses;
+use crate::chair::Chair;
+use crate::feed::Feed;
+use crate::file::{self, Recovered};
+use crate::follower::Follower;
+use crate::keeper::Keeper;
+use crate::ledger::Ledger;
+use crate::message::{Request, Statement};
+use crate::order::Order;
+use crate::output::Outbox;
+use crate::presence::Presence;
+use crate::proposer::{Ids, Proposer};
+use crate::pulse::{Grant, Roll, Standing, Tidings};
+use crate::restart::Restart;
+use crate::{Config, FormatError, News, Output};
+
+/// Follows the order and proposes events; on a seat, it takes part in ordering them too.
+///
+/// It installs every entry, in order and with no gap (R1), or else a snapshot that stands for them.
+pub struct Control {
+    config: Config,
+    me: Option<NodeId>,
+    ledger: Ledger,
+    order: Order,
+    keeper: Keeper,
+    follower: Follower,
+    feed: Feed,
+    proposer: Proposer,
+    ids: Ids,
+    presence: Presence,
+    censuses: Censuses,
+    /// `None` on a gateway, which never has a seat.
+    seat: Option<Seat>,
+    /// The latest news from the pulse.
+    grant: Grant,
+    roll: Arc<Roll>,
+    /// What the driver and the pulse have been told.
+    announced: Position,
+    noticed: Option<(Position, Standing)>,
+    leader: Option<NodeId>,
+    outbox: Outbox,
+}
+
+struct Seat {
+    restart: Restart,
+    chair: Chair,
+    /// Proposed only to be seen ordered, which clears a restarted seat (R3).
+    barrier: Option<ProposalId>,
+}
+
+impl Control {
+    /// `file` is the whole of the node's file: empty if there is none, and on a gateway.
+    /// A torn or damaged file is no error: it counts as an old disk.
+    pub fn new(config: Config, file: &[u8], now: Time) -> Result<Self, FormatError> {
+        let Recovered { snapshot, log, last, appended_bytes } = file::recover(file)?;
+        let mut ledger = Ledger::new(snapshot, config.tuning.history_epochs);
+        for entry in log.slice(log.base(), last.committed, usize::MAX) {
+            ledger.apply(entry.clone());
+        }
+        let order = Order::new(&config, log, last.ballot, ledger.state());
+        let alone = config.contacts.is_empty() && ledger.state().members().nth(1).is_none();
+        let seat = config.node().map(|me| Seat {
+            restart: Restart::new(me, config.session, order.mark(), last.whole, alone, now),
+            chair: Chair::new(me, config.tuning),
+            barrier: None,
+        });
+        Ok(Self {
+            me: config.node(),
+            keeper: Keeper::new(&config, &order, last.whole, appended_bytes),
+            follower: Follower::new(&config, now),
+            feed: Feed::new(config.tuning.batch_bytes),
+            proposer: Proposer::new(config.tuning.batch_bytes),
+            ids: Ids::new(config.session),
+            presence: Presence::new(config.clone()),
+            censuses: Censuses::default(),
+            seat,
+            grant: Grant::default(),
+            roll: Arc::default(),
+            announced: Position(0),
+            noticed: None,
+            leader: None,
+            outbox: Outbox::default(),
+            config,
+            ledger,
+            order,
+        })
+    }
+
+    /// A link failed or a dial was refused. This only saves time.
+    pub fn disconnected(&mut self, now: Time, peer: Peer) {
+        if let Peer::Node(node) = peer {
+            self.order.disconnected(now, node);
+            self.follower.disconnected(now, node);
+        }
+    }
+
+    /// The outstanding [`Write`](crate::Write) is durable.
+    pub fn persisted(&mut self, now: Time) {
+        self.keeper.persisted(&mut self.order, &mut self.outbox);
+        self.install(now);
+    }
+
+    pub fn news(&mut self, now: Time, News(tidings): News) {
+        match tidings {
+            Tidings::Grant(grant) => self.grant = grant,
+            Tidings::Ahead { seat, position } => self.behind(now, position, Some(seat)),
+            Tidings::Roll(roll) => {
+                self.seat.iter_mut().for_each(|seat| seat.chair.roll_changed(now, &roll));
+                self.roll = roll;
+            }
+        }
+    }
+
+    /// Retries until [`Output::Ordered`]. Proposals that are open together may be ordered either way round.
+    pub fn propose(&mut self, now: Time, event: Event) -> ProposalId {
+        let id = self.ids.draw();
+        self.propose_as(now, id, event);
+        id
+    }
+
+    /// Like `propose`. A command whose id was ordered lately changes nothing, and has the same outcome.
+    pub fn propose_as(&mut self, _: Time, id: ProposalId, event: Event) {
+        assert!(event.is_allowed_from(self.config.peer()), "no seat would accept {event:?}");
+        self.proposer.propose(Proposal { id, event });
+    }
+
+    /// Joins or returns (R10), as soon as a majority of seats have said which mark they heard last.
+    pub fn request_return(&mut self, _: Time, found: Mark, lost: Lost) {
+        self.presence.request_return(self.ledger.state(), found, lost);
+    }
+
+    /// Entries that a node's refusal brought. Never pass on what a gateway sent.
+    pub fn offer(&mut self, now: Time, entries: &[Arc<Entry>]) {
+        self.learn(now, entries);
+        if let Some(last) = entries.last() {
+            self.behind(now, last.position, None);
+        }
+    }
+
+    /// Somebody claims to have installed `position`: fetch it at once, first from `hint`.
+    pub fn behind(&mut self, now: Time, position: Position, hint: Option<NodeId>) {
+        self.follower.behind(now, self.position(), position, hint);
+    }
+
+    /// Leaves, and hands over what it can. Keep driving both machines until [`Output::Exit`], a second at most.
+    pub fn goodbye(&mut self, now: Time, mark: Option<Mark>) {
+        self.presence.goodbye(now, mark);
+    }
+
+    /// Works on any process. [`Output::Census`] follows within a second, with or without a quorum.
+    pub fn request_census(&mut self, now: Time) {
+        self.censuses.begin(now);
+        self.tell_seats(now, &Request::Census { asked: now }.into());
+    }
+
+    /// The operator's word that the disks of the waiting seats are not old (R3). Any node will pass it on.
+    pub fn vouch(&mut self, now: Time) {
+        self.tell_seats(now, &Statement::Vouch.into());
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<Output> {
+        self.outbox.pop().or_else(|| {
+            self.advance(now);
+            self.outbox.pop()
+        })
+    }
+
+    pub fn deadline(&self) -> Time {
+        let seat = self.seat.iter().flat_map(|seat| [seat.restart.deadline(), seat.chair.deadline()]);
+        let deadlines = [
+            self.order.deadline(),
+            self.keeper.deadline(),
+            self.follower.deadline(),
+            self.feed.deadline(),
+            self.proposer.deadline(),
+            self.presence.deadline(),
+            self.censuses.deadline(),
+        ];
+        seat.chain(deadlines).fold(Time::NEVER, Time::min)
+    }
+
+    /// `None` until a process without a file has heard from the cluster.
+    pub fn view(&self) -> Option<&Arc<View>> {
+        (!self.ledger.is_blank()).then(|| self.ledger.view())
+    }
+
+    /// This process's own record of the latest epochs, consecutive.
+    pub fn epochs(&self) -> Vec<EpochRecord> {
+        self.ledger.history().cloned().collect()
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<&str> {
+        let Peer::Node(node) = peer else { return None };
+        self.ledger.state().member(node).map(|member| member.address.as_str())
+    }
+
+    /// The seat that leads, as far as this one knows. `None` on any process without a seat.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    fn position(&self) -> Position {
+        self.ledger.state().position()
+    }
+}

@@ -1,0 +1,131 @@
+//! What peers can say.
+
+use std::sync::Arc;
+
+use paddock_membership::{Entry, Proposal};
+use paddock_types::{NodeId, Peer, Time};
+
+use super::Control;
+use crate::Message;
+use crate::census::Count;
+use crate::codec::{MAX_MESSAGE_BYTES, size_of};
+use crate::feed::Shelf;
+use crate::ledger::{Ledger, Snapshot};
+use crate::message::{Body, Request, Statement};
+
+impl Control {
+    /// `from` is whom the link has authenticated.
+    pub fn receive(&mut self, now: Time, from: Peer, message: Message) {
+        // A contact may be this node itself.
+        if from != self.config.peer() {
+            self.heed(now, from, message);
+        }
+    }
+
+    pub(super) fn tell_seats(&mut self, now: Time, message: &Message) {
+        for seat in self.ledger.view().clone().seats() {
+            if Some(seat) == self.me {
+                self.heed(now, Peer::Node(seat), message.clone());
+            } else {
+                self.outbox.tell(seat, message.clone());
+            }
+        }
+    }
+
+    fn heed(&mut self, now: Time, from: Peer, Message(body): Message) {
+        match (body, from, self.me) {
+            (Body::Request(request), _, Some(me)) => self.serve(now, me, from, request),
+            (Body::Statement(statement), Peer::Node(node), _) => self.believe(now, node, statement),
+            _ => {}
+        }
+    }
+
+    fn serve(&mut self, now: Time, me: NodeId, from: Peer, request: Request) {
+        match request {
+            Request::Fetch { after, follow } => {
+                let shelf = Shelf { log: self.order.log(), head: self.position() };
+                self.feed.fetch(now, from, after, follow, shelf, &mut self.outbox);
+                // So news spreads both ways, which finds a wiped node whose contacts are all gone.
+                if let Peer::Node(node) = from {
+                    self.behind(now, after, Some(node));
+                }
+            }
+            Request::Piece { position, offset } => {
+                let piece = self.feed.piece(now, position, offset, &self.ledger, self.order.log());
+                self.outbox.send(from, Statement::Piece(piece));
+            }
+            Request::Propose(proposals) => self.take_proposals(now, from, proposals),
+            Request::Census { asked } => {
+                let count = Count::take(now, me, self.ledger.state(), &self.order, &self.roll);
+                if from == Peer::Node(me) {
+                    self.censuses.add(me, asked, &count);
+                } else {
+                    self.outbox.send(from, Statement::Census { asked, count });
+                }
+            }
+        }
+    }
+
+    pub(super) fn take_proposals(&mut self, now: Time, from: Peer, proposals: Vec<Proposal>) {
+        let Some(seat) = self.seat.as_mut().filter(|_| self.order.has_seat()) else { return };
+        self.feed.proposed(now, from);
+        // An entry that no message can carry would stop the cluster.
+        let fits = |proposal: &Proposal| size_of(proposal) < MAX_MESSAGE_BYTES * 3 / 4;
+        for proposal in proposals.into_iter().filter(|each| each.event.is_allowed_from(from) && fits(each)) {
+            seat.chair.submit(now, proposal);
+        }
+    }
+
+    fn believe(&mut self, now: Time, from: NodeId, statement: Statement) {
+        match statement {
+            Statement::Entries { entries, head } => {
+                let before = self.position();
+                self.learn(now, &entries);
+                self.follower.answered(now, from, head, (before, self.position()));
+            }
+            Statement::Compacted { head } => self.follower.compacted(now, from, head, self.position()),
+            Statement::Piece(piece) => {
+                if let Some(snapshot) = self.follower.piece(now, from, &piece) {
+                    self.skip_to(now, snapshot);
+                }
+            }
+            Statement::Raft(message) => {
+                self.order.step(now, from, &message);
+                self.install(now);
+                self.behind(now, message.committed(), Some(from));
+            }
+            Statement::Inquiry(inquiry) => {
+                if let Some(seat) = &self.seat {
+                    let testimony = seat.restart.testify(now, inquiry, &mut self.order, self.roll.sighting(from));
+                    self.keeper.hold(from, Statement::Testimony(testimony));
+                }
+                self.behind(now, inquiry.position, Some(from));
+            }
+            Statement::Testimony(testimony) => {
+                self.seat.iter_mut().for_each(|seat| seat.restart.hear(now, from, testimony));
+                self.behind(now, testimony.position, Some(from));
+            }
+            Statement::Vouch => self.seat.iter_mut().for_each(|seat| seat.restart.vouch(now)),
+            Statement::Census { asked, count } => {
+                self.censuses.add(from, asked, &count);
+                self.behind(now, count.position, Some(from));
+            }
+        }
+    }
+
+    pub(super) fn learn(&mut self, now: Time, entries: &[Arc<Entry>]) {
+        // The first entry of all is in no log: the settings come with it, so it needs a snapshot.
+        if !self.ledger.is_blank() {
+            entries.iter().for_each(|entry| self.order.learn(entry));
+            self.install(now);
+        }
+    }
+
+    fn skip_to(&mut self, now: Time, snapshot: Snapshot) {
+        if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state) {
+            self.ledger = Ledger::new(snapshot, self.config.tuning.history_epochs);
+            self.keeper.start_over();
+        }
+        self.install(now);
+    }
+}

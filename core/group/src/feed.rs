@@ -1,0 +1,137 @@
+//! Serves committed entries and snapshots to whoever asks, and pushes new entries to its followers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use paddock_types::{Peer, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Ledger;
+use crate::message::Statement;
+use crate::order::Log;
+use crate::output::Outbox;
+
+/// A follower is forgotten unless it asks again within this time, and an unused snapshot likewise.
+pub(crate) const FOLLOW_FOR: Duration = Duration::from_secs(5);
+/// After a push, entries that make no epoch wait this long for each follower. Otherwise creating disks
+/// one by one would wake every process in the cluster for each.
+const REST_PER_FOLLOWER: Duration = Duration::from_micros(300);
+const EAGER_FOR: Duration = Duration::from_secs(1);
+
+pub(crate) struct Feed {
+    batch_bytes: usize,
+    followers: BTreeMap<Peer, Following>,
+    rest_until: Time,
+    /// Some follower lacks installed entries.
+    owes: bool,
+    snapshot: Option<Encoded>,
+}
+
+struct Following {
+    sent: Position,
+    until: Time,
+    /// It waits for a proposal, so it is sent each entry at once.
+    eager_until: Time,
+}
+
+struct Encoded {
+    position: Position,
+    bytes: Bytes,
+    until: Time,
+}
+
+/// Part of an encoded snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) position: Position,
+    pub(crate) offset: usize,
+    pub(crate) bytes: Bytes,
+    pub(crate) is_last: bool,
+}
+
+/// The committed part of the log.
+#[derive(Clone, Copy)]
+pub(crate) struct Shelf<'a> {
+    pub(crate) log: &'a Log,
+    pub(crate) head: Position,
+}
+
+impl Shelf<'_> {
+    /// Returns how far the receiver will have come.
+    fn send(self, to: Peer, after: Position, batch_bytes: usize, outbox: &mut Outbox) -> Position {
+        let Self { log, head } = self;
+        if after < log.base() {
+            outbox.send(to, Statement::Compacted { head });
+            return head;
+        }
+        let entries: Vec<_> = log.slice(after.min(head), head, batch_bytes).cloned().collect();
+        outbox.send(to, Statement::Entries { entries, head });
+        // If that was not all, the receiver sees it and asks for the rest at its own pace.
+        head.max(after)
+    }
+}
+
+impl Feed {
+    pub(crate) fn new(batch_bytes: usize) -> Self {
+        Self { batch_bytes, followers: BTreeMap::new(), rest_until: Time::ZERO, owes: false, snapshot: None }
+    }
+
+    pub(crate) fn fetch(&mut self, now: Time, from: Peer, after: Position, follow: bool, shelf: Shelf, outbox: &mut Outbox) {
+        let sent = shelf.send(from, after, self.batch_bytes, outbox);
+        if follow {
+            let eager_until = self.followers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
+            self.followers.insert(from, Following { sent, until: now + FOLLOW_FOR, eager_until });
+        }
+    }
+
+    pub(crate) fn proposed(&mut self, now: Time, proposer: Peer) {
+        if let Some(following) = self.followers.get_mut(&proposer) {
+            following.eager_until = now + EAGER_FOR;
+        }
+    }
+
+    /// I/O stalls while some nodes have an epoch and others do not, so an `urgent` push never waits.
+    pub(crate) fn push(&mut self, now: Time, shelf: Shelf, urgent: bool, outbox: &mut Outbox) {
+        self.followers.retain(|_, following| now < following.until);
+        let to_all = urgent || now >= self.rest_until;
+        self.owes = false;
+        for (&peer, following) in self.followers.iter_mut().filter(|(_, following)| following.sent < shelf.head) {
+            if to_all || now < following.eager_until {
+                following.sent = shelf.send(peer, following.sent, self.batch_bytes, outbox);
+            } else {
+                self.owes = true;
+            }
+        }
+        if to_all {
+            self.rest_until = now + REST_PER_FOLLOWER * u32::try_from(self.followers.len()).unwrap_or(u32::MAX);
+        }
+    }
+
+    pub(crate) fn piece(&mut self, now: Time, position: Position, offset: usize, ledger: &Ledger, log: &Log) -> Piece {
+        let continues = |encoded: &Encoded| offset > 0 && encoded.position == position;
+        let useful = |encoded: &Encoded| continues(encoded) || encoded.position >= log.base();
+        let mut encoded = self.snapshot.take().filter(useful).unwrap_or_else(|| Encoded {
+            position: ledger.state().position(),
+            bytes: postcard::to_stdvec(&ledger.snapshot()).expect("writing to memory cannot fail").into(),
+            until: now,
+        });
+        encoded.until = now + FOLLOW_FOR;
+        let offset = if continues(&encoded) { offset.min(encoded.bytes.len()) } else { 0 };
+        let end = encoded.bytes.len().min(offset + self.batch_bytes);
+        let (bytes, is_last) = (encoded.bytes.slice(offset..end), end == encoded.bytes.len());
+        Piece { position: self.snapshot.insert(encoded).position, offset, bytes, is_last }
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, shelf: Shelf, outbox: &mut Outbox) {
+        self.snapshot.take_if(|encoded| now >= encoded.until);
+        if self.owes && now >= self.rest_until {
+            self.push(now, shelf, false, outbox);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        let push = if self.owes { self.rest_until } else { Time::NEVER };
+        self.snapshot.as_ref().map_or(push, |encoded| encoded.until.min(push))
+    }
+}

@@ -1,0 +1,66 @@
+//! Fetches a position that somebody is known to have, from one node after another, while I/O waits.
+
+use std::time::Duration;
+
+use paddock_types::{NodeId, Position, Time};
+
+use crate::message::Request;
+use crate::output::Outbox;
+
+const PATIENCE: Duration = Duration::from_millis(3);
+/// For a long backlog, where asking twice costs more than waiting.
+const BULK_PATIENCE: Duration = Duration::from_millis(50);
+const BULK_ENTRIES: u64 = 32;
+const LONGEST_PATIENCE: Duration = Duration::from_millis(200);
+/// Enough to have asked the hint and every seat.
+const QUICK_ATTEMPTS: usize = 8;
+/// The position may be a gateway's invention.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// A chase this young is left to run its course.
+const YOUNG: Duration = Duration::from_millis(50);
+
+pub(super) struct Chase {
+    wanted: Position,
+    hint: Option<NodeId>,
+    began: Time,
+    attempts: usize,
+    patience: Duration,
+    due: Time,
+}
+
+impl Chase {
+    pub(super) fn new(now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) -> Self {
+        let patience = if wanted.0 - installed.0 > BULK_ENTRIES { BULK_PATIENCE } else { PATIENCE };
+        Self { wanted, hint, began: now, attempts: 0, patience, due: now }
+    }
+
+    pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
+        wanted <= self.wanted && now - self.began < YOUNG
+    }
+
+    pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {
+        installed >= self.wanted || now - self.began > GIVE_UP_AFTER
+    }
+
+    /// Returns whether the first node that was asked has just turned out to be late.
+    pub(super) fn poll(&mut self, now: Time, installed: Position, seat: impl Fn(usize) -> Option<NodeId>, outbox: &mut Outbox) -> bool {
+        if now < self.due {
+            return false;
+        }
+        // The source comes last: if it were well, it would have pushed the entries.
+        let hint = self.hint.filter(|_| self.attempts.is_multiple_of(QUICK_ATTEMPTS));
+        if let Some(node) = hint.or_else(|| seat(self.attempts + 1)) {
+            outbox.tell(node, Request::Fetch { after: installed, follow: false });
+        }
+        self.attempts += 1;
+        if self.attempts >= QUICK_ATTEMPTS {
+            self.patience = LONGEST_PATIENCE.min(self.patience * 2);
+        }
+        self.due = now + self.patience;
+        self.attempts == 2
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        self.due
+    }
+}

@@ -1,0 +1,63 @@
+//! What control asks of its driver.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use paddock_membership::{Outcome, ProposalId, Refusal, View};
+use paddock_types::{Epoch, NodeId, Peer, Position};
+
+use crate::{Census, Message, Notice, Write};
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Put this on the wire before acting on a later `Install` or `Exit`.
+    Send { to: Peer, message: Message },
+    /// Send to whichever node listens at one of [`Config::contacts`](crate::Config::contacts).
+    Contact { address: String, message: Message },
+    /// Carry this out on another thread, then call [`Control::persisted`](crate::Control::persisted).
+    /// Only one is ever outstanding.
+    Persist(Write),
+    /// Hand this to the replica and the gateways. The first one comes from the file, if there was one.
+    Install(Arc<View>),
+    /// A proposal has its place in the order. Follows the `Install` that contains it.
+    Ordered { id: ProposalId, position: Position, outcome: Outcome },
+    /// Answers [`Control::request_return`](crate::Control::request_return). Follows the `Install` that
+    /// contains the epoch.
+    Returned(Epoch),
+    /// Answers [`Control::request_census`](crate::Control::request_census).
+    Census(Arc<Census>),
+    /// Pass this to [`Pulse::notice`](crate::Pulse::notice).
+    Pulse(Notice),
+    /// The process should exit.
+    Exit(Exit),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Exit {
+    #[error("said goodbye")]
+    Goodbye,
+    /// The node was removed, or may not join.
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox(VecDeque<Output>);
+
+impl Outbox {
+    pub(crate) fn push(&mut self, output: Output) {
+        self.0.push_back(output);
+    }
+
+    pub(crate) fn send(&mut self, to: Peer, message: impl Into<Message>) {
+        self.push(Output::Send { to, message: message.into() });
+    }
+
+    pub(crate) fn tell(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.send(Peer::Node(to), message);
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Output> {
+        self.0.pop_front()
+    }
+}

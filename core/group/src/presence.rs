@@ -1,0 +1,151 @@
+//! A process's own comings and goings: a node's join or return (R10), a gateway's hello, and goodbye.
+
+use std::time::Duration;
+
+use paddock_membership::{Arrival, Departure, Event, Lost, Outcome, ProposalId, Refusal, State};
+use paddock_types::{Epoch, GatewayId, Mark, NodeId, Peer, Time};
+
+use crate::output::Outbox;
+use crate::pulse::{Grant, Stay};
+use crate::{Config, Exit, Output, Role};
+
+/// The rest of the cluster may be stopping too, so that no goodbye can be ordered.
+const GOODBYE_WITHIN: Duration = Duration::from_millis(700);
+/// What is then left for the last write.
+const EXIT_WITHIN: Duration = Duration::from_secs(1);
+
+pub(crate) struct Presence {
+    config: Config,
+    returning: Option<Returning>,
+    /// A gateway says hello at each start, even if its predecessor is not yet reported gone.
+    said_hello: bool,
+    /// The one proposal that is on its way.
+    open: Option<ProposalId>,
+    goodbye: Option<Goodbye>,
+    refusal: Option<Refusal>,
+    exited: bool,
+}
+
+struct Returning {
+    found: Mark,
+    lost: Lost,
+    /// This process's latest return epoch when the return was asked for.
+    after: Option<Epoch>,
+}
+
+struct Goodbye {
+    began: Time,
+    mark: Option<Mark>,
+    /// Only the disk is still waited for.
+    given_up: bool,
+}
+
+impl Presence {
+    pub(crate) fn new(config: Config) -> Self {
+        Self { config, returning: None, said_hello: false, open: None, goodbye: None, refusal: None, exited: false }
+    }
+
+    pub(crate) fn request_return(&mut self, state: &State, found: Mark, lost: Lost) {
+        self.returning = Some(Returning { found, lost, after: self.return_epoch(state) });
+    }
+
+    pub(crate) fn goodbye(&mut self, now: Time, mark: Option<Mark>) {
+        self.goodbye.get_or_insert(Goodbye { began: now, mark, given_up: false });
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.goodbye.is_some()
+    }
+
+    /// What to propose next, if anything. Tell [`Self::proposed`] its id.
+    pub(crate) fn wish(&mut self, now: Time, state: &State, grant: Grant) -> Option<Event> {
+        if self.open.is_some() || self.refusal.is_some() {
+            return None;
+        }
+        if let Some(goodbye) = &self.goodbye {
+            return self.stay(state).map(|stay| stay.end(Departure::Goodbye, goodbye.mark));
+        }
+        // A process that the seats cannot hear would only be reported gone again.
+        if now >= grant.until {
+            return None;
+        }
+        let name = || self.config.name.clone();
+        let Role::Node { zone, weight, address } = &self.config.role else {
+            return self.stay(state).is_none().then(|| Event::GatewayHello { name: name() });
+        };
+        let returning = self.returning.as_ref()?;
+        Some(Event::Arrive(Box::new(Arrival {
+            name: name(),
+            zone: zone.clone(),
+            weight: *weight,
+            address: address.clone(),
+            session: self.config.session,
+            follows: state.member(NodeId::of(&self.config.name)).map(|member| member.return_epoch),
+            found: returning.found,
+            heard: grant.earlier_mark,
+            lost: returning.lost.clone(),
+        })))
+    }
+
+    pub(crate) fn proposed(&mut self, id: ProposalId) {
+        self.open = Some(id);
+    }
+
+    /// Returns whether the proposal was this machine's.
+    pub(crate) fn ordered(&mut self, id: ProposalId, outcome: &Outcome) -> bool {
+        if self.open.take_if(|open| *open == id).is_none() {
+            return false;
+        }
+        match outcome {
+            Ok(()) => self.said_hello = true,
+            Err(Refusal::Stale) => {}
+            Err(refusal) => self.refusal = Some(refusal.clone()),
+        }
+        true
+    }
+
+    /// Must follow each `Install`.
+    pub(crate) fn installed(&mut self, state: &State, outbox: &mut Outbox) {
+        if let Some(epoch) = self.return_epoch(state)
+            && self.returning.take_if(|returning| returning.after < Some(epoch)).is_some()
+        {
+            outbox.push(Output::Returned(epoch));
+        }
+    }
+
+    /// `has_duties` is whether the seats still need this node; `is_written`, whether its file is up to date.
+    pub(crate) fn exit(&mut self, now: Time, state: &State, has_duties: impl FnOnce() -> bool, is_written: bool) -> Option<Exit> {
+        let is_gone = self.open.is_none() && self.stay(state).is_none();
+        let exit = match (&mut self.goodbye, &self.refusal) {
+            _ if self.exited => return None,
+            (Some(goodbye), _) => {
+                goodbye.given_up |= now >= goodbye.began + GOODBYE_WITHIN;
+                let is_done = is_written && (goodbye.given_up || (is_gone && !has_duties()));
+                (is_done || now >= goodbye.began + EXIT_WITHIN).then_some(Exit::Goodbye)
+            }
+            (None, refusal) => refusal.clone().map(Exit::Refused),
+        };
+        self.exited = exit.is_some();
+        exit
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        let goodbye = self.goodbye.as_ref().filter(|_| !self.exited);
+        goodbye.map_or(Time::NEVER, |goodbye| goodbye.began + if goodbye.given_up { EXIT_WITHIN } else { GOODBYE_WITHIN })
+    }
+
+    /// The latest that this very process made.
+    fn return_epoch(&self, state: &State) -> Option<Epoch> {
+        let member = state.member(self.config.node()?)?;
+        (member.session == self.config.session).then_some(member.return_epoch)
+    }
+
+    /// `None` unless the cluster counts this very process as running.
+    fn stay(&self, state: &State) -> Option<Stay> {
+        match self.config.role {
+            Role::Node { .. } => self.return_epoch(state).and(Stay::of(self.config.peer(), state)),
+            Role::Gateway if self.said_hello => Stay::of(Peer::Gateway(GatewayId::of(&self.config.name)), state),
+            Role::Gateway => None,
+        }
+    }
+}

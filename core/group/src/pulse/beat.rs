@@ -1,0 +1,118 @@
+//! What one process's pulse says to another's.
+
+use paddock_membership::{Departure, Event, Report, Session, State};
+use paddock_types::{Epoch, GatewayId, Mark, NodeId, Peer, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, FormatError};
+use crate::order::SeatMark;
+
+/// From one [`Pulse`](crate::Pulse) to another.
+#[derive(Clone, Debug)]
+pub struct Beat(pub(super) Body);
+
+impl Beat {
+    pub fn encode(&self, frame: &mut Vec<u8>) {
+        codec::encode(&self.0, frame);
+    }
+
+    pub fn decode(frame: &[u8]) -> Result<Self, FormatError> {
+        codec::decode(frame).map(Self)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Heartbeat(Heartbeat),
+    Answer(Answer),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Heartbeat {
+    pub(super) session: Session,
+    /// By the sender's clock, which is the only one that its lease depends on.
+    pub(super) sent: Time,
+    pub(super) standing: Standing,
+    pub(super) report: Report,
+    /// From a seat: those that it has not heard for longer than the lease.
+    pub(super) silent: Vec<Stay>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub(super) session: Session,
+    pub(super) sent: Time,
+    /// What the seat has installed.
+    pub(super) position: Position,
+    /// The highest mark that it heard from the node's earlier processes (R10).
+    pub(super) earlier_mark: Option<Mark>,
+}
+
+/// Where a process stands towards the seats.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// R3 lets it vote.
+    pub(crate) cleared: bool,
+    pub(crate) leaving: bool,
+    /// `None` without a seat.
+    pub(crate) mark: Option<SeatMark>,
+}
+
+impl Standing {
+    pub(super) fn votes(self) -> bool {
+        self.cleared && self.mark.is_some()
+    }
+
+    /// Whether the seats should hear of the change at once.
+    pub(super) fn differs_from(self, other: Self) -> bool {
+        (self.cleared, self.leaving, self.votes()) != (other.cleared, other.leaving, other.votes())
+    }
+}
+
+/// One unbroken spell in which the cluster counts a process as running. Silence in one never ends a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Stay {
+    Node { node: NodeId, return_epoch: Epoch },
+    Gateway { gateway: GatewayId, since: Position },
+}
+
+impl Stay {
+    pub(crate) fn of(peer: Peer, state: &State) -> Option<Self> {
+        match peer {
+            Peer::Node(node) => {
+                let member = state.member(node).filter(|member| member.state.is_present())?;
+                Some(Self::Node { node, return_epoch: member.return_epoch })
+            }
+            Peer::Gateway(gateway) => {
+                let member = state.gateway(gateway).filter(|member| member.live)?;
+                Some(Self::Gateway { gateway, since: member.since })
+            }
+        }
+    }
+
+    /// A node's own gateway comes and goes with the node, and is left out.
+    pub(super) fn all(state: &State) -> impl Iterator<Item = Self> {
+        let nodes = state.members().filter(|(_, member)| member.state.is_present());
+        let gateways = state.gateways().filter(|(_, member)| member.live && state.member_named(&member.name).is_none());
+        let nodes = nodes.map(|(node, member)| Self::Node { node, return_epoch: member.return_epoch });
+        nodes.chain(gateways.map(|(gateway, member)| Self::Gateway { gateway, since: member.since }))
+    }
+
+    pub(crate) fn peer(self) -> Peer {
+        match self {
+            Self::Node { node, .. } => Peer::Node(node),
+            Self::Gateway { gateway, .. } => Peer::Gateway(gateway),
+        }
+    }
+
+    pub(crate) fn lasts(self, state: &State) -> bool {
+        Self::of(self.peer(), state) == Some(self)
+    }
+
+    pub(crate) fn end(self, cause: Departure, mark: Option<Mark>) -> Event {
+        match self {
+            Self::Node { node, return_epoch } => Event::Leave { node, return_epoch, cause, mark },
+            Self::Gateway { gateway, since } => Event::GatewayGone { gateway, since },
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A seat's side of the heartbeats: who was heard when, and who is gone (R2).
+//!
+//! Silence counts only while this seat was listening. One that is new, has restarted or was itself
+//! paused counts everybody as just heard.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_membership::State;
+use paddock_types::{NodeId, Peer, Time};
+
+use super::beat::{Answer, Heartbeat, Stay};
+use super::roll::{Record, Roll, Sighting};
+use super::{BEATS_A_LEASE, beat_gap};
+use crate::seats::majority;
+
+/// Allows for clocks that run at different rates: silence must outlast the lease by this part of it.
+const MARGIN: u32 = 16;
+/// Processes that never joined are forgotten after this many leases.
+const FORGET_AFTER: u32 = 8;
+
+#[derive(Debug, Default)]
+pub(super) struct Listener {
+    records: BTreeMap<Peer, Record>,
+    /// Since when this seat has known of each stay, and listened without a break.
+    watched: BTreeMap<Stay, Time>,
+    /// Each seat's latest word on who is silent.
+    verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
+    /// When there last were so many seats. A lease that they granted may outlast them.
+    seat_counts: BTreeMap<usize, Time>,
+    resumed_at: Option<Time>,
+}
+
+impl Listener {
+    pub(super) fn start_over(&mut self) {
+        self.watched.clear();
+        self.verdicts.clear();
+    }
+
+    pub(super) fn resumed(&mut self, now: Time) {
+        self.resumed_at = Some(now);
+        self.start_over();
+    }
+
+    /// Returns whether control should hear of it soon.
+    pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State, leased: bool) -> bool {
+        let Heartbeat { session, sent, standing, report, silent } = heartbeat;
+        let last = self.records.get(&from).copied();
+        if last.is_some_and(|last| last.session == session && last.sent > sent) {
+            return false;
+        }
+        let restarted = last.is_some_and(|last| last.session != session);
+        if restarted {
+            self.closed(now, from, state, leased);
+        }
+        let last = self.records.get(&from).copied();
+        // It may have been on its way over one link when another closed.
+        let closed_at = last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
+        let voting = standing.mark.filter(|_| standing.cleared);
+        let known = last.and_then(|last| last.sighting);
+        let stopped = closed_at.is_some() && known.is_some_and(|sighting| sighting.stopped);
+        let sighting = if standing.cleared { voting.map(|mark| Sighting { mark, stopped }) } else { known };
+        let earlier_mark = last.and_then(|last| last.earlier_mark.max(last.mark().filter(|_| restarted)));
+        self.records.insert(from, Record { at: now, session, sent, standing, report, earlier_mark, sighting, closed_at });
+        let accuses = !silent.is_empty();
+        if let (Peer::Node(seat), Some(_)) = (from, voting) {
+            self.verdicts.insert(seat, (now, silent));
+        }
+        accuses || restarted || last.is_none_or(|last| last.standing.differs_from(standing))
+    }
+
+    /// The peer's process has ended. Returns whether control should hear of it soon.
+    pub(super) fn closed(&mut self, now: Time, peer: Peer, state: &State, leased: bool) -> bool {
+        // After a pause, what was heard a moment ago may have been sent long before.
+        let awake = self.resumed_at.is_none_or(|at| now - at > beat_gap(state) * 2);
+        let Some(record) = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none()) else { return false };
+        record.closed_at = Some(now);
+        if let Some(sighting) = record.sighting.as_mut().filter(|_| record.standing.votes()) {
+            sighting.stopped |= leased && awake && now - record.at < state.settings().lease;
+        }
+        true
+    }
+
+    pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
+        let &Record { session, sent, earlier_mark, .. } = self.records.get(&to)?;
+        Some(Answer { session, sent, position: state.position(), earlier_mark })
+    }
+
+    pub(super) fn heard_since(&self, since: impl Fn(Time) -> bool) -> Vec<Peer> {
+        self.records.iter().filter(|(_, record)| since(record.at)).map(|(&peer, _)| peer).collect()
+    }
+
+    /// Those that this seat has not heard for longer than the lease. Call it once a beat.
+    pub(super) fn silent(&mut self, now: Time, state: &State, leased: bool) -> Vec<Stay> {
+        let lease = state.settings().lease;
+        self.watched = Stay::all(state).map(|stay| (stay, self.watched.get(&stay).copied().unwrap_or(now))).collect();
+        // A seat that a majority has reported gone, and that stays silent, has stopped.
+        for seat in state.seats().filter(|&seat| leased && !state.is_present(seat)) {
+            let record = self.records.get_mut(&Peer::Node(seat)).filter(|record| now - record.at > lease);
+            record.into_iter().flat_map(|record| &mut record.sighting).for_each(|sighting| sighting.stopped = true);
+        }
+        let heard = |stay: Stay, since: Time| self.records.get(&stay.peer()).map_or(since, |record| record.at.max(since));
+        let silent = self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > lease + lease / MARGIN);
+        silent.map(|(&stay, _)| stay).collect()
+    }
+
+    pub(super) fn tidy(&mut self, now: Time, state: &State) {
+        let is_member = |peer| matches!(peer, Peer::Node(node) if state.member(node).is_some());
+        self.records.retain(|&peer, record| now - record.at < state.settings().lease * FORGET_AFTER || is_member(peer));
+    }
+
+    pub(super) fn count_seats(&mut self, now: Time, state: &State) {
+        self.seat_counts.insert(state.seats().len(), now);
+    }
+
+    pub(super) fn roll(&mut self, now: Time, state: &State) -> Roll {
+        let recent: Duration = beat_gap(state) * (BEATS_A_LEASE / 4);
+        self.verdicts.retain(|&seat, (at, _)| state.is_seat(seat) && now - *at < recent);
+        self.seat_counts.retain(|_, at| now - *at < state.settings().lease + recent);
+        // Enough to have met any majority that granted a lease which still runs.
+        let needed = self.seat_counts.keys().map(|seats| seats.div_ceil(2)).fold(majority(state.seats().len()), usize::max);
+        let mut votes: BTreeMap<Stay, usize> = BTreeMap::new();
+        for &stay in self.verdicts.values().flat_map(|(_, silent)| silent) {
+            *votes.entry(stay).or_default() += 1;
+        }
+        let gone = votes.into_iter().filter(|&(_, votes)| votes >= needed).map(|(stay, _)| stay).collect();
+        Roll { taken: now, recent, records: self.records.clone(), gone }
+    }
+}

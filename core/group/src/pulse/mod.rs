@@ -1,0 +1,259 @@
+//! Heartbeats and leases (R2). Only seats listen, and they answer without asking a leader, so an
+//! election disturbs no lease, and no process's traffic grows faster than the cluster.
+
+mod beat;
+mod lease;
+mod listener;
+mod roll;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_membership::{Report, Session, State, View};
+use paddock_types::{NodeId, Peer, Position, Time};
+
+pub use self::beat::Beat;
+use self::beat::{Answer, Body, Heartbeat};
+pub(crate) use self::beat::{Standing, Stay};
+pub(crate) use self::lease::Grant;
+use self::lease::Lease;
+use self::listener::Listener;
+pub(crate) use self::roll::{Roll, Sighting};
+use crate::Config;
+
+const BEATS_A_LEASE: u32 = 8;
+/// A process that has just started tries again after this long, then twice as long, until it has a lease.
+const FIRST_GAP: Duration = Duration::from_millis(40);
+/// News for control is gathered for this long, since each costs a copy of the roll.
+const GATHER: Duration = Duration::from_millis(10);
+
+fn beat_gap(state: &State) -> Duration {
+    state.settings().lease / BEATS_A_LEASE
+}
+
+/// Heartbeats the seats and yields the lease. On a seat it also listens to everybody else.
+pub struct Pulse {
+    me: Peer,
+    session: Session,
+    view: Option<Arc<View>>,
+    standing: Standing,
+    report: Report,
+    store_stuck: bool,
+    lease: Lease,
+    listener: Listener,
+    beat_at: Time,
+    early_gap: Duration,
+    roll_at: Time,
+    last_awake: Time,
+    outputs: VecDeque<PulseOutput>,
+}
+
+#[derive(Clone, Debug)]
+pub enum PulseOutput {
+    Send { to: Peer, beat: Beat },
+    /// The node may serve until then (R2).
+    Lease(Time),
+    /// Pass this to [`Control::news`](crate::Control::news).
+    Control(News),
+}
+
+/// From [`Control`](crate::Control) to [`Pulse`].
+#[derive(Clone, Debug)]
+pub struct Notice {
+    pub(crate) view: Arc<View>,
+    pub(crate) standing: Standing,
+}
+
+/// From [`Pulse`] to [`Control`](crate::Control).
+#[derive(Clone, Debug)]
+pub struct News(pub(crate) Tidings);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Tidings {
+    Grant(Grant),
+    Ahead { seat: NodeId, position: Position },
+    Roll(Arc<Roll>),
+}
+
+impl Pulse {
+    pub fn new(config: &Config, now: Time) -> Self {
+        Self {
+            me: config.peer(),
+            session: config.session,
+            view: None,
+            standing: Standing::default(),
+            report: Report::default(),
+            store_stuck: false,
+            lease: Lease::default(),
+            listener: Listener::default(),
+            beat_at: Time::NEVER,
+            early_gap: FIRST_GAP,
+            roll_at: Time::NEVER,
+            last_awake: now,
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// `from` is whom the link has authenticated.
+    pub fn receive(&mut self, now: Time, from: Peer, Beat(body): Beat) {
+        let Some(view) = self.wake(now) else { return };
+        match (body, from) {
+            (Body::Heartbeat(heartbeat), _) => {
+                if self.listener.hear(now, from, heartbeat, &view, self.is_leased(now)) {
+                    self.roll_soon(now);
+                }
+                self.answer(now, from, &view);
+            }
+            (Body::Answer(answer), Peer::Node(seat)) => self.answered(now, seat, &answer, &view),
+            (Body::Answer(_), Peer::Gateway(_)) => {}
+        }
+    }
+
+    /// The peer's host closed or refused a link, as it does when a process ends. Never call this for a
+    /// timeout: it is how a seat knows when another stopped (R3).
+    pub fn closed(&mut self, now: Time, peer: Peer) {
+        if self.wake(now).is_some_and(|view| self.listener.closed(now, peer, &view, self.is_leased(now))) {
+            self.roll_soon(now);
+        }
+    }
+
+    pub fn notice(&mut self, now: Time, Notice { view, standing }: Notice) {
+        let before = self.wake(now);
+        let was = std::mem::replace(&mut self.standing, standing);
+        self.view = Some(view.clone());
+        self.listener.count_seats(now, &view);
+        if standing.votes() && !was.votes() {
+            self.listener.start_over();
+            for peer in self.listener.heard_since(|at| now - at < beat_gap(&view) * 2) {
+                self.answer(now, peer, &view);
+            }
+        }
+        match before {
+            Some(before) if !standing.differs_from(was) => {
+                let new_seats = view.seats().filter(|&seat| !before.is_seat(seat) && !self.lease.is_answered_by(seat));
+                self.beat(now, &new_seats.collect::<Vec<_>>(), &[]);
+            }
+            _ => self.beat_at = now,
+        }
+        self.renew_lease(&view);
+    }
+
+    /// What the next heartbeats will say.
+    pub fn set_report(&mut self, report: Report) {
+        self.report = report;
+    }
+
+    /// No heartbeat leaves while the store is not completing I/O (R2).
+    pub fn set_store_stuck(&mut self, stuck: bool) {
+        self.store_stuck = stuck;
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<PulseOutput> {
+        if self.outputs.is_empty() && now >= self.deadline() {
+            let view = self.wake(now)?;
+            if now >= self.beat_at {
+                self.round(now, &view);
+            }
+            if now >= self.roll_at {
+                self.roll_at = Time::NEVER;
+                let roll = Arc::new(self.listener.roll(now, &view));
+                self.tell_control(Tidings::Roll(roll));
+            }
+        }
+        self.outputs.pop_front()
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.beat_at.min(self.roll_at)
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<&str> {
+        let Peer::Node(node) = peer else { return None };
+        self.view.as_ref()?.member(node).map(|member| member.address.as_str())
+    }
+
+    /// Begins every input. This machine runs at least once a beat, so a longer gap was a pause.
+    fn wake(&mut self, now: Time) -> Option<Arc<View>> {
+        let gap = now - std::mem::replace(&mut self.last_awake, now);
+        let view = self.view.clone()?;
+        if gap > beat_gap(&view) * 2 {
+            self.listener.resumed(now);
+        }
+        Some(view)
+    }
+
+    fn round(&mut self, now: Time, state: &State) {
+        self.early_gap = if self.is_leased(now) { beat_gap(state) } else { beat_gap(state).min(self.early_gap) };
+        self.beat_at = now + self.early_gap;
+        self.early_gap *= 2;
+        self.listener.count_seats(now, state);
+        self.listener.tidy(now, state);
+        let mut silent = Vec::new();
+        if self.standing.votes() {
+            silent = self.listener.silent(now, state, self.is_leased(now));
+        }
+        self.beat(now, &state.seats().collect::<Vec<_>>(), &silent);
+        if self.standing.mark.is_some() {
+            self.roll_at = now;
+        }
+    }
+
+    fn beat(&mut self, now: Time, seats: &[NodeId], silent: &[Stay]) {
+        if self.store_stuck {
+            return;
+        }
+        let Self { session, standing, report, .. } = *self;
+        for &seat in seats {
+            let heartbeat = Heartbeat { session, sent: now, standing, report, silent: silent.to_vec() };
+            self.send(now, Peer::Node(seat), Body::Heartbeat(heartbeat));
+        }
+    }
+
+    /// A seat that may not vote may have an old disk, and must not make an old epoch look current.
+    fn answer(&mut self, now: Time, to: Peer, state: &State) {
+        if let Some(answer) = self.listener.answer(to, state).filter(|_| self.standing.cleared) {
+            self.send(now, to, Body::Answer(answer));
+        }
+    }
+
+    fn answered(&mut self, now: Time, seat: NodeId, answer: &Answer, state: &State) {
+        if answer.session != self.session || answer.sent > now {
+            return;
+        }
+        if answer.position > state.position() {
+            self.tell_control(Tidings::Ahead { seat, position: answer.position });
+        }
+        self.lease.add(seat, answer);
+        self.renew_lease(state);
+    }
+
+    fn renew_lease(&mut self, state: &State) {
+        if let Some(grant) = self.lease.renew(state) {
+            self.outputs.push_back(PulseOutput::Lease(grant.until));
+            self.tell_control(Tidings::Grant(grant));
+        }
+    }
+
+    fn is_leased(&self, now: Time) -> bool {
+        now < self.lease.until()
+    }
+
+    fn roll_soon(&mut self, now: Time) {
+        if self.standing.mark.is_some() {
+            self.roll_at = self.roll_at.min(now + GATHER);
+        }
+    }
+
+    fn send(&mut self, now: Time, to: Peer, body: Body) {
+        if to == self.me {
+            self.receive(now, to, Beat(body));
+        } else {
+            self.outputs.push_back(PulseOutput::Send { to, beat: Beat(body) });
+        }
+    }
+
+    fn tell_control(&mut self, tidings: Tidings) {
+        self.outputs.push_back(PulseOutput::Control(News(tidings)));
+    }
+}

@@ -1,0 +1,90 @@
+//! What a seat's pulse has heard, as it hands that to control about once a beat.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_membership::{Heard, Report, Reports, Session, State};
+use paddock_types::{Mark, NodeId, Peer, Time};
+use serde::{Deserialize, Serialize};
+
+use super::beat::{Standing, Stay};
+use crate::order::SeatMark;
+use crate::seats::Fitness;
+
+#[derive(Debug, Default)]
+pub(crate) struct Roll {
+    pub(super) taken: Time,
+    /// For how long a heartbeat, and the roll itself, is recent.
+    pub(super) recent: Duration,
+    pub(super) records: BTreeMap<Peer, Record>,
+    /// Those that a majority of seats have not heard for longer than the lease.
+    pub(super) gone: Vec<Stay>,
+}
+
+/// A process's latest heartbeat, and what its earlier ones left.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record {
+    pub(super) at: Time,
+    pub(super) session: Session,
+    pub(super) sent: Time,
+    pub(super) standing: Standing,
+    pub(super) report: Report,
+    /// The highest from earlier sessions.
+    pub(super) earlier_mark: Option<Mark>,
+    pub(super) sighting: Option<Sighting>,
+    pub(super) closed_at: Option<Time>,
+}
+
+/// The last that one seat heard of another that voted (R3).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    pub(crate) mark: SeatMark,
+    /// This seat kept its lease until the other had stopped. Silence alone never shows that: it may be
+    /// this seat that is cut off, while the other goes on voting.
+    pub(crate) stopped: bool,
+}
+
+impl Record {
+    pub(super) fn mark(&self) -> Option<Mark> {
+        self.report.store.map(|store| store.mark)
+    }
+}
+
+impl Roll {
+    pub(crate) fn reports(&self, now: Time) -> Reports {
+        self.records.iter().map(|(&peer, record)| (peer, Heard { age: now - record.at, report: record.report })).collect()
+    }
+
+    pub(crate) fn gone(&self, now: Time) -> impl Iterator<Item = Stay> {
+        self.gone.iter().copied().filter(move |_| now - self.taken < self.recent)
+    }
+
+    pub(crate) fn mark(&self, peer: Peer) -> Option<Mark> {
+        self.records.get(&peer).and_then(|record| record.mark().max(record.earlier_mark))
+    }
+
+    pub(crate) fn sighting(&self, seat: NodeId) -> Option<Sighting> {
+        self.records.get(&Peer::Node(seat))?.sighting
+    }
+
+    pub(crate) fn fitness(&self, node: NodeId) -> Fitness {
+        match self.standing(Peer::Node(node)) {
+            Some(Standing { leaving: true, .. }) => Fitness::Leaving,
+            Some(Standing { cleared: true, .. }) if self.records[&Peer::Node(node)].closed_at.is_none() => Fitness::Ready,
+            _ => Fitness::Unknown,
+        }
+    }
+
+    pub(crate) fn is_waiting(&self, seat: NodeId) -> bool {
+        self.standing(Peer::Node(seat)).is_some_and(|standing| !standing.cleared)
+    }
+
+    /// Whether any process is saying a goodbye that is not ordered yet.
+    pub(crate) fn has_leavers(&self, state: &State) -> bool {
+        Stay::all(state).any(|stay| self.standing(stay.peer()).is_some_and(|standing| standing.leaving))
+    }
+
+    fn standing(&self, peer: Peer) -> Option<Standing> {
+        self.records.get(&peer).filter(|record| self.taken - record.at < self.recent).map(|record| record.standing)
+    }
+}

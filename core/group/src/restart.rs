@@ -1,0 +1,184 @@
+//! R3: a process that has just started may have an old disk, and so may have forgotten a vote or an
+//! acknowledgement. It takes no part in Raft until one of these has **cleared** it:
+//!
+//! 1. It has installed a proposal of its own. A majority ordered that without it and after it started,
+//!    so it has everything that was ever committed with its help, and no candidate that it voted for can win.
+//! 2. Nobody leads, and it has heard enough other seats to have met every majority. It asks twice. The
+//!    first answers show the highest term that it can have voted in, the **fence**: one above theirs.
+//!    The second come from seats that have moved up to the fence, so that no leader who remembers a
+//!    forgotten acknowledgement can add to their logs. It then votes only above the fence, and only for
+//!    a log as new as their newest, the **floor**.
+//! 3. A seat saw it stop, and its disk covers the mark that the seat heard last.
+//! 4. An operator vouches for it, or it is the only seat.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_membership::{Session, State};
+use paddock_types::{NodeId, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Statement;
+use crate::order::{Order, SeatMark, Tip};
+use crate::output::Outbox;
+use crate::pulse::Sighting;
+use crate::seats::majority;
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A testimony stays true, but the seat that gave it may be gone, and its log with it.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// The weaker ways wait this long, so that whoever knows better can speak first.
+const OBJECTIONS: Duration = Duration::from_millis(300);
+
+pub(crate) struct Restart {
+    me: NodeId,
+    session: Session,
+    /// The mark on the disk at the start.
+    found: SeatMark,
+    whole: bool,
+    /// Until then the weaker ways wait.
+    objections_until: Time,
+    ask_at: Time,
+    /// The seats that the testimonies and the fence are about.
+    seats: Vec<NodeId>,
+    testimonies: BTreeMap<NodeId, (Time, Testimony)>,
+    fence: Option<u64>,
+    /// A seat has heard a later mark than the disk has.
+    refuted: bool,
+    vouched_until: Time,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    session: Session,
+    fence: Option<u64>,
+    pub(crate) position: Position,
+}
+
+/// What a seat says to one that has restarted. It leaves only once the term in it is durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    session: Session,
+    pub(crate) position: Position,
+    /// `None` from a seat that knows that its own disk has lost something.
+    mark: Option<SeatMark>,
+    has_leader: bool,
+    /// Of the seat that asked.
+    sighting: Option<Sighting>,
+}
+
+impl Restart {
+    /// `alone` means that there is nobody who could object.
+    pub(crate) fn new(me: NodeId, session: Session, found: SeatMark, whole: bool, alone: bool, now: Time) -> Self {
+        Self {
+            me,
+            session,
+            found,
+            whole,
+            objections_until: if alone { now } else { now + OBJECTIONS },
+            ask_at: now,
+            seats: Vec::new(),
+            testimonies: BTreeMap::new(),
+            fence: None,
+            refuted: false,
+            vouched_until: Time::ZERO,
+        }
+    }
+
+    /// False from when the disk is known to have lost something until it has caught up.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.whole
+    }
+
+    pub(crate) fn testify(&self, now: Time, inquiry: Inquiry, order: &mut Order, sighting: Option<Sighting>) -> Testimony {
+        let has_leader = order.leader(now).is_some();
+        if let Some(fence) = inquiry.fence.filter(|_| !has_leader) {
+            order.raise_term(fence);
+        }
+        let mark = match order.unmet_floor() {
+            _ if self.whole => Some(order.mark()),
+            // The floor is as new as anything that the lost disk had acknowledged.
+            floor => floor.map(|tip| SeatMark { tip, ..order.mark() }),
+        };
+        Testimony { session: inquiry.session, position: order.committed(), mark, has_leader, sighting }
+    }
+
+    pub(crate) fn hear(&mut self, now: Time, from: NodeId, testimony: Testimony) {
+        if testimony.session == self.session && self.seats.contains(&from) {
+            self.refuted |= testimony.sighting.is_some_and(|sighting| !self.found.covers(sighting.mark));
+            self.testimonies.insert(from, (now, testimony));
+        }
+    }
+
+    pub(crate) fn vouch(&mut self, now: Time) {
+        self.vouched_until = now + FRESH_FOR;
+    }
+
+    pub(crate) fn poll(&mut self, now: Time, state: &State, order: &mut Order, outbox: &mut Outbox) {
+        if order.has_seat() && !(order.is_cleared() && order.unmet_floor().is_none()) {
+            if !state.seats().eq(self.seats.iter().copied()) {
+                (self.seats, self.fence, self.ask_at) = (state.seats().collect(), None, now);
+                self.testimonies.clear();
+            }
+            self.testimonies.retain(|_, (at, _)| now - *at < FRESH_FOR);
+            self.judge(now, order);
+            self.ask(now, order, outbox);
+        } else {
+            self.ask_at = Time::NEVER;
+            self.seats.clear();
+        }
+        self.whole |= order.is_cleared() && order.unmet_floor().is_none();
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.ask_at
+    }
+
+    fn ask(&mut self, now: Time, order: &Order, outbox: &mut Outbox) {
+        if now >= self.ask_at {
+            self.ask_at = now + ASK_EVERY;
+            let inquiry = Inquiry { session: self.session, fence: self.fence, position: order.committed() };
+            for &seat in self.seats.iter().filter(|&&seat| seat != self.me) {
+                outbox.tell(seat, Statement::Inquiry(inquiry));
+            }
+        }
+    }
+
+    fn judge(&mut self, now: Time, order: &mut Order) {
+        // With a leader the first way is open. A seat that is ahead may know of other seats than these.
+        if self.testimonies().any(|testimony| testimony.has_leader || testimony.position > order.committed()) {
+            return;
+        }
+        let needed = self.seats.len() - majority(self.seats.len()) + 1;
+        let fence = self.marks().map(|mark| mark.term).fold(order.mark().term, u64::max) + 1;
+        if self.fence.is_none() && !order.is_cleared() && self.marks().count() >= needed {
+            (self.fence, self.ask_at) = (Some(fence), now);
+        }
+        let fenced = || self.marks().filter(|mark| self.fence.is_some_and(|fence| mark.term >= fence));
+        if fenced().count() >= needed {
+            let floor = fenced().map(|mark| mark.tip).max().expect("at least one is needed");
+            if order.is_cleared() {
+                order.set_floor(floor);
+            } else {
+                order.clear(now, self.fence.expect("the marks are fenced"), floor);
+            }
+        } else if now < self.vouched_until || (!order.is_cleared() && self.is_vouched_for(now)) {
+            self.vouched_until = Time::ZERO;
+            order.clear(now, fence, Tip::default());
+        }
+    }
+
+    fn is_vouched_for(&self, now: Time) -> bool {
+        let saw_stop = |testimony: &Testimony| testimony.sighting.is_some_and(|sighting| sighting.stopped);
+        let witnessed = self.whole && !self.refuted && self.testimonies().any(saw_stop);
+        now >= self.objections_until && (witnessed || self.seats.len() == 1)
+    }
+
+    fn testimonies(&self) -> impl Iterator<Item = &Testimony> {
+        self.testimonies.values().map(|(_, testimony)| testimony)
+    }
+
+    fn marks(&self) -> impl Iterator<Item = SeatMark> {
+        self.testimonies().filter_map(|testimony| testimony.mark)
+    }
+}

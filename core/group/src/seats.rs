@@ -1,0 +1,129 @@
+//! Who should have the seats: up to seven nodes, an odd number, spread as evenly over the zones as
+//! the running nodes allow. With three zones or more, none holds a majority.
+//!
+//! An absent node keeps its seat unless another can take it. So stopping nodes one after another
+//! never shrinks the seats, and the cluster cannot come to depend on the disk that stopped last.
+
+use std::collections::BTreeMap;
+
+use paddock_membership::{Event, Intent, Member, MemberState, State};
+use paddock_types::NodeId;
+
+const MOST_SEATS: usize = 7;
+
+pub(crate) fn majority(seats: usize) -> usize {
+    seats / 2 + 1
+}
+
+/// What heartbeats add to the state's account of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fitness {
+    /// Heard lately, and able to vote at once.
+    Ready,
+    Unknown,
+    Leaving,
+}
+
+/// The seats as they should be.
+#[derive(Debug)]
+pub(crate) struct Seating {
+    /// In order of preference.
+    wanted: Vec<Candidate>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    node: NodeId,
+    zone: usize,
+    seated: bool,
+    prospect: Prospect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    Staying,
+    /// Running, but reserved for maintenance or being drained.
+    Stopping,
+    Absent,
+    /// Out: its seat is kept only so that three do not become one.
+    Lost,
+}
+
+impl Seating {
+    pub(crate) fn plan(state: &State, fitness: impl Fn(NodeId) -> Fitness) -> Self {
+        let mut zones = BTreeMap::new();
+        let mut candidates = Vec::new();
+        for (node, member) in state.members() {
+            let (seated, fitness) = (state.is_seat(node), fitness(node));
+            let Some(prospect) = prospect(member, fitness) else { continue };
+            if seated || (prospect == Prospect::Staying && fitness == Fitness::Ready) {
+                let next = zones.len();
+                candidates.push(Candidate { node, zone: *zones.entry(&member.zone).or_insert(next), seated, prospect });
+            }
+        }
+        let hopeful: Vec<_> = candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
+        let wanted = (3..=MOST_SEATS).rev().step_by(2).find_map(|seats| choose(&hopeful, seats));
+        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).or_else(|| choose(&candidates, 1)).unwrap_or_default() }
+    }
+
+    pub(crate) fn wants(&self, node: NodeId) -> bool {
+        self.wanted.iter().any(|each| each.node == node)
+    }
+
+    pub(crate) fn is_reached(&self, state: &State) -> bool {
+        self.wanted.is_empty() || (self.wanted.len() == state.seats().len() && self.wanted.iter().all(|each| each.seated))
+    }
+
+    /// Whether the node is a good one to lead.
+    pub(crate) fn is_staying(&self, node: NodeId) -> bool {
+        self.wanted.iter().any(|each| each.node == node && each.seated && each.prospect == Prospect::Staying)
+    }
+
+    /// One change towards the plan after which a majority of seats still `takes_part`. It never unseats `leader`.
+    pub(crate) fn next_step(&self, state: &State, leader: NodeId, takes_part: impl Fn(NodeId) -> bool) -> Option<Event> {
+        let seats = state.seats().len();
+        let active = state.seats().filter(|&seat| takes_part(seat)).count();
+        let newcomer = self.wanted.iter().find(|each| !each.seated).filter(|_| active + 1 >= majority(seats + 1));
+        let leaver = state
+            .seats()
+            .filter(|&seat| seat != leader && !self.wants(seat))
+            .filter(|&seat| active - usize::from(takes_part(seat)) >= majority(seats - 1))
+            .min_by_key(|&seat| (takes_part(seat), state.is_present(seat)));
+        // A seat that is of use stays until its successor has one, so that no zone has half of them meanwhile.
+        let of_use = |seat| takes_part(seat) && state.is_present(seat);
+        let leaves_first = |seat| seats > self.wanted.len() || (seats == self.wanted.len() && seats > 3 && !of_use(seat));
+        match (leaver.filter(|&seat| leaves_first(seat)), newcomer) {
+            (Some(leaver), _) => Some(Event::Unseat(leaver)),
+            (None, Some(newcomer)) if seats <= self.wanted.len() => Some(Event::Seat(newcomer.node)),
+            (None, _) => None,
+        }
+    }
+}
+
+/// `None` for a node that was removed.
+fn prospect(member: &Member, fitness: Fitness) -> Option<Prospect> {
+    Some(match member.state {
+        MemberState::Out if member.intent == Intent::Remove => return None,
+        MemberState::Out => Prospect::Lost,
+        MemberState::Away => Prospect::Absent,
+        _ if fitness == Fitness::Leaving => Prospect::Absent,
+        _ if member.reservation.is_some() || member.intent != Intent::Serve => Prospect::Stopping,
+        _ => Prospect::Staying,
+    })
+}
+
+/// Fills the seats one by one, each from the zone that has the fewest. `None` if they cannot all be filled.
+fn choose(candidates: &[Candidate], seats: usize) -> Option<Vec<Candidate>> {
+    let mut held: BTreeMap<usize, usize> = candidates.iter().map(|each| (each.zone, 0)).collect();
+    let most_in_a_zone = if held.len() >= 3 && seats > 1 { majority(seats) - 1 } else { seats };
+    let mut rest = candidates.to_vec();
+    let mut chosen = Vec::new();
+    while chosen.len() < seats {
+        let open = rest.iter().enumerate().filter(|(_, each)| held[&each.zone] < most_in_a_zone);
+        let (best, _) = open.min_by_key(|(_, each)| (each.prospect, held[&each.zone], !each.seated))?;
+        let candidate = rest.remove(best);
+        *held.entry(candidate.zone).or_default() += 1;
+        chosen.push(candidate);
+    }
+    Some(chosen)
+}
