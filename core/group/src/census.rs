@@ -65,7 +65,11 @@ impl Count {
             _ if seat == me || roll.is_waiting(seat) => SeatState::Waiting,
             _ => SeatState::Silent,
         };
-        let seats: Vec<_> = state.seats().filter(|&seat| order.leads() || seat == me).map(|seat| (seat, standing(seat))).collect();
+        let seats: Vec<_> = state
+            .seats()
+            .filter(|&seat| order.leads() || seat == me)
+            .map(|seat| (seat, standing(seat)))
+            .collect();
         let voting = seats.iter().filter(|(_, standing)| *standing == SeatState::Voting).count();
         let heard = order.leader(now).is_none_or(|leader| leader == me).then(|| roll.reports(now));
         Self {
@@ -100,7 +104,9 @@ impl Censuses {
     }
 
     pub(crate) fn poll(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
-        while let Some(asked) = self.0.front().filter(|asked| asked.leader().is_some() || now >= asked.at + PATIENCE) {
+        while let Some(asked) =
+            self.0.front().filter(|asked| asked.leader().is_some() || now >= asked.at + PATIENCE)
+        {
             outbox.push(Output::Census(Arc::new(asked.sum_up(state))));
             self.0.pop_front();
         }

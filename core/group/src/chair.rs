@@ -149,7 +149,8 @@ impl Chair {
     fn epoch_due(&self, at: Time, event: &Event) -> Option<Time> {
         let joins = matches!(event, Event::Arrive(arrival) if arrival.follows.is_none());
         let gap = if joins { self.tuning.join_gap } else { self.tuning.epoch_gap };
-        makes_epoch(event).then(|| (at + GATHER).max(self.last_epoch_at.map_or(Time::ZERO, |last| last + gap)))
+        makes_epoch(event)
+            .then(|| (at + GATHER).max(self.last_epoch_at.map_or(Time::ZERO, |last| last + gap)))
     }
 
     /// Takes one batch of the proposals that are `ready`, in order.
@@ -166,7 +167,11 @@ impl Chair {
 fn makes_epoch(event: &Event) -> bool {
     matches!(
         event,
-        Event::Arrive(_) | Event::Leave { .. } | Event::CaughtUp { .. } | Event::Rebalance(_) | Event::Retire { .. }
+        Event::Arrive(_)
+            | Event::Leave { .. }
+            | Event::CaughtUp { .. }
+            | Event::Rebalance(_)
+            | Event::Retire { .. }
     )
 }
 
@@ -197,7 +202,8 @@ impl Office {
         // Which seats take part changes without notice, so a plan that is held up is looked at again.
         (self.review_due, self.review_not_before) = (!seating.is_reached(state), now + REVIEW_GAP);
         if !seating.is_staying(me)
-            && let Some(successor) = state.seats().find(|&seat| seating.is_staying(seat) && order.hears(now, seat))
+            && let Some(successor) =
+                state.seats().find(|&seat| seating.is_staying(seat) && order.hears(now, seat))
         {
             self.review_due = true;
             order.hand_over(successor);

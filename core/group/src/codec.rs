@@ -30,7 +30,8 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError
 }
 
 pub(crate) fn size_of(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
 }
 
 /// A filter for `take_while` that lets through as many bytes as fit, and always the first item.

@@ -31,7 +31,11 @@ impl Config {
 
 #[derive(Clone, Debug)]
 pub enum Role {
-    Node { zone: String, weight: u32, address: String },
+    Node {
+        zone: String,
+        weight: u32,
+        address: String,
+    },
     /// A gateway that runs alone. It keeps no file.
     Gateway,
 }

@@ -77,7 +77,15 @@ impl Feed {
         Self { batch_bytes, followers: BTreeMap::new(), rest_until: Time::ZERO, owes: false, snapshot: None }
     }
 
-    pub(crate) fn fetch(&mut self, now: Time, from: Peer, after: Position, follow: bool, shelf: Shelf, outbox: &mut Outbox) {
+    pub(crate) fn fetch(
+        &mut self,
+        now: Time,
+        from: Peer,
+        after: Position,
+        follow: bool,
+        shelf: Shelf,
+        outbox: &mut Outbox,
+    ) {
         let sent = shelf.send(from, after, self.batch_bytes, outbox);
         if follow {
             let eager_until = self.followers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
@@ -96,7 +104,9 @@ impl Feed {
         self.followers.retain(|_, following| now < following.until);
         let to_all = urgent || now >= self.rest_until;
         self.owes = false;
-        for (&peer, following) in self.followers.iter_mut().filter(|(_, following)| following.sent < shelf.head) {
+        for (&peer, following) in
+            self.followers.iter_mut().filter(|(_, following)| following.sent < shelf.head)
+        {
             if to_all || now < following.eager_until {
                 following.sent = shelf.send(peer, following.sent, self.batch_bytes, outbox);
             } else {
@@ -104,11 +114,19 @@ impl Feed {
             }
         }
         if to_all {
-            self.rest_until = now + REST_PER_FOLLOWER * u32::try_from(self.followers.len()).unwrap_or(u32::MAX);
+            self.rest_until =
+                now + REST_PER_FOLLOWER * u32::try_from(self.followers.len()).unwrap_or(u32::MAX);
         }
     }
 
-    pub(crate) fn piece(&mut self, now: Time, position: Position, offset: usize, ledger: &Ledger, log: &Log) -> Piece {
+    pub(crate) fn piece(
+        &mut self,
+        now: Time,
+        position: Position,
+        offset: usize,
+        ledger: &Ledger,
+        log: &Log,
+    ) -> Piece {
         let continues = |encoded: &Encoded| offset > 0 && encoded.position == position;
         let useful = |encoded: &Encoded| continues(encoded) || encoded.position >= log.base();
         let mut encoded = self.snapshot.take().filter(useful).unwrap_or_else(|| Encoded {

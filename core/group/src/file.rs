@@ -140,7 +140,9 @@ fn push_frame(file: &mut Vec<u8>, value: &impl Serialize) {
     postcard::to_io(value, &mut *file).expect("writing to memory cannot fail");
     let (head, body) = file[start..].split_at_mut(FRAME_HEAD_BYTES);
     let length = (body.len() as u64).to_le_bytes();
-    head.copy_from_slice([length, xxh3_64(&length).to_le_bytes(), xxh3_64(body).to_le_bytes()].as_flattened());
+    head.copy_from_slice(
+        [length, xxh3_64(&length).to_le_bytes(), xxh3_64(body).to_le_bytes()].as_flattened(),
+    );
 }
 
 fn take_frame<T: DeserializeOwned>(file: &mut &[u8]) -> Result<T, Flaw> {

@@ -84,7 +84,14 @@ impl Keeper {
         self.due = Time::ZERO;
     }
 
-    pub(crate) fn poll(&mut self, now: Time, order: &mut Order, ledger: &Ledger, wish: Wish, outbox: &mut Outbox) {
+    pub(crate) fn poll(
+        &mut self,
+        now: Time,
+        order: &mut Order,
+        ledger: &Ledger,
+        wish: Wish,
+        outbox: &mut Outbox,
+    ) {
         let current = Written { ballot: order.ballot(), whole: wish.whole, committed: order.committed() };
         let promises =
             order.log().has_unwritten() || current.ballot != self.written.ballot || self.due == Time::ZERO;
@@ -123,7 +130,9 @@ impl Keeper {
     /// The held messages need no write beyond the one in flight, if there is one.
     fn release(&mut self, outbox: &mut Outbox) {
         match &mut self.in_flight {
-            Some(write) => write.held.extend(self.held.drain(..).take(MOST_HELD.saturating_sub(write.held.len()))),
+            Some(write) => {
+                write.held.extend(self.held.drain(..).take(MOST_HELD.saturating_sub(write.held.len())))
+            }
             None => self.held.drain(..).for_each(|(to, statement)| outbox.tell(to, statement)),
         }
     }
@@ -138,7 +147,8 @@ impl Keeper {
             return Write { snapshot: None, change };
         }
         self.appended_bytes = Some(0);
-        change.entries = order.log().slice(committed, order.log().tip().position, usize::MAX).cloned().collect();
+        change.entries =
+            order.log().slice(committed, order.log().tip().position, usize::MAX).cloned().collect();
         Write { snapshot: Some(Arc::new(ledger.snapshot())), change }
     }
 }

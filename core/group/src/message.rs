@@ -37,26 +37,42 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// With `follow`, later entries are pushed too, for a while.
-    Fetch { after: Position, follow: bool },
+    Fetch {
+        after: Position,
+        follow: bool,
+    },
     /// An offset into the snapshot at `position`; zero begins the latest one.
-    Piece { position: Position, offset: usize },
+    Piece {
+        position: Position,
+        offset: usize,
+    },
     Propose(Vec<Proposal>),
-    Census { asked: Time },
+    Census {
+        asked: Time,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Statement {
     /// Consecutive committed entries. `head` is how far the sender has come.
-    Entries { entries: Vec<Arc<Entry>>, head: Position },
+    Entries {
+        entries: Vec<Arc<Entry>>,
+        head: Position,
+    },
     /// The sender's log no longer reaches back that far.
-    Compacted { head: Position },
+    Compacted {
+        head: Position,
+    },
     Piece(Piece),
     Raft(RaftMessage),
     Inquiry(Inquiry),
     Testimony(Testimony),
     /// An operator vouches for the disks (R3).
     Vouch,
-    Census { asked: Time, count: Count },
+    Census {
+        asked: Time,
+        count: Count,
+    },
 }
 
 impl From<Request> for Message {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_membership::{Arrival, Departure, Event, Lost, Outcome, ProposalId, Refusal, State};
-use paddock_types::{Epoch, GatewayId, Mark, NodeId, Peer, Time};
+use paddock_types::{Epoch, Mark, NodeId, Peer, Time};
 
 use crate::output::Outbox;
 use crate::pulse::{Grant, Stay};
@@ -42,7 +42,15 @@ struct Goodbye {
 
 impl Presence {
     pub(crate) fn new(config: Config) -> Self {
-        Self { config, returning: None, said_hello: false, open: None, goodbye: None, refusal: None, exited: false }
+        Self {
+            config,
+            returning: None,
+            said_hello: false,
+            open: None,
+            goodbye: None,
+            refusal: None,
+            exited: false,
+        }
     }
 
     pub(crate) fn request_return(&mut self, state: &State, found: Mark, lost: Lost) {
@@ -71,7 +79,8 @@ impl Presence {
         }
         let name = || self.config.name.clone();
         let Role::Node { zone, weight, address } = &self.config.role else {
-            return self.stay(state).is_none().then(|| Event::GatewayHello { name: name() });
+            let is_due = !self.said_hello || Stay::of(self.config.peer(), state).is_none();
+            return is_due.then(|| Event::GatewayHello { name: name(), session: self.config.session });
         };
         let returning = self.returning.as_ref()?;
         Some(Event::Arrive(Box::new(Arrival {
@@ -114,7 +123,13 @@ impl Presence {
     }
 
     /// `has_duties` is whether the seats still need this node; `is_written`, whether its file is up to date.
-    pub(crate) fn exit(&mut self, now: Time, state: &State, has_duties: impl FnOnce() -> bool, is_written: bool) -> Option<Exit> {
+    pub(crate) fn exit(
+        &mut self,
+        now: Time,
+        state: &State,
+        has_duties: impl FnOnce() -> bool,
+        is_written: bool,
+    ) -> Option<Exit> {
         let is_gone = self.open.is_none() && self.stay(state).is_none();
         let exit = match (&mut self.goodbye, &self.refusal) {
             _ if self.exited => return None,
@@ -131,7 +146,9 @@ impl Presence {
 
     pub(crate) fn deadline(&self) -> Time {
         let goodbye = self.goodbye.as_ref().filter(|_| !self.exited);
-        goodbye.map_or(Time::NEVER, |goodbye| goodbye.began + if goodbye.given_up { EXIT_WITHIN } else { GOODBYE_WITHIN })
+        goodbye.map_or(Time::NEVER, |goodbye| {
+            goodbye.began + if goodbye.given_up { EXIT_WITHIN } else { GOODBYE_WITHIN }
+        })
     }
 
     /// The latest that this very process made.
@@ -142,10 +159,10 @@ impl Presence {
 
     /// `None` unless the cluster counts this very process as running.
     fn stay(&self, state: &State) -> Option<Stay> {
-        match self.config.role {
-            Role::Node { .. } => self.return_epoch(state).and(Stay::of(self.config.peer(), state)),
-            Role::Gateway if self.said_hello => Stay::of(Peer::Gateway(GatewayId::of(&self.config.name)), state),
-            Role::Gateway => None,
-        }
+        let session = match self.config.peer() {
+            Peer::Node(node) => state.member(node)?.session,
+            Peer::Gateway(gateway) => state.gateway(gateway)?.session,
+        };
+        Stay::of(self.config.peer(), state).filter(|_| session == self.config.session)
     }
 }

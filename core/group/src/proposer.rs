@@ -69,7 +69,8 @@ impl Proposer {
             if !late.is_empty() {
                 (self.patience, self.retries) = (LONGEST_RETRY.min(self.patience * 2), self.retries + 1);
             }
-            self.retry_at = self.sent.values().map(|(at, _)| *at + self.patience).min().unwrap_or(Time::NEVER);
+            self.retry_at =
+                self.sent.values().map(|(at, _)| *at + self.patience).min().unwrap_or(Time::NEVER);
         }
         let room = WINDOW.saturating_sub(self.sent.len()).min(self.unsent.len());
         let new: Vec<_> = self.unsent.drain(..room).collect();

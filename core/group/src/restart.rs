@@ -69,7 +69,14 @@ pub(crate) struct Testimony {
 
 impl Restart {
     /// `alone` means that there is nobody who could object.
-    pub(crate) fn new(me: NodeId, session: Session, found: SeatMark, whole: bool, alone: bool, now: Time) -> Self {
+    pub(crate) fn new(
+        me: NodeId,
+        session: Session,
+        found: SeatMark,
+        whole: bool,
+        alone: bool,
+        now: Time,
+    ) -> Self {
         Self {
             me,
             session,
@@ -90,7 +97,13 @@ impl Restart {
         self.whole
     }
 
-    pub(crate) fn testify(&self, now: Time, inquiry: Inquiry, order: &mut Order, sighting: Option<Sighting>) -> Testimony {
+    pub(crate) fn testify(
+        &self,
+        now: Time,
+        inquiry: Inquiry,
+        order: &mut Order,
+        sighting: Option<Sighting>,
+    ) -> Testimony {
         let has_leader = order.leader(now).is_some();
         if let Some(fence) = inquiry.fence.filter(|_| !has_leader) {
             order.raise_term(fence);
@@ -146,7 +159,8 @@ impl Restart {
 
     fn judge(&mut self, now: Time, order: &mut Order) {
         // With a leader the first way is open. A seat that is ahead may know of other seats than these.
-        if self.testimonies().any(|testimony| testimony.has_leader || testimony.position > order.committed()) {
+        if self.testimonies().any(|testimony| testimony.has_leader || testimony.position > order.committed())
+        {
             return;
         }
         let needed = self.seats.len() - majority(self.seats.len()) + 1;

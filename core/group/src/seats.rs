@@ -58,12 +58,23 @@ impl Seating {
             let Some(prospect) = prospect(member, fitness) else { continue };
             if seated || (prospect == Prospect::Staying && fitness == Fitness::Ready) {
                 let next = zones.len();
-                candidates.push(Candidate { node, zone: *zones.entry(&member.zone).or_insert(next), seated, prospect });
+                candidates.push(Candidate {
+                    node,
+                    zone: *zones.entry(&member.zone).or_insert(next),
+                    seated,
+                    prospect,
+                });
             }
         }
-        let hopeful: Vec<_> = candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
+        let hopeful: Vec<_> =
+            candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
         let wanted = (3..=MOST_SEATS).rev().step_by(2).find_map(|seats| choose(&hopeful, seats));
-        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).or_else(|| choose(&candidates, 1)).unwrap_or_default() }
+        Self {
+            wanted: wanted
+                .or_else(|| choose(&candidates, 3))
+                .or_else(|| choose(&candidates, 1))
+                .unwrap_or_default(),
+        }
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {
@@ -71,7 +82,8 @@ impl Seating {
     }
 
     pub(crate) fn is_reached(&self, state: &State) -> bool {
-        self.wanted.is_empty() || (self.wanted.len() == state.seats().len() && self.wanted.iter().all(|each| each.seated))
+        self.wanted.is_empty()
+            || (self.wanted.len() == state.seats().len() && self.wanted.iter().all(|each| each.seated))
     }
 
     /// Whether the node is a good one to lead.
@@ -80,10 +92,16 @@ impl Seating {
     }
 
     /// One change towards the plan after which a majority of seats still `takes_part`. It never unseats `leader`.
-    pub(crate) fn next_step(&self, state: &State, leader: NodeId, takes_part: impl Fn(NodeId) -> bool) -> Option<Event> {
+    pub(crate) fn next_step(
+        &self,
+        state: &State,
+        leader: NodeId,
+        takes_part: impl Fn(NodeId) -> bool,
+    ) -> Option<Event> {
         let seats = state.seats().len();
         let active = state.seats().filter(|&seat| takes_part(seat)).count();
-        let newcomer = self.wanted.iter().find(|each| !each.seated).filter(|_| active + 1 >= majority(seats + 1));
+        let newcomer =
+            self.wanted.iter().find(|each| !each.seated).filter(|_| active + 1 >= majority(seats + 1));
         let leaver = state
             .seats()
             .filter(|&seat| seat != leader && !self.wants(seat))
@@ -91,7 +109,8 @@ impl Seating {
             .min_by_key(|&seat| (takes_part(seat), state.is_present(seat)));
         // A seat that is of use stays until its successor has one, so that no zone has half of them meanwhile.
         let of_use = |seat| takes_part(seat) && state.is_present(seat);
-        let leaves_first = |seat| seats > self.wanted.len() || (seats == self.wanted.len() && seats > 3 && !of_use(seat));
+        let leaves_first =
+            |seat| seats > self.wanted.len() || (seats == self.wanted.len() && seats > 3 && !of_use(seat));
         match (leaver.filter(|&seat| leaves_first(seat)), newcomer) {
             (Some(leaver), _) => Some(Event::Unseat(leaver)),
             (None, Some(newcomer)) if seats <= self.wanted.len() => Some(Event::Seat(newcomer.node)),

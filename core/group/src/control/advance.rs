@@ -27,7 +27,12 @@ impl Control {
         self.follow(now);
         self.speak_up(now);
         if let Some(seat) = &mut self.seat {
-            let mut table = Table { state: self.ledger.state(), roll: &self.roll, order: &mut self.order, ids: &mut self.ids };
+            let mut table = Table {
+                state: self.ledger.state(),
+                roll: &self.roll,
+                order: &mut self.order,
+                ids: &mut self.ids,
+            };
             seat.chair.poll(now, &mut table, &mut self.outbox);
         }
         self.send_raft_messages();
@@ -53,7 +58,8 @@ impl Control {
         while self.position() < self.order.committed() {
             let position = self.position().next();
             let entry = self.order.log().get(position).expect("entries are kept until installed").clone();
-            outcomes.extend(self.ledger.apply(entry).into_iter().map(|(id, outcome)| (id, position, outcome)));
+            outcomes
+                .extend(self.ledger.apply(entry).into_iter().map(|(id, outcome)| (id, position, outcome)));
             self.order.installed(now, self.ledger.state());
         }
         let state = self.ledger.state();
@@ -111,7 +117,10 @@ impl Control {
             let id = self.propose(now, event);
             self.presence.proposed(id);
         }
-        if self.order.has_seat() && !self.order.is_cleared() && self.seat.as_ref().is_some_and(|seat| seat.barrier.is_none()) {
+        if self.order.has_seat()
+            && !self.order.is_cleared()
+            && self.seat.as_ref().is_some_and(|seat| seat.barrier.is_none())
+        {
             let id = self.propose(now, Event::Barrier);
             self.seat.iter_mut().for_each(|seat| seat.barrier = Some(id));
         }

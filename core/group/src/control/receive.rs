@@ -96,7 +96,8 @@ impl Control {
             }
             Statement::Inquiry(inquiry) => {
                 if let Some(seat) = &self.seat {
-                    let testimony = seat.restart.testify(now, inquiry, &mut self.order, self.roll.sighting(from));
+                    let testimony =
+                        seat.restart.testify(now, inquiry, &mut self.order, self.roll.sighting(from));
                     self.keeper.hold(from, Statement::Testimony(testimony));
                 }
                 self.behind(now, inquiry.position, Some(from));
@@ -122,7 +123,8 @@ impl Control {
     }
 
     fn skip_to(&mut self, now: Time, snapshot: Snapshot) {
-        if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state) {
+        if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state)
+        {
             self.ledger = Ledger::new(snapshot, self.config.tuning.history_epochs);
             self.keeper.start_over();
         }

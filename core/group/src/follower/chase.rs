@@ -43,7 +43,13 @@ impl Chase {
     }
 
     /// Returns whether the first node that was asked has just turned out to be late.
-    pub(super) fn poll(&mut self, now: Time, installed: Position, seat: impl Fn(usize) -> Option<NodeId>, outbox: &mut Outbox) -> bool {
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        installed: Position,
+        seat: impl Fn(usize) -> Option<NodeId>,
+        outbox: &mut Outbox,
+    ) -> bool {
         if now < self.due {
             return false;
         }

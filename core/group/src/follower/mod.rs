@@ -72,7 +72,13 @@ impl Follower {
     }
 
     /// A node sent entries, and this process went from `before` to `after` by them.
-    pub(crate) fn answered(&mut self, now: Time, from: NodeId, head: Position, (before, after): (Position, Position)) {
+    pub(crate) fn answered(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        head: Position,
+        (before, after): (Position, Position),
+    ) {
         self.source.answered(now, from, head);
         if after > before && head > after {
             self.chase = None;
@@ -122,18 +128,23 @@ impl Follower {
 
     pub(crate) fn deadline(&self) -> Time {
         let chase = self.chase.as_ref().map_or(Time::NEVER, Chase::deadline);
-        self.download.as_ref().map_or(chase.min(self.search_at).min(self.source.deadline()), Download::deadline)
+        self.download
+            .as_ref()
+            .map_or(chase.min(self.search_at).min(self.source.deadline()), Download::deadline)
     }
 
     /// Members are asked at distances 1, 2, 4, ... round the list, so that news reaches all in a few rounds
     /// and each node needs only a few links.
     fn search(&mut self, now: Time, state: &State, outbox: &mut Outbox) {
-        (self.search_at, self.search_gap) = (now + self.search_gap, LONGEST_SEARCH_GAP.min(self.search_gap * 2));
+        (self.search_at, self.search_gap) =
+            (now + self.search_gap, LONGEST_SEARCH_GAP.min(self.search_gap * 2));
         let fetch = Request::Fetch { after: state.position(), follow: false };
-        let mut members: Vec<_> = state.members().map(|(node, _)| node).filter(|&node| Some(node) != self.me).collect();
+        let mut members: Vec<_> =
+            state.members().map(|(node, _)| node).filter(|&node| Some(node) != self.me).collect();
         let earlier = members.partition_point(|&node| Some(node) < self.me);
         members.rotate_left(earlier);
-        let distances = if members.len() < 16 { (1..=members.len()).collect() } else { powers_of_two(members.len()) };
+        let distances =
+            if members.len() < 16 { (1..=members.len()).collect() } else { powers_of_two(members.len()) };
         for distance in window(&distances, self.searches) {
             outbox.tell(members[distance - 1], fetch.clone());
         }

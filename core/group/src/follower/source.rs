@@ -27,7 +27,14 @@ pub(super) struct Source {
 
 impl Source {
     pub(super) fn new(turn: usize) -> Self {
-        Self { turn, current: None, due: Time::NEVER, answered: true, misses: 0, asked_after: Default::default() }
+        Self {
+            turn,
+            current: None,
+            due: Time::NEVER,
+            answered: true,
+            misses: 0,
+            asked_after: Default::default(),
+        }
     }
 
     pub(super) fn seat(&self, state: &State, me: Option<NodeId>, nth: usize) -> Option<NodeId> {
@@ -56,7 +63,14 @@ impl Source {
     }
 
     /// Returns whether the source has changed.
-    pub(super) fn poll(&mut self, now: Time, state: &State, me: Option<NodeId>, needed: bool, outbox: &mut Outbox) -> bool {
+    pub(super) fn poll(
+        &mut self,
+        now: Time,
+        state: &State,
+        me: Option<NodeId>,
+        needed: bool,
+        outbox: &mut Outbox,
+    ) -> bool {
         if now >= self.due && !self.answered {
             (self.turn, self.misses) = (self.turn + 1, self.misses + 1);
         }

@@ -44,7 +44,12 @@ impl Log {
     }
 
     /// The entries after `after` up to `last`, as many as fit in `bytes`.
-    pub(crate) fn slice(&self, after: Position, last: Position, bytes: usize) -> impl Iterator<Item = &Arc<Entry>> {
+    pub(crate) fn slice(
+        &self,
+        after: Position,
+        last: Position,
+        bytes: usize,
+    ) -> impl Iterator<Item = &Arc<Entry>> {
         let first = self.offset(after.next()).expect("the slice begins after the base");
         let mut fits = budget(bytes);
         let rest = self.entries.range(first.min(self.entries.len())..);
@@ -56,7 +61,8 @@ impl Log {
         let offset = self.offset(entry.position).expect("a compacted entry is committed, and never replaced");
         assert!(offset <= self.entries.len(), "a log has no gaps");
         self.bytes -= self.entries.drain(offset..).map(|(_, size)| size).sum::<usize>();
-        self.unwritten_from = Some(self.unwritten_from.map_or(entry.position, |from| from.min(entry.position)));
+        self.unwritten_from =
+            Some(self.unwritten_from.map_or(entry.position, |from| from.min(entry.position)));
         let size = size_of(&entry);
         self.bytes += size;
         self.entries.push_back((entry, size));

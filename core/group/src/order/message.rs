@@ -52,8 +52,10 @@ const KINDS: [(Kind, MessageType); 9] = [
 
 impl RaftMessage {
     pub(super) fn from_library(message: &eraftpb::Message, log: &Log) -> Self {
-        let (kind, _) = KINDS.iter().find(|(_, of)| *of == message.msg_type).expect("no other kind is asked for");
-        let contents = |entry: &eraftpb::Entry| log.get(Position(entry.index)).expect("it was just read").clone();
+        let (kind, _) =
+            KINDS.iter().find(|(_, of)| *of == message.msg_type).expect("no other kind is asked for");
+        let contents =
+            |entry: &eraftpb::Entry| log.get(Position(entry.index)).expect("it was just read").clone();
         Self {
             kind: *kind,
             term: message.term,
@@ -89,7 +91,8 @@ impl RaftMessage {
 
     /// The library takes a term of zero to mean that a message is its own.
     pub(super) fn is_valid(&self) -> bool {
-        let follows = |(entry, offset): (&Arc<Entry>, u64)| self.index.checked_add(offset) == Some(entry.position.0);
+        let follows =
+            |(entry, offset): (&Arc<Entry>, u64)| self.index.checked_add(offset) == Some(entry.position.0);
         self.term > 0 && self.entries.iter().zip(1..).all(follows)
     }
 

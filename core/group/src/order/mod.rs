@@ -144,8 +144,12 @@ impl Order {
         }
         let had_seat = self.has_seat();
         let before = std::mem::replace(&mut self.seats, state.seats().collect());
-        let added = state.seats().filter(|seat| !before.contains(seat)).map(|seat| (seat, ConfChangeType::AddNode));
-        let removed = before.iter().filter(|&&seat| !state.is_seat(seat)).map(|&seat| (seat, ConfChangeType::RemoveNode));
+        let added =
+            state.seats().filter(|seat| !before.contains(seat)).map(|seat| (seat, ConfChangeType::AddNode));
+        let removed = before
+            .iter()
+            .filter(|&&seat| !state.is_seat(seat))
+            .map(|&seat| (seat, ConfChangeType::RemoveNode));
         for (seat, change_type) in added.chain(removed) {
             let change = ConfChangeSingle { change_type, node_id: raft_id(seat), ..Default::default() };
             let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
@@ -197,7 +201,8 @@ impl Order {
 
     /// Moves the library's new entries into the log, with their contents, and collects its messages.
     fn absorb(&mut self, contents: &[Arc<Entry>]) {
-        let new: Vec<_> = self.raft.raft_log.unstable_entries().iter().map(|new| (new.index, new.term)).collect();
+        let new: Vec<_> =
+            self.raft.raft_log.unstable_entries().iter().map(|new| (new.index, new.term)).collect();
         for &(index, term) in &new {
             let entry = match contents.binary_search_by_key(&index, |entry| entry.position.0) {
                 Ok(found) => contents[found].clone(),

@@ -94,7 +94,9 @@ impl Order {
     fn admits(&self, message: &RaftMessage) -> bool {
         let Some(floor) = self.floor.filter(|_| message.is_valid()) else { return false };
         match message.kind {
-            Kind::PreVote | Kind::Vote => Tip { term: message.log_term, position: Position(message.index) } >= floor,
+            Kind::PreVote | Kind::Vote => {
+                Tip { term: message.log_term, position: Position(message.index) } >= floor
+            }
             Kind::TakeOver => self.may_stand(),
             _ => true,
         }
@@ -122,7 +124,9 @@ impl Order {
 
     /// The library requires a new leader's log to be durable.
     fn may_stand(&self) -> bool {
-        self.votes() && self.unmet_floor().is_none() && self.raft.raft_log.persisted == self.log().tip().position.0
+        self.votes()
+            && self.unmet_floor().is_none()
+            && self.raft.raft_log.persisted == self.log().tip().position.0
     }
 
     /// The leader's process has probably ended, so there is no reason to wait for it.

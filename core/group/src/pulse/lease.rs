@@ -51,7 +51,9 @@ impl Lease {
 
     /// Yields the lease if it has grown.
     pub(super) fn renew(&mut self, state: &State) -> Option<Grant> {
-        while let Some(&(_, seat, sent)) = self.waiting.front().filter(|(needs, ..)| *needs <= state.position()) {
+        while let Some(&(_, seat, sent)) =
+            self.waiting.front().filter(|(needs, ..)| *needs <= state.position())
+        {
             self.answered.entry(seat).and_modify(|latest| *latest = sent.max(*latest)).or_insert(sent);
             self.waiting.pop_front();
         }

@@ -43,7 +43,14 @@ impl Listener {
     }
 
     /// Returns whether control should hear of it soon.
-    pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State, leased: bool) -> bool {
+    pub(super) fn hear(
+        &mut self,
+        now: Time,
+        from: Peer,
+        heartbeat: Heartbeat,
+        state: &State,
+        leased: bool,
+    ) -> bool {
         let Heartbeat { session, sent, standing, report, silent } = heartbeat;
         let last = self.records.get(&from).copied();
         if last.is_some_and(|last| last.session == session && last.sent > sent) {
@@ -55,13 +62,17 @@ impl Listener {
         }
         let last = self.records.get(&from).copied();
         // It may have been on its way over one link when another closed.
-        let closed_at = last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
+        let closed_at =
+            last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
         let voting = standing.mark.filter(|_| standing.cleared);
         let known = last.and_then(|last| last.sighting);
         let stopped = closed_at.is_some() && known.is_some_and(|sighting| sighting.stopped);
         let sighting = if standing.cleared { voting.map(|mark| Sighting { mark, stopped }) } else { known };
         let earlier_mark = last.and_then(|last| last.earlier_mark.max(last.mark().filter(|_| restarted)));
-        self.records.insert(from, Record { at: now, session, sent, standing, report, earlier_mark, sighting, closed_at });
+        self.records.insert(
+            from,
+            Record { at: now, session, sent, standing, report, earlier_mark, sighting, closed_at },
+        );
         let accuses = !silent.is_empty();
         if let (Peer::Node(seat), Some(_)) = (from, voting) {
             self.verdicts.insert(seat, (now, silent));
@@ -73,7 +84,9 @@ impl Listener {
     pub(super) fn closed(&mut self, now: Time, peer: Peer, state: &State, leased: bool) -> bool {
         // After a pause, what was heard a moment ago may have been sent long before.
         let awake = self.resumed_at.is_none_or(|at| now - at > beat_gap(state) * 2);
-        let Some(record) = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none()) else { return false };
+        let Some(record) = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none()) else {
+            return false;
+        };
         record.closed_at = Some(now);
         if let Some(sighting) = record.sighting.as_mut().filter(|_| record.standing.votes()) {
             sighting.stopped |= leased && awake && now - record.at < state.settings().lease;
@@ -93,20 +106,29 @@ impl Listener {
     /// Those that this seat has not heard for longer than the lease. Call it once a beat.
     pub(super) fn silent(&mut self, now: Time, state: &State, leased: bool) -> Vec<Stay> {
         let lease = state.settings().lease;
-        self.watched = Stay::all(state).map(|stay| (stay, self.watched.get(&stay).copied().unwrap_or(now))).collect();
+        self.watched =
+            Stay::all(state).map(|stay| (stay, self.watched.get(&stay).copied().unwrap_or(now))).collect();
         // A seat that a majority has reported gone, and that stays silent, has stopped.
         for seat in state.seats().filter(|&seat| leased && !state.is_present(seat)) {
             let record = self.records.get_mut(&Peer::Node(seat)).filter(|record| now - record.at > lease);
-            record.into_iter().flat_map(|record| &mut record.sighting).for_each(|sighting| sighting.stopped = true);
+            record
+                .into_iter()
+                .flat_map(|record| &mut record.sighting)
+                .for_each(|sighting| sighting.stopped = true);
         }
-        let heard = |stay: Stay, since: Time| self.records.get(&stay.peer()).map_or(since, |record| record.at.max(since));
-        let silent = self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > lease + lease / MARGIN);
+        let heard = |stay: Stay, since: Time| {
+            self.records.get(&stay.peer()).map_or(since, |record| record.at.max(since))
+        };
+        let silent =
+            self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > lease + lease / MARGIN);
         silent.map(|(&stay, _)| stay).collect()
     }
 
     pub(super) fn tidy(&mut self, now: Time, state: &State) {
         let is_member = |peer| matches!(peer, Peer::Node(node) if state.member(node).is_some());
-        self.records.retain(|&peer, record| now - record.at < state.settings().lease * FORGET_AFTER || is_member(peer));
+        self.records.retain(|&peer, record| {
+            now - record.at < state.settings().lease * FORGET_AFTER || is_member(peer)
+        });
     }
 
     pub(super) fn count_seats(&mut self, now: Time, state: &State) {
@@ -118,7 +140,11 @@ impl Listener {
         self.verdicts.retain(|&seat, (at, _)| state.is_seat(seat) && now - *at < recent);
         self.seat_counts.retain(|_, at| now - *at < state.settings().lease + recent);
         // Enough to have met any majority that granted a lease which still runs.
-        let needed = self.seat_counts.keys().map(|seats| seats.div_ceil(2)).fold(majority(state.seats().len()), usize::max);
+        let needed = self
+            .seat_counts
+            .keys()
+            .map(|seats| seats.div_ceil(2))
+            .fold(majority(state.seats().len()), usize::max);
         let mut votes: BTreeMap<Stay, usize> = BTreeMap::new();
         for &stay in self.verdicts.values().flat_map(|(_, silent)| silent) {
             *votes.entry(stay).or_default() += 1;

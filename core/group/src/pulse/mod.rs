@@ -51,7 +51,10 @@ pub struct Pulse {
 
 #[derive(Clone, Debug)]
 pub enum PulseOutput {
-    Send { to: Peer, beat: Beat },
+    Send {
+        to: Peer,
+        beat: Beat,
+    },
     /// The node may serve until then (R2).
     Lease(Time),
     /// Pass this to [`Control::news`](crate::Control::news).
@@ -131,7 +134,8 @@ impl Pulse {
         }
         match before {
             Some(before) if !standing.differs_from(was) => {
-                let new_seats = view.seats().filter(|&seat| !before.is_seat(seat) && !self.lease.is_answered_by(seat));
+                let new_seats =
+                    view.seats().filter(|&seat| !before.is_seat(seat) && !self.lease.is_answered_by(seat));
                 self.beat(now, &new_seats.collect::<Vec<_>>(), &[]);
             }
             _ => self.beat_at = now,
@@ -184,7 +188,8 @@ impl Pulse {
     }
 
     fn round(&mut self, now: Time, state: &State) {
-        self.early_gap = if self.is_leased(now) { beat_gap(state) } else { beat_gap(state).min(self.early_gap) };
+        self.early_gap =
+            if self.is_leased(now) { beat_gap(state) } else { beat_gap(state).min(self.early_gap) };
         self.beat_at = now + self.early_gap;
         self.early_gap *= 2;
         self.listener.count_seats(now, state);

@@ -52,7 +52,10 @@ impl Record {
 
 impl Roll {
     pub(crate) fn reports(&self, now: Time) -> Reports {
-        self.records.iter().map(|(&peer, record)| (peer, Heard { age: now - record.at, report: record.report })).collect()
+        self.records
+            .iter()
+            .map(|(&peer, record)| (peer, Heard { age: now - record.at, report: record.report }))
+            .collect()
     }
 
     pub(crate) fn gone(&self, now: Time) -> impl Iterator<Item = Stay> {
@@ -70,7 +73,9 @@ impl Roll {
     pub(crate) fn fitness(&self, node: NodeId) -> Fitness {
         match self.standing(Peer::Node(node)) {
             Some(Standing { leaving: true, .. }) => Fitness::Leaving,
-            Some(Standing { cleared: true, .. }) if self.records[&Peer::Node(node)].closed_at.is_none() => Fitness::Ready,
+            Some(Standing { cleared: true, .. }) if self.records[&Peer::Node(node)].closed_at.is_none() => {
+                Fitness::Ready
+            }
             _ => Fitness::Unknown,
         }
     }
@@ -85,6 +90,9 @@ impl Roll {
     }
 
     fn standing(&self, peer: Peer) -> Option<Standing> {
-        self.records.get(&peer).filter(|record| self.taken - record.at < self.recent).map(|record| record.standing)
+        self.records
+            .get(&peer)
+            .filter(|record| self.taken - record.at < self.recent)
+            .map(|record| record.standing)
     }
 }
