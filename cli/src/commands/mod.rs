@@ -1,5 +1,6 @@
 //! One module for each family of commands. Each holds its arguments, its help and its output.
 
+mod credential;
 mod dev;
 mod disk;
 mod load;
@@ -43,6 +44,15 @@ pub(crate) enum Command {
     Bench(paddock_bench::Args),
     /// Make a new cluster, with this host as its first node
     Init(serve::Init),
+    /// Set this host up as a node, gateway or admin of a cluster, with a token
+    #[command(subcommand)]
+    Join(serve::Join),
+    /// Make tokens, with which hosts join
+    #[command(subcommand)]
+    Token(credential::TokenCommand),
+    /// Show, renew and revoke credentials
+    #[command(subcommand)]
+    Credential(credential::Command),
     /// Run a whole cluster on this machine, and break it at will
     #[command(subcommand)]
     Dev(dev::Command),
@@ -69,6 +79,9 @@ impl Command {
             Self::Verify(arguments) => load::verify(&arguments, context),
             Self::Bench(arguments) => load::bench(&arguments, context),
             Self::Init(command) => command.run(context),
+            Self::Join(command) => command.run(context),
+            Self::Token(command) => command.run(context),
+            Self::Credential(command) => command.run(context),
             Self::Dev(command) => command.run(context),
             Self::Vouch(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),

@@ -1,4 +1,4 @@
-//! Founding a cluster, and running its processes.
+//! Founding a cluster, joining it, and running its processes.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -13,6 +13,7 @@ use paddock_daemon::{Config, GatewayConfig, NodeConfig};
 use paddock_membership::{Recovery, Settings};
 use serde_json::json;
 
+use super::credential::TokenSource;
 use crate::context::{Context, Outcome, failed};
 use crate::words::parse_size;
 
@@ -52,9 +53,47 @@ pub(crate) struct Init {
     lease: Duration,
 }
 
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+The token comes from `paddock token create`, on standard input. The host makes its own key, and shows
+the token only to a node of the cluster that the token names.
+
+Example:
+  paddock join node --name n2 --address 10.0.0.2:7400 --zone rack-2 --capacity 10T
+  paddock node run")]
+pub(crate) enum Join {
+    /// Store data, and serve disks too
+    Node {
+        #[command(flatten)]
+        host: Host,
+        #[command(flatten)]
+        node: NodeArgs,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+    /// Serve disks to this host's VMs, and store nothing
+    Gateway {
+        #[command(flatten)]
+        host: Host,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+    /// Run commands from this host
+    Admin {
+        /// Its name in the cluster
+        #[arg(long)]
+        name: String,
+        /// Where to write the configuration and the credential
+        #[arg(long, default_value = "/etc/paddock", value_name = "FOLDER")]
+        dir: PathBuf,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+}
+
 /// What every process is set up with.
 #[derive(clap::Args)]
-struct Host {
+pub(crate) struct Host {
     /// Its name in the cluster
     #[arg(long)]
     name: String,
@@ -70,7 +109,7 @@ struct Host {
 }
 
 #[derive(clap::Args)]
-struct NodeArgs {
+pub(crate) struct NodeArgs {
     /// Where the other nodes reach this one
     #[arg(long, value_name = "IP:PORT")]
     address: SocketAddr,
@@ -130,6 +169,35 @@ impl Init {
             file.display(),
         );
         context.show(&json!({ "name": host.name, "config": file, "admin_config": admin_file }), text);
+        Ok(())
+    }
+}
+
+impl Join {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let (role, host, node, token) = match self {
+            Self::Node { host, node, token } => (Role::Node, host, Some(node.config()?), token),
+            Self::Gateway { host, token } => (Role::Gateway, host, None, token),
+            Self::Admin { name, dir, token } => (
+                Role::Admin,
+                Host { name, dir, socket: AdminConfig::USUAL_SOCKET.into(), metrics: None },
+                None,
+                token,
+            ),
+        };
+        let file = host.unused_file(role)?;
+        let (credential, contacts) = token.enrol(role, &host.name)?;
+        credential.save(&host.dir.join(format!("{role}.pem"))).map_err(failed("credential"))?;
+        let next = if role == Role::Admin {
+            let nodes = contacts.iter().map(ToString::to_string).collect();
+            AdminConfig::new(nodes, host.socket).save(&file).map_err(failed("cannot_write"))?;
+            format!("paddock --config {} status", file.display())
+        } else {
+            host.config(role, contacts, node)?.save(&file).map_err(failed("cannot_write"))?;
+            format!("paddock {role} run {}", file.display())
+        };
+        let text = format!("this host is set up as {role} {}\n  next:  {next}", host.name);
+        context.show(&json!({ "name": host.name, "config": file }), text);
         Ok(())
     }
 }

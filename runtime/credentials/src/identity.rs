@@ -87,6 +87,12 @@ impl Role {
         format!("{self}/{name}")
     }
 
+    /// Undoes [`Self::holder`].
+    pub fn of_holder(holder: &str) -> Option<(Self, &str)> {
+        let (role, name) = holder.split_once('/')?;
+        Some((Self::named(role)?, name))
+    }
+
     pub fn named(name: &str) -> Option<Self> {
         [Self::Node, Self::Gateway, Self::Admin].into_iter().find(|role| role.name() == name)
     }
@@ -108,7 +114,8 @@ pub(crate) fn since_1970(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-pub(crate) fn check_name(name: &str) -> Result<(), CredentialError> {
+/// Names go into certificates, file names and logs, so they are kept plain.
+pub fn check_name(name: &str) -> Result<(), CredentialError> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
     if plain && (1..=63).contains(&name.len()) {
         Ok(())

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 
 pub use authority::{Authority, Fingerprint};
 pub use credential::{Application, Credential, Grant};
-pub use identity::{Identity, Role, Serial};
+pub use identity::{Identity, Role, Serial, check_name};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
 

@@ -1,6 +1,7 @@
 //! Hands each connection that has proved itself to the thread that serves it, and answers enrolments.
 
 use std::collections::BTreeMap;
+use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -80,14 +81,20 @@ impl Doors for NodeDoors {
 }
 
 impl NodeDoors {
-    /// Running nodes, from as many zones as there are.
+    /// This node, then other running ones from as many zones as there are.
     fn contacts(&self, view: &View) -> Vec<SocketAddr> {
         let mut seen_in_zone = BTreeMap::<&str, usize>::new();
         let mut present: Vec<_> = view.members().filter(|(_, member)| member.state.is_present()).collect();
         present.sort_by_cached_key(|(_, member)| {
             *seen_in_zone.entry(&member.zone).and_modify(|seen| *seen += 1).or_default()
         });
-        present.iter().filter_map(|&(node, _)| self.shared.views.address(node)).take(CONTACTS).collect()
+        let me = NodeId::of(&self.shared.name);
+        let others = present.iter().map(|&(node, _)| node).filter(|&node| node != me);
+        iter::once(me)
+            .chain(others)
+            .filter_map(|node| self.shared.views.address(node))
+            .take(CONTACTS)
+            .collect()
     }
 }
 

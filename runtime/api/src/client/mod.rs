@@ -18,8 +18,8 @@ use transport::{Contacts, Request, Transport};
 
 use crate::DISK_BATCH;
 use crate::types::{
-    Disk, DiskSize, EpochRecord, Kind, Location, Loss, NewDisk, Node, NodeChange, Plan, Preview, Problem,
-    Reservation, Settings, SettingsChange, Status, Wave,
+    Disk, DiskSize, EpochRecord, Kind, Location, Loss, NewDisk, NewToken, Node, NodeChange, Plan, Preview,
+    Problem, Reservation, Revocation, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -176,6 +176,18 @@ impl Client {
 
     pub fn end_maintenance(&self, nodes: &[String]) -> Result<()> {
         self.send(&Request::new(Method::POST, "/maintenance/end").with(&Wave { nodes: nodes.to_vec() }))
+    }
+
+    pub fn create_token(&self, token: &NewToken) -> Result<Token> {
+        self.send(&Request::new(Method::POST, "/tokens").with(token))
+    }
+
+    pub fn revoke(&self, revocation: &Revocation) -> Result<()> {
+        self.send(&Request::new(Method::POST, "/revocations").with(revocation))
+    }
+
+    pub fn revocations(&self) -> Result<Vec<Revocation>> {
+        self.send(&Request::get("/revocations"))
     }
 
     pub fn loss(&self) -> Result<Loss> {

@@ -1,6 +1,7 @@
 //! Routes, and the connections that reach them.
 
 mod cluster;
+mod credentials;
 mod disks;
 mod maintenance;
 mod nodes;
@@ -78,6 +79,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))
+        .routes(routes!(credentials::create_token))
+        .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(own::epochs))
         .routes(routes!(own::vouch));
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)

@@ -1,5 +1,6 @@
 //! What travels over the API, and what `--json` prints. Fields are only ever added, and numbers are raw.
 
+mod credential;
 mod disk;
 mod maintenance;
 mod node;
@@ -7,6 +8,7 @@ mod problem;
 mod rescue;
 mod status;
 
+pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Disk, DiskSize, Location, NewDisk};
 pub use maintenance::{Plan, Reservation, Wave};
 pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Preview, Seat};

@@ -1,0 +1,208 @@
+//! Tokens and credentials. A secret is never an argument: it comes from a file or standard input.
+
+use std::io::{self, IsTerminal};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
+use paddock_api::types::{Kind, NewToken, Problem, Revocation};
+use paddock_credentials::{Authority, Credential, Role, Token, secret};
+use paddock_net::enrolment::{self, EnrolError};
+use serde_json::json;
+
+use crate::context::{Consent, Context, Outcome, failed};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock token create | ssh host2 paddock join node --name n2 --address 10.0.0.2:7400 --capacity 10T
+  paddock token create --role gateway --expires 1d")]
+pub(crate) enum TokenCommand {
+    /// Print a token with which hosts can join until it expires
+    Create {
+        /// What its bearers become: node, gateway or admin
+        #[arg(long, default_value = "node", value_parser = parse_role)]
+        role: Role,
+        /// Let only this name join, even if it is in use [default: any number of unused names]
+        #[arg(long)]
+        name: Option<String>,
+        /// How long the token lasts
+        #[arg(long, default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
+        expires: Duration,
+    },
+}
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock credential renew /etc/paddock/node.pem --issuer 10.0.0.1:7400
+  paddock credential revoke gateway hv-17")]
+pub(crate) enum Command {
+    /// Show whose a credential is, its serial, and when it expires
+    Show { file: PathBuf },
+    /// Give a credential a new key and a new expiry. A process that uses it needs no restart
+    Renew {
+        file: PathBuf,
+        /// A node that keeps the authority
+        #[arg(long, value_name = "IP:PORT")]
+        issuer: SocketAddr,
+    },
+    /// Like renew, but with a token and a new serial, so that the old credential can be revoked
+    Replace {
+        file: PathBuf,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+    /// Shut out a holder: refuse its credentials and tokens, and cut its connections
+    Revoke {
+        /// node, gateway or admin
+        #[arg(value_parser = parse_role)]
+        role: Role,
+        name: String,
+        /// Only serials up to this one [default: all until now]
+        #[arg(long, value_name = "SERIAL")]
+        through: Option<u64>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// List the holders that have revoked credentials
+    Revoked,
+    /// Make a credential from the authority's file, without asking the cluster
+    Issue {
+        /// node, gateway or admin
+        #[arg(value_parser = parse_role)]
+        role: Role,
+        name: String,
+        /// Where to write it
+        file: PathBuf,
+        /// The cluster's signing key
+        #[arg(long, default_value = "/etc/paddock/authority.pem", value_name = "FILE")]
+        authority: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct TokenSource {
+    /// A file of mode 0600 that holds the token [default: standard input]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+impl TokenCommand {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let Self::Create { role, name, expires } = self;
+        let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
+        let token = context.client()?.create_token(&NewToken { role: role.into(), name, lasts_seconds })?;
+        context.show(&token, &token.token);
+        eprintln!(
+            "for {}, this token lets a host in\n  next:  paddock join {role} --help",
+            format_duration(expires)
+        );
+        Ok(())
+    }
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Show { file } => show(context, &load(&file)?),
+            Self::Renew { file, issuer } => {
+                save(context, &enrolment::renew(&load(&file)?, issuer).map_err(not_enrolled)?, &file)?;
+            }
+            Self::Replace { file, token } => {
+                let old = load(&file)?;
+                let (new, _) = token.enrol(old.identity().role, &old.identity().name)?;
+                if new.authority() != old.authority() {
+                    return Err(Problem::new(
+                        Kind::Invalid,
+                        "bad_token",
+                        "the token is from another cluster",
+                    ));
+                }
+                save(context, &new, &file)?;
+                let old = old.identity();
+                eprintln!("  next:  paddock credential revoke {old} --through {}", old.serial.0);
+            }
+            Self::Revoke { role, name, through, consent } => {
+                let risk = format!(
+                    "If {role} {name} uses such a credential, it is cut off at once. This cannot be undone."
+                );
+                consent.ask(risk, &name)?;
+                let revocation = Revocation { role: role.into(), name, through };
+                context.client()?.revoke(&revocation)?;
+                context.show(&revocation, format!("revoked {role} {}", revocation.name));
+            }
+            Self::Revoked => {
+                let revocations = context.client()?.revocations()?;
+                let line = |Revocation { role, name, through }: &Revocation| {
+                    format!("{} {name}, through serial {}\n", Role::from(*role), through.unwrap_or_default())
+                };
+                context.show(&revocations, revocations.iter().map(line).collect::<String>());
+            }
+            Self::Issue { role, name, file, authority } => {
+                let credential =
+                    Authority::load(&authority).and_then(|authority| authority.issue(role, &name));
+                save(context, &credential.map_err(failed("credential"))?, &file)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl TokenSource {
+    /// Trades the token for a credential, and for the addresses of some nodes.
+    pub(super) fn enrol(&self, role: Role, name: &str) -> Outcome<(Credential, Vec<SocketAddr>)> {
+        let token: Token =
+            self.read()?.parse().map_err(|error| Problem::from_error(Kind::Invalid, "bad_token", &error))?;
+        if token.invitation.role != role {
+            let message = format!("the token is for the role {}, not {role}", token.invitation.role);
+            return Err(Problem::new(Kind::Invalid, "bad_token", message)
+                .next(format!("paddock token create --role {role}")));
+        }
+        enrolment::enrol(&token, name).map_err(not_enrolled)
+    }
+
+    fn read(&self) -> Outcome<String> {
+        match &self.token_file {
+            Some(file) => secret::read(file).map_err(failed("bad_token")),
+            None if io::stdin().is_terminal() => {
+                eprint!("Paste the token (it is not shown): ");
+                console::Term::stderr().read_secure_line().map_err(failed("bad_token"))
+            }
+            None => io::read_to_string(io::stdin()).map_err(failed("bad_token")),
+        }
+    }
+}
+
+fn load(file: &Path) -> Outcome<Credential> {
+    Credential::load(file).map_err(failed("credential"))
+}
+
+fn save(context: &Context, credential: &Credential, file: &Path) -> Outcome {
+    credential.save(file).map_err(failed("credential"))?;
+    show(context, credential);
+    Ok(())
+}
+
+fn show(context: &Context, credential: &Credential) {
+    let (identity, cluster) = (credential.identity(), credential.authority().to_string());
+    let (serial, expires) = (identity.serial.0, format_rfc3339_seconds(identity.expires).to_string());
+    context.show(
+        &json!({ "role": identity.role, "name": identity.name, "serial": serial, "expires": expires, "cluster": cluster }),
+        format!("{identity}\n  serial:   {serial}\n  expires:  {expires}\n  cluster:  {cluster}"),
+    );
+}
+
+fn not_enrolled(error: EnrolError) -> Problem {
+    match error {
+        EnrolError::Unreachable { .. } => Problem::from_error(Kind::Unreachable, "no_issuer", &error),
+        EnrolError::Refused { .. } | EnrolError::Credential(_) => {
+            Problem::from_error(Kind::Failed, "not_enrolled", &error)
+        }
+    }
+}
+
+fn parse_role(name: &str) -> Result<Role, &'static str> {
+    Role::named(name).ok_or("use node, gateway or admin")
+}

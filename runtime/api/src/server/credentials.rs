@@ -1,0 +1,67 @@
+//! Letting hosts in, and shutting them out.
+
+use std::time::{Duration, SystemTime};
+
+use axum::Json;
+use axum::extract::State;
+use paddock_credentials::{Invitation, Role, Serial, check_name};
+use paddock_membership::{Command, View};
+use paddock_types::NodeId;
+
+use super::Answer;
+use super::cluster::{Cluster, Key, KeyHeader};
+use crate::types::{Kind, NewToken, Problem, Revocation, Token};
+
+/// Make a token with which hosts can join. Only a node that keeps the authority can; the others answer 503
+#[utoipa::path(post, path = "/tokens", request_body = NewToken, responses((status = OK, body = Token)))]
+pub(super) async fn create_token(
+    State(cluster): State<Cluster>,
+    Json(wish): Json<NewToken>,
+) -> Answer<Token> {
+    wish.name.as_deref().map(valid_name).transpose()?;
+    let own_address =
+        || cluster.handle.view().member(NodeId::of(cluster.handle.name()))?.address.parse().ok();
+    let (Some(authority), Some(issuer)) = (cluster.handle.authority(), own_address()) else {
+        return Err(Problem::new(
+            Kind::Unreachable,
+            "no_issuer",
+            "no node that answered keeps the cluster's authority",
+        )
+        .next("start the node on which `paddock init` ran, and list it in admin.toml"));
+    };
+    let expires = SystemTime::now() + Duration::from_secs(wish.lasts_seconds.into());
+    let invitation =
+        Invitation { role: wish.role.into(), name: wish.name, serial: Serial::now(), expires, issuer };
+    let expires = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    Ok(Json(Token { token: authority.invite(invitation).reveal(), expires }))
+}
+
+/// List the holders that have revoked credentials
+#[utoipa::path(get, path = "/revocations", responses((status = OK, body = [Revocation])))]
+pub(super) async fn revocations(State(cluster): State<Cluster>) -> Answer<Vec<Revocation>> {
+    let describe = |(holder, through)| {
+        let (role, name) = Role::of_holder(holder)?;
+        Some(Revocation { role: role.into(), name: name.to_owned(), through: Some(through) })
+    };
+    Ok(Json(cluster.view().await?.revoked().filter_map(describe).collect()))
+}
+
+/// Revoke a holder's credentials, and cut its open connections
+#[utoipa::path(post, path = "/revocations", params(KeyHeader), request_body = Revocation, responses((status = OK)))]
+pub(super) async fn revoke(
+    State(cluster): State<Cluster>,
+    key: Key,
+    Json(wish): Json<Revocation>,
+) -> Result<(), Problem> {
+    valid_name(&wish.name)?;
+    let word = |_: &View| {
+        // A serial in the future would bar the name until then, and a revocation cannot be undone.
+        let through = wish.through.unwrap_or(u64::MAX).min(Serial::now().0);
+        Ok(Command::Revoke { holder: Role::from(wish.role).holder(&wish.name), through })
+    };
+    cluster.command(key.with(&wish), word).await.map(drop)
+}
+
+fn valid_name(name: &str) -> Result<(), Problem> {
+    check_name(name).map_err(|error| Problem::from_error(Kind::Invalid, "bad_name", &error))
+}
