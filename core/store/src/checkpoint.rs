@@ -72,7 +72,7 @@ impl Checkpoint {
         contents.freeze(catalogue);
         let root_frame = label.key(Kind::Root).encode(&root);
         assert!(root_frame.len() <= ROOT_PAGES * PAGE_BYTES, "the catalogue outgrew the root");
-        let seal_frame = label.key(Kind::Seal).encode(&seal);
+        let seal_frame = label.key(Kind::Seal).and(CHECKPOINT_SEAL).encode(&seal);
         Self {
             seal,
             seal_frame,

@@ -192,7 +192,10 @@ impl Journal {
             return None;
         }
         (self.sealing, self.sealed) = (true, sequence);
-        Some(Action::write(JOURNAL_SEAL, self.label.key(Kind::Seal).encode(&Seal { round, sequence })))
+        Some(Action::write(
+            JOURNAL_SEAL,
+            self.label.key(Kind::Seal).and(JOURNAL_SEAL).encode(&Seal { round, sequence }),
+        ))
     }
 
     pub(crate) fn seal_finished(&mut self) {

@@ -187,7 +187,7 @@ fn read_root(
 
 /// The last commit that the seal covers, zero if it is from before the round, or None if it is bad.
 fn read_seal(device: &mut dyn Device, label: &Label, page: u64, round: u64) -> io::Result<Option<u64>> {
-    let seal = label.key(Kind::Seal).decode::<Seal>(&read_pages(device, page, 1)?);
+    let seal = label.key(Kind::Seal).and(page).decode::<Seal>(&read_pages(device, page, 1)?);
     Ok(seal.map(|seal| if seal.round < round { 0 } else { seal.sequence }))
 }
 

@@ -2,17 +2,19 @@
 
 use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice, Seek, SeekFrom};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use paddock_store::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
-use rustix::fs::{FallocateFlags, FsWord};
+use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
 use rustix::io::Errno;
 use smallvec::SmallVec;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
 /// Performs device operations with ordinary, blocking system calls.
 #[derive(Debug)]
@@ -72,6 +74,13 @@ impl StoreFile {
         self.in_memory
     }
 
+    /// From here on buffers must be aligned. Where the file system refuses, the page cache stays in use.
+    pub(crate) fn bypass_page_cache(&self) {
+        if rustix::fs::fcntl_setfl(&self.file, OFlags::DIRECT).is_ok() {
+            let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+    }
+
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
@@ -113,8 +122,8 @@ impl StoreFile {
 
     fn discard(&self, offset: u64, length: u64) {
         // Where holes cannot be punched the space stays taken, and the store reuses it all the same.
-        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let _ = rustix::fs::fallocate(&self.file, punch, offset, length);
+
+        let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
     }
 }
 
@@ -123,6 +132,12 @@ pub(crate) fn failed_read(errno: Errno) -> io::Result<Outcome> {
     match errno {
         Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG => Ok(Outcome::Unreadable),
         _ => Err(errno.into()),
+    }
+}
+
+impl AsFd for StoreFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }
 

@@ -5,8 +5,10 @@
 
 mod driver;
 mod file;
+mod pool;
 mod progress;
+mod ring;
 
-pub use driver::Driver;
+pub use driver::{Driver, Engine};
 pub use file::{FileError, StoreFile};
 pub use progress::Progress;

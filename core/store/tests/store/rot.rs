@@ -105,7 +105,7 @@ fn stopped_store(seed: u64, stop: fn(&mut MemoryDevice)) -> (Rng, MemoryDevice, 
 
 /// Replaces a page with noise, with zeroes, or with another page.
 fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
-    let mut other = random.choice(device.pages()).unwrap();
+    let other = random.choice(device.pages()).unwrap();
     let mut read = |offset| match device.perform(&Action::Read { offset, length: 4096 }).unwrap() {
         Outcome::Read(bytes) => bytes.to_vec(),
         outcome => panic!("a read gave {outcome:?}"),
@@ -114,11 +114,7 @@ fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
     match random.u8(..3) {
         0 => random.fill(&mut mask),
         1 => {}
-        _ => {
-            // One seal on top of the other is a lost write, which no checksum can show.
-            other += if other == 8 * 4096 || other == 24 * 4096 { 4096 } else { 0 };
-            mask.iter_mut().zip(read(other)).for_each(|(mask, byte)| *mask ^= byte);
-        }
+        _ => mask.iter_mut().zip(read(other)).for_each(|(mask, byte)| *mask ^= byte),
     }
     device.damage(page, &mask);
 }

@@ -1,0 +1,165 @@
+//! Measures the store alone, on one thread and a real file, which it deletes afterwards.
+//!
+//! `cargo run --release -p paddock-device --example measure -- FOLDER io|layers|objects [COUNT] [threads]`
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use bytes::Bytes;
+use common::{Loop, settings, write};
+use fastrand::Rng;
+use paddock_device::Engine;
+use paddock_store::Op;
+use paddock_types::{BlockRange, LayerId, ObjectId, ObjectIndex, SlotId};
+
+const CAPACITY: u64 = 10 << 40;
+const PHASE: Duration = Duration::from_secs(3);
+
+fn main() {
+    let arguments: Vec<_> = env::args().skip(1).collect();
+    let [folder, scenario, rest @ ..] = &arguments[..] else { panic!("name a folder and a scenario") };
+    let count = rest.first().map(|count| count.parse().expect("COUNT is a number of objects"));
+    let engine = rest.get(1).map(|_| Engine::Threads);
+    let file = tempfile::NamedTempFile::new_in(folder).unwrap();
+    let node = Loop::open(file.path(), settings(CAPACITY), engine);
+    println!("{:?} engine; empty: {}", node.driver.engine(), footprint(file.path()));
+    match scenario.as_str() {
+        "io" => io(node, count.unwrap_or(512)),
+        "layers" => layers(node, count.unwrap_or(64)),
+        "objects" => objects(node, count.unwrap_or(2_500_000), file.path()),
+        other => panic!("there is no scenario {other}"),
+    }
+}
+
+/// Large and small I/O over full objects.
+fn io(mut node: Loop, objects: u64) {
+    let (large, small) = (noise(1 << 20), noise(4096));
+    let quarter = |nth: u64| (object(nth / 4 % objects, 0), blocks(nth % 4 * 256, 256));
+    let large_write = |base| {
+        let large = large.clone();
+        move |nth| write(quarter(nth).0, quarter(nth).1, base + nth, large.clone())
+    };
+    measure(&mut node, "1 MiB first write", 4, Some(objects * 4), large_write(1));
+    measure(&mut node, "1 MiB overwrite", 4, None, large_write(1 << 20));
+    measure(&mut node, "1 MiB read", 4, None, |nth| read(quarter(nth).0, quarter(nth).1, 1));
+    let mut random = Rng::with_seed(1);
+    let mut anywhere = || (object(random.u64(..objects), 0), blocks(random.u64(..1024), 1));
+    for depth in [1, 32, 256] {
+        measure(&mut node, "4 KiB write", depth, None, |nth| {
+            let (object, range) = anywhere();
+            write(object, range, (depth << 32) + nth, small.clone())
+        });
+        measure(&mut node, "4 KiB read", depth, None, |_| {
+            let (object, range) = anywhere();
+            read(object, range, 1)
+        });
+    }
+}
+
+/// A full base layer under 31 layers that have each changed 1% of every object.
+fn layers(mut node: Loop, objects: u64) {
+    let (whole, small, mut random) = (noise(4 << 20), noise(4096), Rng::with_seed(1));
+    measure(&mut node, "base layer", 2, Some(objects), |nth| {
+        write(object(nth, 0), BlockRange::OBJECT, 1, whole.clone())
+    });
+    measure(&mut node, "31 layers", 32, Some(objects * 310), |nth| {
+        let object = object(nth % objects, 1 + nth / objects / 10);
+        write(object, blocks(random.u64(..1024), 1), 2 + nth, small.clone())
+    });
+    for (name, layers) in [("read 1 layer", 1), ("read 32 layers", 32)] {
+        measure(&mut node, name, 32, None, |_| {
+            read(object(random.u64(..objects), 0), blocks(random.u64(..1024), 1), layers)
+        });
+    }
+}
+
+/// Many objects with one zero stamp each, rewritten at random, and a start after a kill.
+fn objects(mut node: Loop, objects: u64, path: &Path) {
+    let mut random = Rng::with_seed(1);
+    let zero = |nth, sequence| write(object(nth, 0), blocks(0, 1), sequence, Bytes::new());
+    measure(&mut node, "create", 64, Some(objects), |nth| zero(nth, 1));
+    measure(&mut node, "rewrite", 64, Some(objects), |nth| zero(random.u64(..objects), 2 + nth));
+    println!("running: {}", footprint(path));
+    drop(node);
+    let began = Instant::now();
+    let _node = Loop::open(path, settings(CAPACITY), None);
+    println!("opened again in {:.2?}: {}", began.elapsed(), footprint(path));
+}
+
+/// Keeps `depth` operations outstanding, until `count` are done or the phase is over.
+fn measure(node: &mut Loop, name: &str, depth: u64, count: Option<u64>, mut next: impl FnMut(u64) -> Op) {
+    let (began, cpu, calls) = (Instant::now(), cpu_time(), system_calls());
+    let (mut submitted, mut latencies) = (0, Vec::new());
+    let micros = || u32::try_from(began.elapsed().as_micros()).unwrap();
+    loop {
+        let goes_on = |submitted| count.map_or(began.elapsed() < PHASE, |count| submitted < count);
+        while submitted < latencies.len() as u64 + depth && goes_on(submitted) {
+            node.store.submit(micros().into(), next(submitted));
+            submitted += 1;
+        }
+        if submitted == latencies.len() as u64 {
+            break;
+        }
+        node.turn(PHASE, |since, _| latencies.push(micros() - u32::try_from(since).unwrap()));
+    }
+    let (elapsed, done) = (began.elapsed(), submitted as f64);
+    latencies.sort_unstable();
+    let [median, tail, longest] =
+        [500, 999, 1000].map(|per_mille| latencies[(latencies.len() - 1) * per_mille / 1000]);
+    println!(
+        "{name:<18} depth {depth:<3} {:>8.0}/s  CPU {:>6.1} µs  {:.2} reads and writes  p50 {median} p99.9 {tail} max {longest} µs",
+        done / elapsed.as_secs_f64(),
+        (cpu_time() - cpu).as_secs_f64() * 1e6 / done,
+        (system_calls() - calls) as f64 / done,
+    );
+}
+
+/// As on a real node, the objects are spread over some 1,300 slots and many disks.
+fn object(nth: u64, layer: u64) -> ObjectId {
+    let (slot, index) = (u32::try_from(nth % 1300).unwrap(), u32::try_from(nth / 1300).unwrap());
+    ObjectId {
+        slot: SlotId(slot * 200),
+        layer: LayerId(u64::from(slot) * 32 + layer),
+        index: ObjectIndex(index),
+    }
+}
+
+fn blocks(start: u64, count: u16) -> BlockRange {
+    let start = u16::try_from(start).unwrap();
+    BlockRange::new(start, start + count)
+}
+
+fn read(ObjectId { slot, layer, index }: ObjectId, range: BlockRange, layers: u64) -> Op {
+    let layers = (layer.0..layer.0 + layers).rev().map(LayerId).collect();
+    Op::Read { slot, layers, index, range, with_data: true }
+}
+
+fn noise(length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    Rng::with_seed(2).fill(&mut bytes);
+    bytes.into()
+}
+
+fn footprint(path: &Path) -> String {
+    let [now, peak] = ["VmRSS:", "VmHWM:"].map(|name| field("/proc/self/status", name) >> 10);
+    format!("{now} MiB of memory (peak {peak}), {} KiB on disk", fs::metadata(path).unwrap().blocks() / 2)
+}
+
+/// Those of io_uring do not count.
+fn system_calls() -> u64 {
+    field("/proc/self/io", "syscr:") + field("/proc/self/io", "syscw:")
+}
+
+fn field(file: &str, name: &str) -> u64 {
+    let text = fs::read_to_string(file).unwrap();
+    text.split_whitespace().skip_while(|word| *word != name).nth(1).unwrap().parse().unwrap()
+}
+
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap()
+}

@@ -1,0 +1,72 @@
+//! A few threads that make blocking system calls, for kernels and sandboxes without io_uring.
+
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::{io, thread};
+
+use paddock_store::{Io, IoId, Outcome};
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::StoreFile;
+use crate::driver::Queue;
+
+const THREADS: usize = 4;
+
+/// The channels need no bound of their own, because the store bounds what it has in flight.
+pub(crate) struct Pool {
+    work: Sender<Io>,
+    outcomes: Receiver<(IoId, io::Result<Outcome>)>,
+    /// Never read: the loop is woken by each increase, and 2^64 is out of reach.
+    signal: Arc<OwnedFd>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Pool {
+    pub(crate) fn new(file: &Arc<StoreFile>) -> io::Result<Self> {
+        let ((work, ios), (finished, outcomes)) = (mpsc::channel::<Io>(), mpsc::channel());
+        let signal = Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?);
+        let ios = Arc::new(Mutex::new(ios));
+        let spawn = |_| {
+            let (file, ios, finished, signal) =
+                (Arc::clone(file), Arc::clone(&ios), finished.clone(), Arc::clone(&signal));
+            thread::Builder::new().name("device".into()).spawn(move || {
+                let next = || ios.lock().ok()?.recv().ok();
+                while let Some(io) = next() {
+                    // Either can fail only when nobody listens any more.
+                    let _ = finished.send((io.id, file.execute(&io.action)));
+                    let _ = rustix::io::write(&signal, &1u64.to_ne_bytes());
+                }
+            })
+        };
+        let threads = (0..THREADS).map(spawn).collect::<io::Result<_>>()?;
+        Ok(Self { work, outcomes, signal, threads })
+    }
+}
+
+impl Queue for Pool {
+    fn push(&mut self, io: Io) {
+        self.work.send(io).expect("the threads live as long as the pool");
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>> {
+        self.outcomes.try_recv().ok().map(|(id, outcome)| Ok((id, outcome?))).transpose()
+    }
+
+    fn signal(&self) -> RawFd {
+        self.signal.as_raw_fd()
+    }
+}
+
+impl Drop for Pool {
+    /// Waits for the threads, so that the file is unlocked once the driver is gone.
+    fn drop(&mut self) {
+        self.work = mpsc::channel().0;
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

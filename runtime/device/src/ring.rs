@@ -1,0 +1,173 @@
+//! Device operations through io_uring, past the page cache.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use io_uring::types::{Fd, FsyncFlags};
+use io_uring::{IoUring, Probe, opcode, squeue};
+use paddock_store::{Action, Io, IoId, Outcome};
+use rustix::io::Errno;
+use slab::Slab;
+
+use crate::StoreFile;
+use crate::driver::Queue;
+use crate::file::{PUNCH_HOLE, failed_read};
+
+const DEPTH: u32 = 256;
+/// Direct I/O wants its memory aligned as the device's blocks are.
+const ALIGNMENT: usize = 4096;
+
+pub(crate) struct Ring {
+    ring: IoUring,
+    file: Arc<StoreFile>,
+    requests: Slab<Request>,
+    /// Requests that the kernel has yet to be given, or to be given again.
+    waiting: VecDeque<usize>,
+    in_kernel: u32,
+}
+
+struct Request {
+    io: Io,
+    /// The kernel uses the part from `start` on, which is aligned.
+    buffer: Vec<u8>,
+    start: usize,
+    /// Where the kernel is to go on after a short read or write.
+    next: usize,
+}
+
+impl Ring {
+    pub(crate) fn new(file: Arc<StoreFile>) -> io::Result<Self> {
+        let (ring, mut probe) = (IoUring::new(DEPTH)?, Probe::new());
+        ring.submitter().register_probe(&mut probe)?;
+        let needed = [opcode::Read::CODE, opcode::Write::CODE, opcode::Fsync::CODE, opcode::Fallocate::CODE];
+        if !needed.into_iter().all(|code| probe.is_supported(code)) {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        file.bypass_page_cache();
+        Ok(Self { ring, file, requests: Slab::new(), waiting: VecDeque::new(), in_kernel: 0 })
+    }
+}
+
+impl Queue for Ring {
+    fn push(&mut self, io: Io) {
+        self.waiting.push_back(self.requests.insert(Request::new(io)));
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let fd = Fd(self.file.as_fd().as_raw_fd());
+        while self.in_kernel < DEPTH
+            && let Some(key) = self.waiting.pop_front()
+        {
+            let entry = self.requests[key].entry(fd).user_data(key as u64);
+            #[expect(unsafe_code, reason = "the kernel borrows the buffer")]
+            // SAFETY: the entry points into a heap buffer that stays in `requests`, untouched, until
+            // its completion has been seen; `drop` waits for that too. `file` keeps the descriptor open.
+            unsafe { self.ring.submission().push(&entry) }.expect("the ring has room for its depth");
+            self.in_kernel += 1;
+        }
+        while !self.ring.submission().is_empty() {
+            match self.ring.submit() {
+                Err(error) if !is_transient(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>> {
+        for completion in self.ring.completion() {
+            self.in_kernel -= 1;
+            let key = usize::try_from(completion.user_data()).expect("it was a key");
+            let result = usize::try_from(completion.result())
+                .map_err(|_| Errno::from_raw_os_error(-completion.result()));
+            match self.requests[key].advance(result)? {
+                Some(outcome) => return Ok(Some((self.requests.remove(key).io.id, outcome))),
+                None => self.waiting.push_back(key),
+            }
+        }
+        Ok(None)
+    }
+
+    fn signal(&self) -> RawFd {
+        self.ring.as_raw_fd()
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        while let Err(error) = self.ring.submit_and_wait(self.in_kernel as usize) {
+            if !is_transient(&error) {
+                // The kernel may still write to the buffers, so they must never be freed.
+                std::mem::forget(std::mem::take(&mut self.requests));
+                return;
+            }
+        }
+        if self.ring.completion().len() < self.in_kernel as usize {
+            std::mem::forget(std::mem::take(&mut self.requests));
+        }
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::Interrupted | io::ErrorKind::WouldBlock)
+}
+
+impl Request {
+    fn new(io: Io) -> Self {
+        let length = match &io.action {
+            Action::Read { length, .. } => *length,
+            Action::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
+            Action::Discard { .. } | Action::Sync => {
+                return Self { io, buffer: Vec::new(), start: 0, next: 0 };
+            }
+        };
+        let mut buffer: Vec<u8> = Vec::with_capacity(length + ALIGNMENT);
+        let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+        buffer.resize(start, 0);
+        if let Action::Write { parts, .. } = &io.action {
+            parts.iter().for_each(|part| buffer.extend_from_slice(part));
+        }
+        buffer.resize(start + length, 0);
+        Self { io, buffer, start, next: start }
+    }
+
+    fn entry(&mut self, fd: Fd) -> squeue::Entry {
+        let (done, rest) = ((self.next - self.start) as u64, &mut self.buffer[self.next..]);
+        let length = rest.len().try_into().expect("the store's operations are a few MiB at most");
+        match self.io.action {
+            Action::Read { offset, .. } => {
+                opcode::Read::new(fd, rest.as_mut_ptr(), length).offset(offset + done).build()
+            }
+            Action::Write { offset, .. } => {
+                opcode::Write::new(fd, rest.as_ptr(), length).offset(offset + done).build()
+            }
+            Action::Discard { offset, length } => opcode::Fallocate::new(fd, length)
+                .offset(offset)
+                .mode(PUNCH_HOLE.bits().cast_signed())
+                .build(),
+            Action::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
+        }
+    }
+
+    /// Takes the kernel's answer. None means that the request must go in again.
+    fn advance(&mut self, result: Result<usize, Errno>) -> io::Result<Option<Outcome>> {
+        self.next += result.unwrap_or(0);
+        let is_whole = self.next == self.buffer.len();
+        match (&self.io.action, result) {
+            (_, Err(Errno::INTR | Errno::AGAIN)) => Ok(None),
+            // As with a blocking call, a hole that cannot be punched does no harm.
+            (Action::Discard { .. }, _) => Ok(Some(Outcome::Done)),
+            (Action::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
+            (_, Err(errno)) => Err(errno.into()),
+            // The file ends here, and the rest of the buffer is zeroes already.
+            (Action::Read { .. }, Ok(count)) if is_whole || count == 0 || count % ALIGNMENT != 0 => {
+                Ok(Some(Outcome::Read(Bytes::from(std::mem::take(&mut self.buffer)).slice(self.start..))))
+            }
+            (Action::Write { .. }, Ok(0)) => Err(io::ErrorKind::WriteZero.into()),
+            (_, Ok(_)) => Ok(is_whole.then_some(Outcome::Done)),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! A store on a real file, in the smallest event loop that can drive it.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use mio::{Events, Poll, Token};
+use paddock_device::{Driver, Engine};
+use paddock_store::{Done, Op, Owner, Settings, Store};
+use paddock_types::{BlockRange, Blocks, Content, Generation, NodeId, ObjectId, Stamp, StoreId, Version};
+
+pub(crate) struct Loop {
+    pub(crate) driver: Driver,
+    pub(crate) store: Store,
+    poll: Poll,
+    events: Events,
+}
+
+pub(crate) fn settings(capacity_bytes: u64) -> Settings {
+    Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(1), capacity_bytes)
+}
+
+/// Zeroes the blocks if there is no data.
+pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: Bytes) -> Op {
+    let content = if data.is_empty() { Content::Zero } else { Content::Data };
+    let version = Version { stamp: Stamp { generation: Generation(1), sequence }, content };
+    Op::Write { object, blocks: Blocks::uniform(range, version, data), may_use_reserve: false }
+}
+
+impl Loop {
+    pub(crate) fn open(path: &Path, settings: Settings, engine: Option<Engine>) -> Self {
+        let (driver, store) = Driver::open_with(path, settings, engine).unwrap();
+        let poll = Poll::new().unwrap();
+        driver.register(poll.registry(), Token(0)).unwrap();
+        Self { driver, store, poll, events: Events::with_capacity(4) }
+    }
+
+    /// Passes on what has finished. If nothing has, it sleeps until the device wakes it.
+    pub(crate) fn turn(&mut self, patience: Duration, mut finished: impl FnMut(u64, Done)) {
+        let mut is_busy = self.driver.drive(&mut self.store).unwrap();
+        while let Some((token, result)) = self.store.poll_done() {
+            finished(token, result.unwrap());
+        }
+        is_busy |= self.driver.tend(&mut self.store).unwrap();
+        if !is_busy {
+            match self.poll.poll(&mut self.events, Some(patience)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => result.unwrap(),
+            }
+        }
+    }
+}

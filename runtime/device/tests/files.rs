@@ -1,0 +1,130 @@
+//! The store on real files, with each engine.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use common::{Loop, settings, write};
+use paddock_device::{Driver, Engine, FileError, StoreFile};
+use paddock_store::{Done, Inspection, Op};
+use paddock_types::{BlockRange, Content, LayerId, ObjectId, ObjectIndex, SlotId};
+
+const ENGINES: [Engine; 3] = [Engine::Inline, Engine::Ring, Engine::Threads];
+const CAPACITY: u64 = 1 << 30;
+/// Long enough that a lost wake-up fails the test.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn object(index: u16) -> ObjectId {
+    ObjectId { index: ObjectIndex(index.into()), ..ObjectId::default() }
+}
+
+fn range(index: u16) -> BlockRange {
+    BlockRange::new(index, index + if index.is_multiple_of(50) { 256 } else { 1 })
+}
+
+fn data(index: u16) -> Bytes {
+    let mut data = vec![0; range(index).bytes()];
+    fastrand::Rng::with_seed(index.into()).fill(&mut data);
+    data.into()
+}
+
+fn read(index: u16) -> Op {
+    let ObjectId { slot, layer, index: at } = object(index);
+    Op::Read { slot, layers: [layer].into_iter().collect(), index: at, range: range(index), with_data: true }
+}
+
+fn run(node: &mut Loop, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
+    let mut results: Vec<_> =
+        (0..).zip(ops).map(|(token, op)| node.store.submit(token, op)).map(|()| None).collect();
+    while results.contains(&None) {
+        let began = Instant::now();
+        node.turn(PATIENCE, |token, done| results[usize::try_from(token).unwrap()] = Some(done));
+        assert!(began.elapsed() < PATIENCE, "the loop was not woken");
+    }
+    results.into_iter().flatten().collect()
+}
+
+#[test]
+fn what_one_engine_wrote_the_next_reads_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("store");
+    for (round, engine) in (1..).zip(ENGINES.into_iter().chain([Engine::Ring])) {
+        let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+        let new = (round - 1) * 150..round * 150;
+        run(&mut node, new.clone().map(|index| write(object(index), range(index), 1, data(index))));
+        for (index, done) in (0..).zip(run(&mut node, (0..new.end).map(read))) {
+            assert!(
+                matches!(done, Done::Blocks(blocks) if blocks.data == data(index)),
+                "{engine:?}, object {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn deleted_data_returns_to_the_file_system_and_the_driver_comes_to_rest() {
+    for engine in ENGINES {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let taken_bytes = || file.as_file().metadata().unwrap().blocks() * 512;
+        let mut node = Loop::open(file.path(), settings(CAPACITY), Some(engine));
+        run(&mut node, (0..8).map(|index| write(object(index), range(0), 1, data(0))));
+        assert!(taken_bytes() >= 8 << 20);
+
+        run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
+        let began = Instant::now();
+        while taken_bytes() > 1 << 20 || node.driver.progress().stalled_for() > Duration::ZERO {
+            assert!(began.elapsed() < PATIENCE, "{engine:?} keeps {} bytes", taken_bytes());
+            node.turn(Duration::from_millis(10), |_, _| {});
+        }
+    }
+}
+
+#[test]
+fn an_operation_that_never_finishes_shows_as_a_stall() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Engine::Threads));
+    let progress = node.driver.progress();
+    assert_eq!(progress.stalled_for(), Duration::ZERO);
+    node.store.submit(0, write(object(1), range(1), 1, data(1)));
+    node.driver.drive(&mut node.store).unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    assert!(progress.stalled_for() >= Duration::from_millis(20));
+}
+
+#[test]
+fn a_store_in_use_or_a_foreign_file_is_refused_untouched() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let first = Driver::open(file.path(), settings(CAPACITY)).unwrap();
+    assert!(matches!(Driver::open(file.path(), settings(CAPACITY)), Err(FileError::InUse { .. })));
+    assert!(matches!(StoreFile::open_read_only(file.path()), Err(FileError::InUse { .. })));
+    drop(first);
+
+    fs::write(file.path(), "somebody's thesis").unwrap();
+    assert!(matches!(Driver::open(file.path(), settings(CAPACITY)), Err(FileError::Refused { .. })));
+    assert_eq!(fs::read_to_string(file.path()).unwrap(), "somebody's thesis");
+}
+
+#[test]
+fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let inspect = || Inspection::open(StoreFile::open_read_only(file.path()).unwrap()).unwrap();
+    let locate = || inspect().blocks(object(1), range(1)).unwrap().unwrap()[0];
+    let bytes_at = |offset| {
+        let mut bytes = vec![0; 4096];
+        file.as_file().read_exact_at(&mut bytes, offset).unwrap();
+        bytes
+    };
+    run(&mut Loop::open(file.path(), settings(CAPACITY), None), [write(object(1), range(1), 1, data(1))]);
+    let in_journal = locate().offset.unwrap();
+    drop(Loop::open(file.path(), settings(CAPACITY), None));
+    let in_extent = locate().offset.unwrap();
+    assert!(in_journal != in_extent && bytes_at(in_journal) == data(1) && bytes_at(in_extent) == data(1));
+
+    file.as_file().write_all_at(&[!data(1)[0]], in_extent).unwrap();
+    assert!(!locate().intact);
+    let found = run(&mut Loop::open(file.path(), settings(CAPACITY), None), [read(1)]);
+    assert!(matches!(&found[0], Done::Blocks(blocks) if blocks.spans[0].version.content == Content::Damaged));
+}
