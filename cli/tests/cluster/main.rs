@@ -2,4 +2,5 @@
 
 mod faults;
 mod lifecycle;
+mod nbd;
 mod rig;

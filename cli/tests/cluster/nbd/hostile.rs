@@ -1,0 +1,114 @@
+//! Clients that stall, flood or lie share one worker with a healthy disk.
+
+use std::io::Write;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+use std::{fs, thread};
+
+use super::raw::{self, FLUSH, READ, WRITE, request};
+use super::{reconfigure, small_cluster};
+use crate::rig::{Rig, keeps_writing, steady, until};
+
+const HELD_BYTES: &str = r#"paddock_gateway_held_bytes{worker="0"}"#;
+const MIB: u32 = 1 << 20;
+
+#[test]
+fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
+    let rig = small_cluster(1);
+    reconfigure(&rig, "workers = 1");
+    let mut disks = rig.filled_disks(1);
+    let load = disks.start(&steady()).unwrap();
+
+    let mut hostile: Vec<UnixStream> = (0..200).map(|_| raw::connect(&rig)).collect();
+    for number in 0..12 {
+        let disk = format!("evil-{number}");
+        rig.run(&format!("disk create {disk} 1G"));
+        // Together these ask for terabytes, and read none of it.
+        hostile.push(flood(raw::open(&rig, &disk), &request(READ, 0, 32 * MIB)));
+        hostile.push(flood(raw::open(&rig, &disk), &request(FLUSH, 0, 0)));
+        let mut never_finishes = raw::open(&rig, &disk);
+        never_finishes.write_all(&[request(WRITE, 0, 32 * MIB), vec![1; 1000]].concat()).unwrap();
+        hostile.push(never_finishes);
+    }
+    for nonsense in [request(WRITE, 0, u32::MAX), vec![0xff; 28]] {
+        let mut liar = raw::open(&rig, "vm-1");
+        liar.write_all(&nonsense).unwrap();
+        raw::await_hang_up(&mut liar);
+    }
+    until("the worker has lent out all its memory", || rig.metric("g1", HELD_BYTES) >= 256 << 20);
+    keeps_writing(&load);
+
+    // This is too large for the disk's reserve, so it takes memory back from those who stall.
+    rig.run("disk create big 64M");
+    rig.client("big").write(0, &vec![9; 32 << 20]).unwrap();
+    let report = load.stop();
+    report.assert_clean();
+    assert!(report.longest_stall < Duration::from_secs(2), "{report}");
+    assert!(peak_memory_bytes(&rig) < 768 << 20, "the gateway grew to {} bytes", peak_memory_bytes(&rig));
+
+    drop(hostile);
+    until("all memory is back", || rig.metric("g1", HELD_BYTES) == 0);
+}
+
+#[test]
+fn a_write_left_over_from_a_dead_connection_never_lands_on_newer_data() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 64M");
+    // Unread answers use up the connection's memory, so the write behind them stays in the socket.
+    let mut old = raw::open(&rig, "vm");
+    old.write_all(
+        &[request(READ, MIB.into(), MIB).repeat(40), request(WRITE, 0, 3), b"old".to_vec()].concat(),
+    )
+    .unwrap();
+    until("the write is held back", || rig.metric("g1", HELD_BYTES) >= 16 << 20);
+    old.shutdown(Shutdown::Write).unwrap();
+
+    let mut new = rig.client("vm");
+    new.write(0, b"new").unwrap();
+    raw::await_hang_up(&mut old);
+    assert_eq!(new.read(0, 3).unwrap(), b"new");
+}
+
+#[test]
+fn two_thousand_disks_are_attached_at_once() {
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, all_files()).unwrap();
+    let rig = small_cluster(1);
+    let names: Vec<String> = (0..2000).map(|number| format!("vm-{number}")).collect();
+    thread::scope(|scope| {
+        for share in names.chunks(125) {
+            scope.spawn(|| share.iter().for_each(|name| drop(rig.run(&format!("disk create {name} 4M")))));
+        }
+    });
+
+    let mut clients: Vec<UnixStream> = names.iter().map(|name| raw::ask_for(&rig, name)).collect();
+    clients.iter_mut().for_each(raw::await_export);
+    for client in &mut clients {
+        client.write_all(&[request(WRITE, 0, 4096), vec![1; 4096]].concat()).unwrap();
+    }
+    for client in &mut clients {
+        let mut reply = [0xff; 16];
+        std::io::Read::read_exact(client, &mut reply).unwrap();
+        assert_eq!(reply[4..8], [0; 4], "the write failed");
+    }
+}
+
+/// Sends the request over and over, until the socket is full.
+fn flood(mut stream: UnixStream, request: &[u8]) -> UnixStream {
+    let many = request.repeat(1000);
+    stream.set_write_timeout(Some(Duration::from_millis(50))).unwrap();
+    let accepted = (0..10_000).take_while(|_| stream.write_all(&many).is_ok()).count();
+    assert!(accepted < 10_000, "the gateway never pushed back");
+    stream
+}
+
+fn peak_memory_bytes(rig: &Rig) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", rig.process("g1").pid.unwrap())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() << 10
+}
+
+fn all_files() -> rustix::process::Rlimit {
+    let maximum = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    rustix::process::Rlimit { current: maximum, maximum }
+}

@@ -1,0 +1,45 @@
+//! The gateway as its clients see it: the usual tools, a restart, and clients that mean harm.
+
+mod hostile;
+mod raw;
+mod restart;
+mod tools;
+mod transports;
+
+use std::fs;
+use std::process::Command;
+
+use paddock_dev::Options;
+
+use crate::rig::{self, Rig};
+
+/// These tests are about the gateway, so the smallest cluster will do.
+pub(crate) fn small_cluster(gateways: usize) -> Rig {
+    Rig::with(&Options { nodes: 3, gateways, ..rig::options() })
+}
+
+/// `line` is split at spaces.
+pub(crate) fn tool(line: &str) -> Command {
+    let mut words = line.split_whitespace();
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words);
+    command
+}
+
+#[track_caller]
+pub(crate) fn complaint_of(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success(), "{command:?} should have failed");
+    String::from_utf8_lossy(&output.stderr).into_owned()
+}
+
+/// Restarts `g1` with these lines of TOML added to its `[nbd]` table.
+pub(crate) fn reconfigure(rig: &Rig, lines: &str) {
+    let path = rig.process("g1").command.pop().unwrap();
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["nbd"].as_table_mut().unwrap().extend(lines.parse::<toml::Table>().unwrap());
+    fs::write(&path, config.to_string()).unwrap();
+    rig.stop(&["g1"]).unwrap();
+    rig.start(&["g1"]).unwrap();
+    rig.await_service().unwrap();
+}

@@ -1,0 +1,47 @@
+//! An NBD client that does only what it is told, for doing what no real client would.
+
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+
+use crate::rig::{PATIENCE, Rig};
+
+pub(super) const READ: u16 = 0;
+pub(super) const WRITE: u16 = 1;
+pub(super) const FLUSH: u16 = 3;
+
+pub(super) fn connect(rig: &Rig) -> UnixStream {
+    let stream = UnixStream::connect(rig.process("g1").socket).unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream
+}
+
+/// Asks for a disk in the old way, and does not wait for the answer.
+pub(super) fn ask_for(rig: &Rig, disk: &str) -> UnixStream {
+    let mut stream = connect(rig);
+    let length = u32::try_from(disk.len()).unwrap().to_be_bytes();
+    stream.write_all(&[b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &length[..], disk.as_bytes()].concat()).unwrap();
+    stream
+}
+
+pub(super) fn await_export(stream: &mut UnixStream) {
+    stream.read_exact(&mut [0; 18 + 10]).unwrap();
+}
+
+pub(super) fn open(rig: &Rig, disk: &str) -> UnixStream {
+    let mut stream = ask_for(rig, disk);
+    await_export(&mut stream);
+    stream
+}
+
+pub(super) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
+    [b"\x25\x60\x95\x13\0\0", &kind.to_be_bytes()[..], &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()]
+        .concat()
+}
+
+/// Reads and discards until the gateway hangs up.
+#[track_caller]
+pub(super) fn await_hang_up(stream: &mut UnixStream) {
+    if let Err(error) = std::io::copy(stream, &mut std::io::sink()) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+}

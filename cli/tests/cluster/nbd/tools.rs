@@ -1,0 +1,157 @@
+//! qemu-img, qemu-io, nbdinfo, nbdcopy and fio against a real cluster.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use super::{complaint_of, small_cluster, tool};
+use crate::rig::{Rig, succeed};
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn nbdinfo_finds_every_feature_and_lists_every_disk() {
+    let rig = small_cluster(1);
+    rig.run("disk create web-1 50G");
+    rig.run("disk create web-2 512M");
+
+    let listing = nbdinfo(&format!("--list {}", rig.uri("")));
+    assert_eq!((&listing["protocol"], &listing["structured"]), (&json!("newstyle-fixed"), &json!(true)));
+    let [web_1, web_2] = &listing["exports"].as_array().unwrap()[..] else { panic!("{listing}") };
+    assert_eq!((&web_1["export-name"], &web_1["export-size"]), (&json!("web-1"), &json!(50_u64 << 30)));
+    assert_eq!((&web_2["block_size_minimum"], &web_2["contexts"]), (&json!(1), &json!(["base:allocation"])));
+    for feature in ["df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"] {
+        assert_eq!(web_2[format!("can_{feature}")], true, "{feature}");
+    }
+    assert!(
+        complaint_of(&mut tool(&format!("qemu-img info {}", rig.uri("web-3"))))
+            .contains("no disk named web-3")
+    );
+}
+
+#[test]
+fn an_image_goes_in_and_comes_out_the_same_with_its_holes() {
+    let rig = small_cluster(1);
+    let (image, copy) = (sparse_image(rig.dir()), rig.dir().join("copy.raw"));
+    let copiers = ["qemu-img convert -n -W -f raw -O raw", "nbdcopy --flush --connections=4 --threads=4"];
+    for (number, copier) in copiers.iter().enumerate() {
+        rig.run(&format!("disk create vm-{number} 96M"));
+        let uri = rig.uri(&format!("vm-{number}"));
+        succeed(tool(copier).arg(&image).arg(uri.to_string()));
+        succeed(tool(&format!("qemu-img compare -f raw -F raw {uri}")).arg(&image));
+        succeed(tool(&format!("nbdcopy {uri}")).arg(&copy));
+        assert!(fs::read(&copy).unwrap() == fs::read(&image).unwrap(), "{copier} changed the image");
+        assert_eq!(data_extents(&rig, &format!("vm-{number}")), [(0, 9 * MIB), (40 * MIB, 34 * MIB)]);
+    }
+}
+
+#[test]
+fn writes_of_any_alignment_change_exactly_their_bytes() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 64M");
+    let boundary = 4 * MIB;
+    qemu_io(&rig, &["write -P 1 0 40M", "write -P 2 4095 2", &format!("write -P 3 {} 5000", boundary - 513)]);
+    qemu_io(&rig, &["write -z -u 10001 9000", "write -P 4 8388609 32M"]);
+    qemu_io(
+        &rig,
+        &[
+            "read -P 1 0 4095",
+            "read -P 2 4095 2",
+            "read -P 1 4097 5904",
+            "read -P 0 10001 9000",
+            &format!("read -P 1 19001 {}", boundary - 513 - 19001),
+            &format!("read -P 3 {} 5000", boundary - 513),
+            &format!("read -P 1 {} 1", boundary + 4487),
+            "read -P 4 8388609 32M",
+            "read -P 0 41943041 1M",
+        ],
+    );
+}
+
+#[test]
+fn trimmed_and_zeroed_ranges_read_as_zeroes_and_are_holes_unless_told_otherwise() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 1G");
+    qemu_io(&rig, &["write -P 7 0 24M", "discard 1M 6M", "write -z -u 8M 1M", "write -z 12M 9M", "flush"]);
+    qemu_io(
+        &rig,
+        &["read -P 0 1M 6M", "read -P 7 7M 1M", "read -P 0 8M 1M", "read -P 0 12M 9M", "read -P 7 21M 3M"],
+    );
+    assert_eq!(data_extents(&rig, "vm"), [(0, MIB), (7 * MIB, MIB), (9 * MIB, 15 * MIB)]);
+
+    qemu_io(&rig, &["discard 0 1G"]);
+    assert_eq!(data_extents(&rig, "vm"), []);
+}
+
+#[test]
+fn fio_verifies_what_four_connections_wrote_at_once_and_nothing_is_logged() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 64M");
+    let job =
+        "--rw=randwrite --bsrange=512-256k --iodepth=32 --fsync=16 --verify=crc32c --verify_state_save=0";
+    let spread = "--numjobs=4 --size=16M --offset_increment=16M";
+    succeed(&mut tool(&format!("fio --name=check --ioengine=nbd --uri={} {job} {spread}", rig.uri("vm"))));
+    let log = fs::read_to_string(rig.process("g1").log).unwrap();
+    assert!(!log.contains("hung up"), "a bare close is routine:\n{log}");
+}
+
+#[test]
+fn a_second_writer_is_told_which_gateway_has_the_disk_but_may_look_at_it() {
+    let rig = small_cluster(2);
+    rig.run("disk create vm 64M");
+    let mut first = rig.client("vm");
+    first.write(0, &[5; 512]).unwrap();
+
+    let through_g2 = rig.process("g2").uri("vm");
+    let mut second = tool(&format!("qemu-io -f raw {through_g2} -c"));
+    let complaint = complaint_of(second.arg("read -P 5 0 512"));
+    assert!(complaint.contains("in use on gateway g1"), "{complaint}");
+    let listing = nbdinfo(&format!("--list {}", rig.process("g2").uri("")));
+    assert_eq!(listing["exports"][0]["export-size"], 64 * MIB);
+    assert_eq!(first.read(0, 512).unwrap(), [5; 512]);
+
+    drop(first);
+    succeed(&mut second);
+}
+
+#[track_caller]
+fn qemu_io(rig: &Rig, commands: &[&str]) {
+    let mut qemu_io = tool(&format!("qemu-io -f raw --discard=unmap {}", rig.uri("vm")));
+    succeed(qemu_io.args(commands.iter().flat_map(|command| ["-c", command])));
+}
+
+#[track_caller]
+fn nbdinfo(arguments: &str) -> Value {
+    serde_json::from_str(&succeed(&mut tool(&format!("nbdinfo --json {arguments}")))).unwrap()
+}
+
+/// The offset and length of everything that is not a hole, on which libnbd and QEMU must agree.
+#[track_caller]
+fn data_extents(rig: &Rig, disk: &str) -> Vec<(u64, u64)> {
+    let extents = |map: Value, start: &str, is_data: fn(&Value) -> bool| -> Vec<_> {
+        let data = map.as_array().unwrap().iter().filter(|extent| is_data(extent));
+        data.map(|extent| (extent[start].as_u64().unwrap(), extent["length"].as_u64().unwrap())).collect()
+    };
+    let by_qemu = succeed(&mut tool(&format!("qemu-img map --output=json -f raw {}", rig.uri(disk))));
+    let by_qemu = extents(serde_json::from_str(&by_qemu).unwrap(), "start", |extent| extent["data"] == true);
+    assert_eq!(
+        by_qemu,
+        extents(nbdinfo(&format!("--map {}", rig.uri(disk))), "offset", |extent| extent["type"] == 0)
+    );
+    by_qemu
+}
+
+fn sparse_image(folder: &Path) -> PathBuf {
+    let path = folder.join("image.raw");
+    let file = File::create(&path).unwrap();
+    file.set_len(96 * MIB).unwrap();
+    for (offset, length) in [(0, 9 << 20), (40 * MIB, 34 << 20)] {
+        let mut data = vec![0; length];
+        StdRng::seed_from_u64(offset).fill_bytes(&mut data);
+        file.write_all_at(&data, offset).unwrap();
+    }
+    path
+}

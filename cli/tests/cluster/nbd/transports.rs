@@ -1,0 +1,86 @@
+//! NBD over TCP, with and without TLS.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use rand::prelude::*;
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
+
+use super::{complaint_of, reconfigure, small_cluster, tool};
+use crate::rig::{Rig, succeed};
+
+#[test]
+fn a_disk_is_served_over_tcp_on_a_loopback_address() {
+    let rig = small_cluster(1);
+    let host = rig.process("g1").address;
+    reconfigure(&rig, &format!("listen = '{host}:10809'"));
+    round_trip(&rig, &format!("nbd://{host}/vm"));
+}
+
+#[test]
+fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
+    let rig = small_cluster(1);
+    let host = rig.process("g1").address.to_string();
+    let (ours, theirs) = (authority("ours"), authority("theirs"));
+    let server = certify(&rig.dir().join("server"), "server", &host, &ours, &ours);
+    let friend = certify(&rig.dir().join("friend"), "client", "friend", &ours, &ours);
+    let stranger = certify(&rig.dir().join("stranger"), "client", "stranger", &theirs, &ours);
+    let [server, friend, stranger] = [&server, &friend, &stranger].map(|folder| folder.display());
+    reconfigure(
+        &rig,
+        &format!(
+            "listen = '{host}:10809'
+             tls.certificate = '{server}/server-cert.pem'
+             tls.key = '{server}/server-key.pem'
+             tls.client_authority = '{server}/ca-cert.pem'"
+        ),
+    );
+
+    round_trip(&rig, &format!("nbds://{host}/vm?tls-certificates={friend}"));
+    let qemu_img_as = |client| {
+        let credentials = format!("--object tls-creds-x509,id=tls,endpoint=client,dir={client}");
+        tool(&format!(
+            "qemu-img map {credentials} --image-opts driver=nbd,host={host},export=vm,tls-creds=tls"
+        ))
+    };
+    succeed(&mut qemu_img_as(&friend));
+
+    complaint_of(&mut tool(&format!("nbdinfo nbds://{host}/vm?tls-certificates={stranger}")));
+    // The server's folder has the authority, but no client certificate.
+    complaint_of(&mut qemu_img_as(&server));
+    assert!(complaint_of(&mut tool(&format!("qemu-img info nbd://{host}/vm"))).contains("needs TLS"));
+}
+
+/// Large requests on several connections, which fill the sockets both ways.
+#[track_caller]
+fn round_trip(rig: &Rig, uri: &str) {
+    rig.run("disk create vm 48M");
+    let (image, copy) = (rig.dir().join("image.raw"), rig.dir().join("copy.raw"));
+    let mut data = vec![0; 48 << 20];
+    StdRng::seed_from_u64(1).fill_bytes(&mut data);
+    fs::write(&image, &data).unwrap();
+    succeed(tool("nbdcopy").arg(&image).arg(uri));
+    succeed(tool("nbdcopy --request-size=8388608").arg(uri).arg(&copy));
+    assert!(fs::read(&copy).unwrap() == data, "the copy differs");
+}
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn authority(name: &str) -> Authority {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+}
+
+/// Fills a folder with the files that QEMU and libnbd look for.
+fn certify(folder: &Path, role: &str, name: &str, signer: &Authority, trusted: &Authority) -> PathBuf {
+    let key = KeyPair::generate().unwrap();
+    let certificate = CertificateParams::new([name.to_owned()]).unwrap().signed_by(&key, signer).unwrap();
+    fs::create_dir(folder).unwrap();
+    fs::write(folder.join("ca-cert.pem"), trusted.pem()).unwrap();
+    fs::write(folder.join(format!("{role}-cert.pem")), certificate.pem()).unwrap();
+    fs::write(folder.join(format!("{role}-key.pem")), key.serialize_pem()).unwrap();
+    folder.to_owned()
+}
