@@ -3,6 +3,7 @@
 mod credential;
 mod dev;
 mod disk;
+mod inspect;
 mod load;
 mod maintenance;
 mod manual;
@@ -10,6 +11,7 @@ mod node;
 mod recovery;
 mod rescue;
 mod roll;
+mod scrub;
 mod serve;
 mod status;
 
@@ -36,8 +38,12 @@ pub(crate) enum Command {
     /// Watch, pause and cap recovery, and set the grace period before it
     #[command(subcommand)]
     Recovery(recovery::Command),
+    /// Check every stored block, and repair damaged ones from a good copy
+    Scrub(scrub::Args),
     /// List the epochs that one node has recorded
     Epochs(status::Epochs),
+    /// Read stopped nodes' stores, and count the copies of a block
+    Inspect(inspect::Args),
     /// Load any NBD export and check every answer
     Verify(paddock_load::verify::Args),
     /// Measure latency and throughput, in calm and through faults
@@ -75,6 +81,8 @@ impl Command {
             Self::Gateway(command) => command.run(),
             Self::Maintenance(command) => command.run(context),
             Self::Recovery(command) => command.run(context),
+            Self::Scrub(command) => command.run(context),
+            Self::Inspect(command) => command.run(context),
             Self::Epochs(command) => command.run(context),
             Self::Verify(arguments) => load::verify(&arguments, context),
             Self::Bench(arguments) => load::bench(&arguments, context),

@@ -1,6 +1,10 @@
 //! Stories about real clusters: real processes, sockets and files, under real NBD clients.
 
 mod faults;
+mod admin;
+mod dev;
 mod lifecycle;
 mod nbd;
+mod operations;
 mod rig;
+mod transcripts;

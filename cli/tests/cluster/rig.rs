@@ -78,6 +78,10 @@ impl Rig {
         serde_json::from_str(&self.run(&format!("--json {line}"))).unwrap()
     }
 
+    pub(crate) fn admin(&self) -> paddock_api::Client {
+        self.cluster.client().unwrap()
+    }
+
     #[track_caller]
     pub(crate) fn status(&self) -> Status {
         self.json("status")

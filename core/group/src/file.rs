@@ -70,6 +70,13 @@ pub fn genesis(settings: Settings, founder: NodeId) -> Vec<u8> {
     Write { snapshot: Some(Arc::new(Snapshot { state, term: 1, ..Snapshot::blank() })), change }.to_bytes()
 }
 
+/// The view that a stopped node's file leads to, if it holds any.
+pub fn recorded_view(file: &[u8]) -> Result<Option<Arc<View>>, FormatError> {
+    let Recovered { snapshot, log, last, .. } = recover(file)?;
+    let ledger = Ledger::replaying(snapshot, &log, last.committed, 1);
+    Ok((!ledger.is_blank()).then(|| ledger.view().clone()))
+}
+
 /// What a file still holds.
 pub(crate) struct Recovered {
     pub(crate) snapshot: Snapshot,

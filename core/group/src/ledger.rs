@@ -42,6 +42,15 @@ impl Ledger {
         Self { view: Arc::new(View::new(state)), term, history, history_epochs }
     }
 
+    /// Starts from the snapshot, and applies the log up to `committed`.
+    pub(crate) fn replaying(snapshot: Snapshot, log: &Log, committed: Position, history_epochs: usize) -> Self {
+        let mut ledger = Self::new(snapshot, history_epochs);
+        for entry in log.slice(log.base(), committed, usize::MAX) {
+            ledger.apply(entry.clone());
+        }
+        ledger
+    }
+
     pub(crate) fn view(&self) -> &Arc<View> {
         &self.view
     }

@@ -4,8 +4,9 @@ use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use paddock_membership::Settings;
+use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
 
 use crate::{DaemonError, NodeConfig};
@@ -34,7 +35,19 @@ pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), Dae
 
 /// The file or device that holds the node's blocks.
 pub fn store_path(node: &NodeConfig) -> PathBuf {
-    node.device.clone().unwrap_or_else(|| node.data.join(STORE))
+    node.device.clone().unwrap_or_else(|| store_in(&node.data))
+}
+
+/// The store's file in a data folder.
+pub fn store_in(data: &Path) -> PathBuf {
+    data.join(STORE)
+}
+
+/// The last view that a stopped node recorded, if any.
+pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
+    let path = data.join(LOG);
+    let log = Folder::lock(data)?.read_log()?;
+    paddock_group::recorded_view(&log).map_err(|source| DaemonError::Log { path, source })
 }
 
 impl Folder {

@@ -34,7 +34,7 @@ pub use clock::Clock;
 pub use config::{Config, NodeConfig};
 pub use doors::AdminListener;
 pub use error::DaemonError;
-pub use folder::{init, store_path};
+pub use folder::{init, recorded_view, store_in, store_path};
 pub use gateway::{GatewayConfig, GatewayError, NbdTls};
 pub use handle::{Handle, Unavailable};
 pub use logging::log_to_stderr;

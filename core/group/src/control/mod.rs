@@ -64,10 +64,7 @@ impl Control {
     /// A torn or damaged file is no error: it counts as an old disk.
     pub fn new(config: Config, file: &[u8], now: Time) -> Result<Self, FormatError> {
         let Recovered { snapshot, log, last, appended_bytes } = file::recover(file)?;
-        let mut ledger = Ledger::new(snapshot, config.tuning.history_epochs);
-        for entry in log.slice(log.base(), last.committed, usize::MAX) {
-            ledger.apply(entry.clone());
-        }
+        let ledger = Ledger::replaying(snapshot, &log, last.committed, config.tuning.history_epochs);
         let order = Order::new(&config, log, last.ballot, ledger.state());
         let alone = config.contacts.is_empty() && ledger.state().members().nth(1).is_none();
         let seat = config.node().map(|me| Seat {

@@ -19,7 +19,7 @@ use transport::{Contacts, Request, Transport};
 use crate::DISK_BATCH;
 use crate::types::{
     Disk, DiskSize, EpochRecord, Kind, Location, Loss, NewDisk, NewToken, Node, NodeChange, Plan, Preview,
-    Problem, Reservation, Revocation, Settings, SettingsChange, Status, Token, Wave,
+    Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -155,6 +155,14 @@ impl Client {
     /// The node's own record, which needs no quorum.
     pub fn epochs(&self, node: &str) -> Result<Vec<EpochRecord>> {
         self.ask_node(&self.node_as_last_known(node)?, &Request::get("/self/epochs"))
+    }
+
+    pub fn start_scrub(&self, node: &Node) -> Result<Scrub> {
+        self.ask_node(node, &Request::new(Method::POST, "/self/scrub"))
+    }
+
+    pub fn scrub(&self, node: &Node) -> Result<Scrub> {
+        self.ask_node(node, &Request::get("/self/scrub"))
     }
 
     pub fn settings(&self) -> Result<Settings> {

@@ -124,7 +124,7 @@ impl Survey {
     }
 
     pub(super) fn seats_are_filled(&self) -> bool {
-        true
+        self.census.leader.is_some() && !self.census.seats_moving
     }
 }
 

@@ -82,6 +82,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::create_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(own::epochs))
+        .routes(routes!(own::scrub, own::start_scrub))
         .routes(routes!(own::vouch));
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
 }

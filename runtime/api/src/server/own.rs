@@ -5,7 +5,7 @@ use axum::extract::State;
 
 use super::Answer;
 use super::cluster::Cluster;
-use crate::types::EpochRecord;
+use crate::types::{EpochRecord, Scrub};
 
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]
@@ -24,4 +24,26 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> Answer<Vec<EpochRe
 #[utoipa::path(post, path = "/self/vouch", responses((status = OK)))]
 pub(super) async fn vouch(State(cluster): State<Cluster>) {
     cluster.handle.vouch();
+}
+
+/// Show how this node's scrub is getting on
+#[utoipa::path(get, path = "/self/scrub", responses((status = OK, body = Scrub)))]
+pub(super) async fn scrub(State(cluster): State<Cluster>) -> Answer<Scrub> {
+    scrub_progress(&cluster, false).await
+}
+
+/// Check all of this node's store now, and repair what is damaged
+#[utoipa::path(post, path = "/self/scrub", responses((status = OK, body = Scrub)))]
+pub(super) async fn start_scrub(State(cluster): State<Cluster>) -> Answer<Scrub> {
+    scrub_progress(&cluster, true).await
+}
+
+async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> Answer<Scrub> {
+    let progress = handle.scrub(start).await?;
+    Ok(Json(Scrub {
+        node: handle.name().to_owned(),
+        running: progress.running,
+        scrubbed_bytes: progress.scrubbed_bytes,
+        damaged_blocks: progress.damaged_blocks,
+    }))
 }

@@ -72,6 +72,15 @@ super::json! {
         pub digest: String,
     }
 
+    /// One node's current pass over its store, or else its last.
+    pub struct Scrub {
+        pub node: String,
+        /// Whether a pass that was asked for is still reading.
+        pub running: bool,
+        pub scrubbed_bytes: u64,
+        pub damaged_blocks: u64,
+    }
+
 }
 
 impl Seat {

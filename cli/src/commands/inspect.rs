@@ -1,0 +1,172 @@
+//! Reads stopped nodes' stores as they would find them. It needs no cluster, and writes nothing.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use paddock_api::types::{Kind, Problem};
+use paddock_device::{FileError, StoreFile};
+use paddock_membership::View;
+use paddock_store::{InspectedBlock, Inspection, Losses};
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, ObjectId, ObjectIndex};
+use serde::Serialize;
+
+use crate::context::{Context, Outcome, failed};
+use crate::words::{parse_size, size, table};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  paddock inspect /var/lib/paddock
+  paddock inspect /tmp/demo/n*/data --disk web-1 --offset 12M    Count the copies of one block
+
+Copies of one write have the same stamp. The SHA-256 is that of the block's 4,096 bytes.")]
+pub(crate) struct Args {
+    /// The data folders of stopped nodes
+    #[arg(required = true, value_name = "FOLDER")]
+    folders: Vec<PathBuf>,
+    /// Show each node's copy of one block of this disk
+    #[arg(long, value_name = "NAME")]
+    disk: Option<String>,
+    /// Any byte of that block
+    #[arg(long, default_value = "0", requires = "disk", value_parser = parse_size)]
+    offset: u64,
+    /// The node's block device, if it stores on one
+    #[arg(long, value_name = "PATH")]
+    device: Option<PathBuf>,
+}
+
+struct StoppedNode {
+    name: String,
+    path: PathBuf,
+    store: Inspection<StoreFile>,
+    view: Option<Arc<View>>,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    node: String,
+    store_id: String,
+    /// The last return epoch that the store recorded.
+    boot_epoch: u64,
+    commits: u64,
+    slots: usize,
+    objects: usize,
+    data_bytes: u64,
+    lost_stamps: bool,
+}
+
+/// One node's copy of one block.
+#[derive(Default, Serialize)]
+struct BlockCopy {
+    node: String,
+    /// `data`, `zeroes`, `damaged`, `unwritten`, or `lost` if its stamp cannot be read.
+    content: &'static str,
+    /// Generation and sequence.
+    stamp: Option<String>,
+    sha256: Option<String>,
+    /// Where its bytes lie in the store's file.
+    file_offset: Option<u64>,
+}
+
+impl Args {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let open = |folder: &PathBuf| StoppedNode::open(folder, self.device.as_deref());
+        let mut nodes: Vec<StoppedNode> = self.folders.iter().map(open).collect::<Outcome<_>>()?;
+        let Some(disk) = &self.disk else {
+            let summaries: Vec<Summary> = nodes.iter().map(StoppedNode::summary).collect();
+            let header = ["NODE", "STORE", "BOOT EPOCH", "COMMITS", "SLOTS", "OBJECTS", "DATA"];
+            context.show(&summaries, table(header, summaries.iter().map(Summary::row)));
+            return Ok(());
+        };
+        let (object, block) = address(&nodes, disk, self.offset)?;
+        let copies: Vec<BlockCopy> = nodes.iter_mut().map(|node| node.copy(object, block)).collect::<Outcome<_>>()?;
+        context.show(&copies, table(["NODE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)));
+        Ok(())
+    }
+}
+
+/// Looks the disk up in the newest event log among the nodes'.
+fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(ObjectId, u16)> {
+    let newest = nodes.iter().filter_map(|node| node.view.as_ref()).max_by_key(|view| view.position());
+    let Some(disk) = newest.and_then(|view| view.disk_named(name)).filter(|disk| offset < disk.size) else {
+        let message = format!("these nodes know no disk named {name} with a byte at offset {offset}");
+        return Err(Problem::new(Kind::NotFound, "no_such_disk", message));
+    };
+    let index = ObjectIndex::containing(offset);
+    let block = u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
+    Ok((ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block))
+}
+
+impl StoppedNode {
+    fn open(folder: &Path, device: Option<&Path>) -> Outcome<Self> {
+        let path = device.map_or_else(|| paddock_daemon::store_in(folder), Path::to_owned);
+        let refused = |cause| FileError::Refused { path: path.clone(), cause };
+        let store = StoreFile::open_read_only(&path).and_then(|file| Inspection::open(file).map_err(refused));
+        let store = store.map_err(|error| match error {
+            FileError::InUse { .. } => Problem::from_error(Kind::Conflict, "in_use", &error),
+            _ => Problem::from_error(Kind::Failed, "bad_store", &error),
+        })?;
+        let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
+        let node = store.owner().node;
+        let name = view.as_ref().map_or_else(|| node.to_string(), |view| view.name_of(node));
+        Ok(Self { name, path, store, view })
+    }
+
+    fn summary(&self) -> Summary {
+        let mark = self.store.mark();
+        Summary {
+            node: self.name.clone(),
+            store_id: format!("{:016x}", mark.store.0),
+            boot_epoch: mark.boot.0,
+            commits: mark.commits,
+            slots: self.store.slots().count(),
+            objects: self.store.objects().count(),
+            data_bytes: self.store.data_bytes(),
+            lost_stamps: *self.store.lost() != Losses::None,
+        }
+    }
+
+    fn copy(&mut self, object: ObjectId, block: u16) -> Outcome<BlockCopy> {
+        let node = self.name.clone();
+        let blocks = self.store.blocks(object, BlockRange::new(block, block + 1)).map_err(failed("bad_store"))?;
+        let Some(&[InspectedBlock { version, offset, intact, .. }]) = blocks.as_deref() else {
+            return Ok(BlockCopy { node, content: "lost", ..BlockCopy::default() });
+        };
+        let content = match version.content {
+            Content::Unwritten => return Ok(BlockCopy { node, content: "unwritten", ..BlockCopy::default() }),
+            Content::Zero => "zeroes",
+            Content::Data if intact => "data",
+            Content::Data | Content::Damaged => "damaged",
+        };
+        Ok(BlockCopy {
+            node,
+            content,
+            stamp: Some(format!("{}.{}", version.stamp.generation, version.stamp.sequence)),
+            sha256: offset.map(|offset| self.sha256_at(offset)).transpose().map_err(failed("bad_store"))?,
+            file_offset: offset,
+        })
+    }
+
+    fn sha256_at(&self, offset: u64) -> std::io::Result<String> {
+        let mut bytes = [0; BLOCK_BYTES];
+        File::open(&self.path)?.read_exact_at(&mut bytes, offset)?;
+        Ok(hex::encode(ring::digest::digest(&ring::digest::SHA256, &bytes)))
+    }
+}
+
+impl Summary {
+    fn row(&self) -> [String; 7] {
+        let Self { node, store_id, boot_epoch, commits, slots, objects, data_bytes, lost_stamps } = self;
+        let data = size(*data_bytes) + if *lost_stamps { ", with stamps lost" } else { "" };
+        [node.clone(), store_id.clone(), boot_epoch.to_string(), commits.to_string(), slots.to_string(), objects.to_string(), data]
+    }
+}
+
+impl BlockCopy {
+    fn row(&self) -> [String; 4] {
+        let or_dash = |text: &Option<String>| text.as_deref().unwrap_or("-").to_owned();
+        [self.node.clone(), self.content.to_owned(), or_dash(&self.stamp), or_dash(&self.sha256)]
+    }
+}

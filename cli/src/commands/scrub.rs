@@ -1,0 +1,64 @@
+use std::thread;
+use std::time::Duration;
+
+use paddock_api::types::{Node, NodeState, Problem, Scrub};
+use serde_json::json;
+
+use crate::context::{Context, Outcome, spinner};
+use crate::words::{count, size};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  paddock scrub n4
+
+Every node also scrubs by itself, slowly and all the time.")]
+pub(crate) struct Args {
+    /// Which nodes [default: all that are running]
+    #[arg(value_name = "NAME")]
+    nodes: Vec<String>,
+    /// How long the repairs may take, once everything has been read
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl Args {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let client = context.client()?;
+        let nodes = self.choose(client.nodes()?)?;
+        let waiting = spinner("scrubbing");
+        let mut passes: Vec<Scrub> = nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
+        let bytes = |passes: &[Scrub]| passes.iter().map(|pass| pass.scrubbed_bytes).sum();
+        while passes.iter().any(|pass| pass.running) {
+            thread::sleep(Duration::from_millis(200));
+            for (node, pass) in nodes.iter().zip(&mut passes).filter(|(_, pass)| pass.running) {
+                *pass = client.scrub(node)?;
+            }
+            waiting.set_message(format!("checked {}", size(bytes(&passes))));
+        }
+
+        let damaged: u64 = passes.iter().map(|pass| pass.damaged_blocks).sum();
+        let mut text = format!("checked {} on {}", size(bytes(&passes)), count(nodes.len(), "node"));
+        if damaged == 0 {
+            text += ", and found no damage";
+        } else {
+            waiting.set_message("repairing");
+            let repaired = client.wait_for(self.timeout, |status| status.slots.degraded == 0, |_| {});
+            let message = format!("damaged blocks found: {damaged}; not all are repaired yet");
+            repaired.map_err(|problem| Problem { message, ..problem })?;
+            text += &format!("; damaged blocks found and repaired: {damaged}");
+        }
+        drop(waiting);
+        context.show(&json!({ "scrubbed_bytes": bytes(&passes), "damaged_blocks": damaged, "nodes": passes }), text);
+        Ok(())
+    }
+
+    fn choose(&self, mut nodes: Vec<Node>) -> Outcome<Vec<Node>> {
+        if self.nodes.is_empty() {
+            nodes.retain(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp));
+            return Ok(nodes);
+        }
+        let named = |name: &String| nodes.iter().find(|node| node.name == *name).ok_or_else(|| Problem::no_such_node(name));
+        self.nodes.iter().map(|name| named(name).cloned()).collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! Commands get the cluster's true answer, whichever nodes are dead, frozen or behind.
+
+use std::thread;
+use std::time::Instant;
+
+use paddock_api::types::{Disk, Kind, NewDisk};
+use paddock_api::{AdminConfig, Client};
+
+use crate::rig::{self, Rig};
+
+#[test]
+fn frozen_nodes_at_the_head_of_the_list_hold_up_no_command() {
+    let rig = Rig::new();
+    let zone = rig.zone("z1");
+    rig.pause(&zone).unwrap();
+    rig.until_status("the zone is Away", |status| status.nodes.away == 3);
+
+    // Waiting for a frozen node to time out would take longer than a lease.
+    let began = Instant::now();
+    rig.run("disk create web 1G");
+    assert!(began.elapsed() < rig::options().lease, "it took {:?}", began.elapsed());
+}
+
+#[test]
+fn every_node_shows_a_change_as_soon_as_any_node_has_confirmed_it() {
+    let rig = Rig::new();
+    let clients = a_client_for_each_node(&rig);
+    for (number, creator) in clients.iter().enumerate() {
+        // One of them sleeps through the change, and is asked as it wakes.
+        let sleeper = &rig.nodes()[(number + 1) % clients.len()];
+        rig.pause(&[sleeper]).unwrap();
+        let disk = creator.create_disk(&format!("disk-{number}"), 1 << 20).unwrap();
+        rig.resume(&[sleeper]).unwrap();
+        for reader in clients.iter().cycle().skip(number + 1).take(clients.len()) {
+            assert_eq!(reader.disk(&disk.name).unwrap(), disk);
+        }
+    }
+}
+
+#[test]
+fn a_command_sent_to_several_nodes_takes_effect_once_and_succeeds() {
+    let rig = Rig::new();
+    let client = rig.admin();
+    let disks: Vec<NewDisk> = (0..1500).map(|number| NewDisk { name: format!("disk-{number}"), size: 1 << 20 }).collect();
+
+    // Without a quorum the client asks every node that runs, and they all hold its request.
+    let frozen = [rig.zone("z2"), rig.zone("z3")].concat();
+    rig.pause(&frozen).unwrap();
+    thread::scope(|scope| {
+        let creating = scope.spawn(|| client.create_disks(&disks));
+        assert!(!rig.status().quorum);
+        rig.resume(&frozen).unwrap();
+        creating.join().unwrap().unwrap();
+    });
+
+    assert_eq!(rig.json::<Vec<Disk>>("disk list").len(), disks.len());
+    assert_eq!(client.create_disk("disk-0", 1 << 20).unwrap_err().kind, Kind::Conflict);
+}
+
+#[test]
+fn wait_does_not_pass_on_what_a_node_said_before_it_died() {
+    let rig = Rig::new();
+    rig.settle();
+    rig.pause(&["n9"]).unwrap();
+    assert_eq!(rig.attempt("wait --timeout 2s").status.code(), Some(7));
+    rig.resume(&["n9"]).unwrap();
+    rig.settle();
+
+    let return_epoch = || rig.admin().nodes().unwrap()[8].return_epoch;
+    let before = return_epoch();
+    rig.kill(&["n9"]).unwrap();
+    rig.start(&["n9"]).unwrap();
+    rig.settle();
+    assert!(return_epoch() > before);
+}
+
+#[test]
+fn a_gateway_s_credential_cannot_use_the_api() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    let config = AdminConfig::load(&rig.admin_config()).unwrap();
+    let path = rig.dir().join("impostor.toml");
+    AdminConfig { credential: "g1/gateway.pem".into(), ..config }.save(&path).unwrap();
+    assert!(Client::open(&path).and_then(|client| client.status()).is_err());
+}
+
+fn a_client_for_each_node(rig: &Rig) -> Vec<Client> {
+    let config = AdminConfig::load(&rig.admin_config()).unwrap();
+    let client_of = |address: String| {
+        let path = rig.dir().join("one-node.toml");
+        AdminConfig { nodes: vec![address], ..config.clone() }.save(&path).unwrap();
+        Client::open(&path).unwrap()
+    };
+    rig.admin().nodes().unwrap().into_iter().map(|node| client_of(node.address)).collect()
+}

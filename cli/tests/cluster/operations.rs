@@ -1,0 +1,189 @@
+//! An operator's everyday work and last resorts, under load.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use paddock_api::types::{NodeState, Seat, Status};
+use paddock_dev::Options;
+use serde_json::Value;
+
+use crate::rig::{self, MOVED_BYTES, PADDOCK, Rig, USED_BYTES, keeps_writing, steady, succeed, until};
+
+#[test]
+fn a_roll_reboots_every_node_once_even_if_it_is_interrupted() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(4);
+    let load = disks.start(&steady()).unwrap();
+    let dir = rig.dir().display();
+    let reboot = format!(
+        "test ! -e {dir}/broken-{{}} && {PADDOCK} dev stop --dir {dir} {{}} && {PADDOCK} dev start --dir {dir} {{}} \
+         && echo {{}} >> {dir}/rebooted"
+    );
+    let roll = || {
+        let mut roll = rig.command("maintenance roll --exec");
+        roll.arg(&reboot);
+        roll
+    };
+
+    fs::write(rig.dir().join("broken-n5"), "").unwrap();
+    assert_eq!(roll().output().unwrap().status.code(), Some(1));
+    assert_eq!(rig.attempt("maintenance begin n7").status.code(), Some(3), "the wave stays reserved");
+    rig.settle();
+    fs::remove_file(rig.dir().join("broken-n5")).unwrap();
+    succeed(&mut roll());
+
+    let rebooted = fs::read_to_string(rig.dir().join("rebooted")).unwrap();
+    let mut rebooted: Vec<&str> = rebooted.lines().collect();
+    rebooted.sort_unstable();
+    assert_eq!(rebooted, rig.nodes());
+    assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
+    let rig = Rig::new();
+    for _ in 0..5 {
+        let ask = |node| rig.command(&format!("maintenance begin {node}")).output().unwrap().status.code();
+        let mut codes = std::thread::scope(|scope| {
+            ["n1", "n4"].map(|node| scope.spawn(move || ask(node))).map(|asked| asked.join().unwrap())
+        });
+        codes.sort_unstable();
+        assert_eq!(codes, [Some(0), Some(3)]);
+        rig.run("maintenance end n1 n4");
+    }
+}
+
+#[test]
+fn a_node_is_drained_only_while_recovery_runs_and_is_then_removed_for_good() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(4);
+    let load = disks.start(&steady()).unwrap();
+    let n2 = || rig.admin().nodes().unwrap().swap_remove(1);
+
+    let preview: Value = rig.json("node drain n2 --preview");
+    assert_eq!(preview["copies"], n2().slots);
+    assert_eq!(rig.status().slots.moving, 0);
+
+    rig.run("recovery pause");
+    rig.run("node drain n2");
+    keeps_writing(&load);
+    assert_eq!(preview["copies"], rig.status().slots.moving);
+    assert_eq!(rig.total(&rig.nodes(), MOVED_BYTES), 0);
+
+    rig.run("recovery resume");
+    rig.run("recovery watch");
+    assert_eq!(n2().slots, 0);
+    until("n2 has freed its space", || rig.metric("n2", USED_BYTES) == 0);
+
+    rig.run("node remove n2 --yes --wait");
+    rig.settle();
+    assert_eq!(n2().state, NodeState::Out);
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+
+    rig.down().unwrap();
+    rig.start(&rig.manifest().unwrap().names()).unwrap();
+    rig.await_service().unwrap();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn data_follows_a_change_of_weight_or_zone() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(4);
+    let load = disks.start(&steady()).unwrap();
+    let slots_of_n1 = || rig.admin().nodes().unwrap()[0].slots;
+
+    let before = slots_of_n1();
+    rig.run("node weight n1 400 --wait");
+    assert!(slots_of_n1() > before);
+
+    rig.run("node zone n1 z2 --wait");
+    rig.settle();
+    let nodes = rig.admin().nodes().unwrap();
+    for object in 0..16 {
+        let holders = rig.holders("vm-1", object << 22);
+        let mut zones: Vec<_> = nodes.iter().filter(|node| holders.contains(&node.name)).map(|node| &node.zone).collect();
+        zones.sort();
+        assert_eq!(zones, ["z1", "z2", "z3"]);
+    }
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn removing_a_disk_frees_its_space() {
+    let rig = Rig::new();
+    rig.filled_disks(1);
+    assert!(rig.total(&rig.nodes(), USED_BYTES) > 0);
+    rig.run("disk remove vm-1 --yes");
+    until("the space is free", || rig.total(&rig.nodes(), USED_BYTES) == 0);
+}
+
+#[test]
+fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
+    let rig = Rig::new();
+    rig.run("disk create vm 64M");
+    // Large enough to bypass the journal, where damage would look like a torn write.
+    rig.client("vm").write(4 << 20, &vec![7; 1 << 20]).unwrap();
+    rig.settle();
+    let manifest = rig.manifest().unwrap();
+    let copies = || -> Vec<Value> {
+        rig.down().unwrap();
+        let mut inspect = rig.command("inspect --json --disk vm --offset 4M");
+        let all = succeed(inspect.args(manifest.nodes.iter().map(|node| &node.data)));
+        serde_json::from_str::<Vec<Value>>(&all).unwrap().into_iter().filter(|copy| copy["content"] == "data").collect()
+    };
+    let found = copies();
+    assert_eq!(found.len(), 3);
+    assert!(found.iter().all(|copy| copy["stamp"] == found[0]["stamp"] && copy["sha256"] == found[0]["sha256"]));
+
+    let store = paddock_daemon::store_in(&manifest.node(found[0]["node"].as_str().unwrap()).unwrap().data);
+    let store = File::options().write(true).open(store).unwrap();
+    store.write_all_at(b"rot", found[0]["file_offset"].as_u64().unwrap()).unwrap();
+    assert_eq!(copies().len(), 2);
+
+    rig.start(&manifest.names()).unwrap();
+    rig.settle();
+    assert_eq!(rig.json::<Value>("scrub")["damaged_blocks"], 1);
+    assert_eq!(copies().len(), 3);
+}
+
+#[test]
+fn a_cold_start_with_a_seat_missing_waits_until_the_operator_vouches() {
+    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    let mut disks = rig.filled_disks(1);
+    rig.kill(&rig.manifest().unwrap().names()).unwrap();
+
+    rig.start(&["n1", "n2", "g1"]).unwrap();
+    let waiting = |status: &Status| status.seats.iter().filter(|holder| holder.seat == Seat::Waiting).count();
+    until("both seats are waiting", || rig.admin().status().is_ok_and(|status| waiting(&status) == 2));
+    let status = rig.status();
+    assert!(!status.quorum && status.exceptions[0].next.contains("paddock vouch"), "{status:?}");
+    assert_eq!(rig.attempt("vouch").status.code(), Some(2), "it needs confirmation");
+
+    rig.run("vouch --yes");
+    rig.until_status("there is a quorum", |status| status.quorum);
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
+    let rig = Rig::new();
+    rig.run("disk create vm 4M");
+    rig.client("vm").write(0, &[7; 4096]).unwrap();
+    rig.settle();
+
+    let wiped = &rig.holders("vm", 0)[..2];
+    rig.wipe(wiped).unwrap();
+    rig.start(wiped).unwrap();
+    rig.until_status("the slot is lost", |status| status.slots.lost == 1);
+    assert!(rig.status().exceptions.iter().any(|exception| exception.names == ["vm"]));
+    assert_eq!(rig.attempt("accept-loss").status.code(), Some(2), "it needs confirmation");
+
+    rig.run("accept-loss --yes");
+    rig.settle();
+    assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [7; 4096], "the one copy left had the write");
+}
