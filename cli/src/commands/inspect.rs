@@ -81,8 +81,10 @@ impl Args {
             return Ok(());
         };
         let (object, block) = address(&nodes, disk, self.offset)?;
-        let copies: Vec<BlockCopy> = nodes.iter_mut().map(|node| node.copy(object, block)).collect::<Outcome<_>>()?;
-        context.show(&copies, table(["NODE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)));
+        let copies: Vec<BlockCopy> =
+            nodes.iter_mut().map(|node| node.copy(object, block)).collect::<Outcome<_>>()?;
+        context
+            .show(&copies, table(["NODE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)));
         Ok(())
     }
 }
@@ -95,7 +97,8 @@ fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(ObjectId,
         return Err(Problem::new(Kind::NotFound, "no_such_disk", message));
     };
     let index = ObjectIndex::containing(offset);
-    let block = u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
+    let block =
+        u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
     Ok((ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block))
 }
 
@@ -130,12 +133,15 @@ impl StoppedNode {
 
     fn copy(&mut self, object: ObjectId, block: u16) -> Outcome<BlockCopy> {
         let node = self.name.clone();
-        let blocks = self.store.blocks(object, BlockRange::new(block, block + 1)).map_err(failed("bad_store"))?;
+        let blocks =
+            self.store.blocks(object, BlockRange::new(block, block + 1)).map_err(failed("bad_store"))?;
         let Some(&[InspectedBlock { version, offset, intact, .. }]) = blocks.as_deref() else {
             return Ok(BlockCopy { node, content: "lost", ..BlockCopy::default() });
         };
         let content = match version.content {
-            Content::Unwritten => return Ok(BlockCopy { node, content: "unwritten", ..BlockCopy::default() }),
+            Content::Unwritten => {
+                return Ok(BlockCopy { node, content: "unwritten", ..BlockCopy::default() });
+            }
             Content::Zero => "zeroes",
             Content::Data if intact => "data",
             Content::Data | Content::Damaged => "damaged",
@@ -160,7 +166,15 @@ impl Summary {
     fn row(&self) -> [String; 7] {
         let Self { node, store_id, boot_epoch, commits, slots, objects, data_bytes, lost_stamps } = self;
         let data = size(*data_bytes) + if *lost_stamps { ", with stamps lost" } else { "" };
-        [node.clone(), store_id.clone(), boot_epoch.to_string(), commits.to_string(), slots.to_string(), objects.to_string(), data]
+        [
+            node.clone(),
+            store_id.clone(),
+            boot_epoch.to_string(),
+            commits.to_string(),
+            slots.to_string(),
+            objects.to_string(),
+            data,
+        ]
     }
 }
 

@@ -27,7 +27,8 @@ impl Args {
         let client = context.client()?;
         let nodes = self.choose(client.nodes()?)?;
         let waiting = spinner("scrubbing");
-        let mut passes: Vec<Scrub> = nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
+        let mut passes: Vec<Scrub> =
+            nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
         let bytes = |passes: &[Scrub]| passes.iter().map(|pass| pass.scrubbed_bytes).sum();
         while passes.iter().any(|pass| pass.running) {
             thread::sleep(Duration::from_millis(200));
@@ -49,7 +50,10 @@ impl Args {
             text += &format!("; damaged blocks found and repaired: {damaged}");
         }
         drop(waiting);
-        context.show(&json!({ "scrubbed_bytes": bytes(&passes), "damaged_blocks": damaged, "nodes": passes }), text);
+        context.show(
+            &json!({ "scrubbed_bytes": bytes(&passes), "damaged_blocks": damaged, "nodes": passes }),
+            text,
+        );
         Ok(())
     }
 
@@ -58,7 +62,9 @@ impl Args {
             nodes.retain(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp));
             return Ok(nodes);
         }
-        let named = |name: &String| nodes.iter().find(|node| node.name == *name).ok_or_else(|| Problem::no_such_node(name));
+        let named = |name: &String| {
+            nodes.iter().find(|node| node.name == *name).ok_or_else(|| Problem::no_such_node(name))
+        };
         self.nodes.iter().map(|name| named(name).cloned()).collect()
     }
 }

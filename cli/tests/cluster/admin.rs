@@ -41,7 +41,8 @@ fn every_node_shows_a_change_as_soon_as_any_node_has_confirmed_it() {
 fn a_command_sent_to_several_nodes_takes_effect_once_and_succeeds() {
     let rig = Rig::new();
     let client = rig.admin();
-    let disks: Vec<NewDisk> = (0..1500).map(|number| NewDisk { name: format!("disk-{number}"), size: 1 << 20 }).collect();
+    let disks: Vec<NewDisk> =
+        (0..1500).map(|number| NewDisk { name: format!("disk-{number}"), size: 1 << 20 }).collect();
 
     // Without a quorum the client asks every node that runs, and they all hold its request.
     let frozen = [rig.zone("z2"), rig.zone("z3")].concat();

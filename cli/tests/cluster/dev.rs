@@ -67,7 +67,8 @@ fn a_process_id_that_was_reused_is_never_signalled() {
     let mut bystander = Command::new("sleep").arg("600").spawn().unwrap();
     let path = dev.dir().join("cluster.json");
     let manifest = fs::read_to_string(&path).unwrap();
-    fs::write(&path, manifest.replace(&format!("\"pid\": {pid},"), &format!("\"pid\": {},", bystander.id()))).unwrap();
+    fs::write(&path, manifest.replace(&format!("\"pid\": {pid},"), &format!("\"pid\": {},", bystander.id())))
+        .unwrap();
     dev.run("kill g1");
 
     let survived = bystander.try_wait().unwrap().is_none();
@@ -96,7 +97,9 @@ fn clusters_started_at_one_instant_stay_apart_even_in_folders_too_long_for_a_soc
     let long = "a folder with a long name/".repeat(6);
     let [one, two] = thread::scope(|scope| {
         let (scratch, names) = (&scratch, ["one".to_owned(), long]);
-        names.map(|name| scope.spawn(move || Dev::up(scratch, &name, "--nodes 3"))).map(|up| up.join().unwrap())
+        names
+            .map(|name| scope.spawn(move || Dev::up(scratch, &name, "--nodes 3")))
+            .map(|up| up.join().unwrap())
     });
     assert_ne!(one.manifest().nodes[0].process.address, two.manifest().nodes[0].process.address);
 
@@ -116,7 +119,15 @@ fn in_the_foreground_it_offers_a_disk_and_stops_on_ctrl_c() {
     let mut up = dev.command("up").stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut lines = BufReader::new(up.stdout.take().unwrap()).lines().map(Result::unwrap);
     let uri = lines.find(|line| line.trim().starts_with("nbd+unix:")).unwrap();
-    succeed(Command::new("qemu-io").args(["-f", "raw", "-c", "write -P 7 0 1M", "-c", "read -P 7 0 1M", uri.trim()]));
+    succeed(Command::new("qemu-io").args([
+        "-f",
+        "raw",
+        "-c",
+        "write -P 7 0 1M",
+        "-c",
+        "read -P 7 0 1M",
+        uri.trim(),
+    ]));
 
     let pids = dev.pids();
     signal(up.id().cast_signed(), Signal::INT);
@@ -153,7 +164,9 @@ impl<'a> Dev<'a> {
 
     #[track_caller]
     fn admin(&self, line: &str) -> String {
-        succeed(Command::new(PADDOCK).args(line.split(' ')).env("PADDOCK_CONFIG", self.dir().join("admin.toml")))
+        succeed(
+            Command::new(PADDOCK).args(line.split(' ')).env("PADDOCK_CONFIG", self.dir().join("admin.toml")),
+        )
     }
 
     fn dir(&self) -> PathBuf {

@@ -1,8 +1,8 @@
 //! Stories about real clusters: real processes, sockets and files, under real NBD clients.
 
-mod faults;
 mod admin;
 mod dev;
+mod faults;
 mod lifecycle;
 mod nbd;
 mod operations;

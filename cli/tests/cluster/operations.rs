@@ -105,7 +105,8 @@ fn data_follows_a_change_of_weight_or_zone() {
     let nodes = rig.admin().nodes().unwrap();
     for object in 0..16 {
         let holders = rig.holders("vm-1", object << 22);
-        let mut zones: Vec<_> = nodes.iter().filter(|node| holders.contains(&node.name)).map(|node| &node.zone).collect();
+        let mut zones: Vec<_> =
+            nodes.iter().filter(|node| holders.contains(&node.name)).map(|node| &node.zone).collect();
         zones.sort();
         assert_eq!(zones, ["z1", "z2", "z3"]);
     }
@@ -134,11 +135,17 @@ fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
         rig.down().unwrap();
         let mut inspect = rig.command("inspect --json --disk vm --offset 4M");
         let all = succeed(inspect.args(manifest.nodes.iter().map(|node| &node.data)));
-        serde_json::from_str::<Vec<Value>>(&all).unwrap().into_iter().filter(|copy| copy["content"] == "data").collect()
+        serde_json::from_str::<Vec<Value>>(&all)
+            .unwrap()
+            .into_iter()
+            .filter(|copy| copy["content"] == "data")
+            .collect()
     };
     let found = copies();
     assert_eq!(found.len(), 3);
-    assert!(found.iter().all(|copy| copy["stamp"] == found[0]["stamp"] && copy["sha256"] == found[0]["sha256"]));
+    assert!(
+        found.iter().all(|copy| copy["stamp"] == found[0]["stamp"] && copy["sha256"] == found[0]["sha256"])
+    );
 
     let store = paddock_daemon::store_in(&manifest.node(found[0]["node"].as_str().unwrap()).unwrap().data);
     let store = File::options().write(true).open(store).unwrap();

@@ -18,8 +18,18 @@ fn a_disk_from_creation_to_removal() {
     let mut session = Session::new(&rig);
     session.run(&["disk create web-1 50G", "disk create db 512M --json", "disk grow db 1G", "disk list"]);
     session.run(&["disk info web-1", "disk locate web-1 12M", "disk locate web-1 12M --json"]);
-    session.run(&["disk create web-1 1G", "disk create web/2 1G", "disk create web-2 1000", "disk grow db 1M"]);
-    session.run(&["disk info web-9 --json", "disk create web-2 --json", "disk locate db 1G", "disk remove db"]);
+    session.run(&[
+        "disk create web-1 1G",
+        "disk create web/2 1G",
+        "disk create web-2 1000",
+        "disk grow db 1M",
+    ]);
+    session.run(&[
+        "disk info web-9 --json",
+        "disk create web-2 --json",
+        "disk locate db 1G",
+        "disk remove db",
+    ]);
     let client = rig.client("db");
     session.run(&["disk list", "disk remove db --yes", "disk remove db --yes --force", "disk list"]);
     drop(client);
@@ -33,8 +43,16 @@ fn status_through_a_maintenance_wave_and_the_loss_of_the_quorum() {
     session.run(&["disk create web-1 1G", "wait", "status", "maintenance plan", "maintenance begin n1 n2"]);
     session.run(&["maintenance begin n1", "maintenance begin n2 --json", "node remove n2 --yes"]);
     rig.stop(&["n1"]).unwrap();
-    rig.until_status("n1 is Away", |status| status.nodes.away == 1 && status.seats.iter().any(|holder| !holder.seat.votes()));
-    session.run(&["status", "wait --timeout 1s", "epochs --node n1", "recovery cap 100M", "accept-loss --yes"]);
+    rig.until_status("n1 is Away", |status| {
+        status.nodes.away == 1 && status.seats.iter().any(|holder| !holder.seat.votes())
+    });
+    session.run(&[
+        "status",
+        "wait --timeout 1s",
+        "epochs --node n1",
+        "recovery cap 100M",
+        "accept-loss --yes",
+    ]);
     rig.kill(&["n2"]).unwrap();
     session.run(&["status"]);
     rig.kill(&["n3"]).unwrap();
@@ -56,7 +74,8 @@ impl<'a> Session<'a> {
     fn run(&mut self, lines: &[&str]) {
         for line in lines {
             let output = self.rig.attempt(line);
-            let [stderr, stdout] = [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes));
+            let [stderr, stdout] =
+                [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes));
             let exit = output.status.code().filter(|&code| code != 0).map(|code| format!("[exit {code}]\n"));
             writeln!(self.text, "$ paddock {line}\n{stderr}{stdout}{}", exit.unwrap_or_default()).unwrap();
         }

@@ -10,14 +10,14 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Event, Proposal, ProposalId, Settings, State};
+use paddock_membership::{Entry, Event, Proposal, ProposalId, Settings, State, View};
 use paddock_types::{NodeId, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::FormatError;
-use crate::ledger::Snapshot;
+use crate::ledger::{Ledger, Snapshot};
 use crate::order::{Ballot, Log};
 
 const MAGIC: &[u8; 8] = b"PADDOCKG";

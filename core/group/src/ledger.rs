@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
+use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::order::Tip;
+use crate::order::{Log, Tip};
 
 /// Applies entries one by one, so the epochs that it lists are consecutive (R1).
 #[derive(Debug)]
@@ -43,7 +44,12 @@ impl Ledger {
     }
 
     /// Starts from the snapshot, and applies the log up to `committed`.
-    pub(crate) fn replaying(snapshot: Snapshot, log: &Log, committed: Position, history_epochs: usize) -> Self {
+    pub(crate) fn replaying(
+        snapshot: Snapshot,
+        log: &Log,
+        committed: Position,
+        history_epochs: usize,
+    ) -> Self {
         let mut ledger = Self::new(snapshot, history_epochs);
         for entry in log.slice(log.base(), committed, usize::MAX) {
             ledger.apply(entry.clone());
