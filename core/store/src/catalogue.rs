@@ -20,7 +20,7 @@ use crate::space::{Place, Space};
 
 /// Each half of an extent holds one copy of this many pages.
 const COPY_PAGES: u64 = EXTENT_PAGES / 2;
-const TYPICAL_RECORD_BYTES: u64 = 32;
+const TYPICAL_RECORD_BYTES: u64 = 36;
 const SLACK_PAGES: u64 = 8;
 const COPIES_PER_CHANGE: usize = 4;
 const COPIES_PER_ROUND: usize = 64;

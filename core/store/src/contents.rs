@@ -15,6 +15,7 @@ use crate::commit::Written;
 use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
+use crate::layout::TABLE_PAGES;
 use crate::space::Place;
 use crate::table::{self, Entry, TablePage};
 use crate::table_cache::{Presence, TableCache};
@@ -70,14 +71,19 @@ impl Contents {
     /// The table pages that the write touches must have been loaded; rotten ones are passed over.
     pub(crate) fn write(&mut self, written: &Written, data: impl IntoIterator<Item = Option<Bytes>>) {
         let &Written { object, record, .. } = written;
-        let old_parts = self.index.get(object).map_or(0, |old| old.parts);
-        for part in (0..8).filter(|part| (record.parts & !old_parts) & (1 << part) != 0) {
-            let page = record.table.page(part);
-            self.tables.create(page, TablePage::unwritten(table::page_key(self.table_key, object, page)));
+        let old = self.index.get(object).unwrap_or_default();
+        for page in
+            (0..TABLE_PAGES).filter(|&part| old.page(part).is_none()).filter_map(|part| record.page(part))
+        {
+            self.tables.create(
+                page,
+                TablePage::filled(table::page_key(self.table_key, object, page), record.blank()),
+            );
         }
         let mut data = data.into_iter();
         for (block, entry, _) in written.blocks() {
-            if let Some(page) = self.tables.get_mut(record.table.page(table::part_of(block))) {
+            if let Some(page) = record.page(table::part_of(block)).and_then(|page| self.tables.get_mut(page))
+            {
                 page.set(block, entry);
             }
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
@@ -98,17 +104,16 @@ impl Contents {
     }
 
     /// The entries of blocks whose table pages are present.
-    pub(crate) fn entries(&self, record: Option<Record>, range: BlockRange) -> SmallVec<[Entry; 1]> {
+    pub(crate) fn entries(&self, record: Record, range: BlockRange) -> SmallVec<[Entry; 1]> {
         let mut entries = SmallVec::with_capacity(range.count().into());
         for part in table::parts_of(range) {
             let blocks = table::blocks_in(part, range);
-            match record.filter(|record| record.has_part(part)) {
-                Some(record) => {
-                    let page =
-                        self.tables.get(record.table.page(part)).expect("a table page was used unread");
+            match record.page(part) {
+                Some(page) => {
+                    let page = self.tables.get(page).expect("a table page was used unread");
                     entries.extend(blocks.map(|block| page.get(block)));
                 }
-                None => entries.extend(iter::repeat_n(Entry::default(), blocks.len())),
+                None => entries.extend(iter::repeat_n(record.blank(), blocks.len())),
             }
         }
         entries
@@ -121,8 +126,7 @@ impl Contents {
         range: BlockRange,
         mut absent: impl FnMut(u64),
     ) -> Presence {
-        let pages =
-            table::parts_of(range).filter(|&part| record.has_part(part)).map(|part| record.table.page(part));
+        let pages = table::parts_of(range).filter_map(|part| record.page(part));
         pages.fold(Presence::Present, |worst, page| {
             let presence = self.tables.touch(page);
             if presence == Presence::Absent {
@@ -134,7 +138,12 @@ impl Contents {
 
     /// Takes a table page from the device, unless its object has been removed meanwhile.
     pub(crate) fn loaded(&mut self, object: ObjectId, page: u64, bytes: &[u8]) {
-        if self.index.get(object).is_some_and(|record| record.table.pages().contains(&page)) {
+        if self
+            .index
+            .get(object)
+            .and_then(|record| record.table)
+            .is_some_and(|table| table.pages().contains(&page))
+        {
             self.tables.insert(page, TablePage::decode(table::page_key(self.table_key, object, page), bytes));
         }
     }

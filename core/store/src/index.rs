@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use paddock_types::{Digest, Epoch, LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{Content, Digest, Epoch, LayerId, ObjectId, ObjectIndex, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Losses;
 use crate::layout::{Extent, Table};
 use crate::space::Place;
+use crate::table::Entry;
 
 #[derive(Debug, Default)]
 pub(crate) struct Index {
@@ -21,26 +22,36 @@ pub(crate) struct Index {
     pub(crate) data_extents: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub(crate) digest: Digest,
-    pub(crate) table: Table,
-    /// A bit for each page of the table that exists. The others hold only unwritten blocks.
+    /// The stamp of the last write that zeroed the whole object, or the default.
+    pub(crate) zeroed: Stamp,
+    /// Absent until there is another write, so that discarding a whole disk writes no tables.
+    pub(crate) table: Option<Table>,
+    /// A bit for each page of the table that exists. The blocks of the others are blank.
     pub(crate) parts: u8,
     /// Present while any block has data.
     pub(crate) extent: Option<Extent>,
     pub(crate) data_blocks: u16,
 }
 
-const _: () = assert!(size_of::<Record>() <= 20, "a full node keeps 2.5 million records in memory");
+const _: () = assert!(size_of::<Record>() <= 40, "a full node keeps 2.5 million records in memory");
 
 impl Record {
-    pub(crate) fn has_part(self, part: u8) -> bool {
-        self.parts & (1 << part) != 0
+    /// Where a page of the table lies, if it exists.
+    pub(crate) fn page(self, part: u8) -> Option<u64> {
+        self.table.filter(|_| self.parts & (1 << part) != 0).map(|table| table.page(part))
+    }
+
+    /// The entry of a block that no write has singled out.
+    pub(crate) fn blank(self) -> Entry {
+        let content = if self.zeroed == Stamp::default() { Content::Unwritten } else { Content::Zero };
+        Entry { version: Version { stamp: self.zeroed, content }, checksum: 0 }
     }
 
     pub(crate) fn places(self) -> impl Iterator<Item = Place> {
-        self.extent.map(Place::Extent).into_iter().chain([Place::Table(self.table)])
+        self.extent.map(Place::Extent).into_iter().chain(self.table.map(Place::Table))
     }
 }
 
@@ -85,7 +96,9 @@ impl Index {
                 let old = self.objects.insert(object, record);
                 self.account(object.slot, old, Some(record));
                 freed.extend(
-                    old.and_then(|old| old.extent).filter(|_| record.extent.is_none()).map(Place::Extent),
+                    old.into_iter()
+                        .flat_map(Record::places)
+                        .filter(|&old| record.places().all(|new| new != old)),
                 );
             }
             Change::Remove(first, last) => {

@@ -72,10 +72,10 @@ impl<D: Device> Inspection<D> {
         if contents.load(&mut self.device, object, range)? == Presence::Rotten {
             return Ok(None);
         }
-        let record = contents.index.get(object);
+        let record = contents.index.get(object).unwrap_or_default();
         let mut blocks = Vec::new();
         for (block, entry) in range.iter().zip(contents.entries(record, range)) {
-            let extent = record.and_then(|record| record.extent).filter(|_| entry.version.has_data());
+            let extent = record.extent.filter(|_| entry.version.has_data());
             let page = extent.map(|extent| extent.page(block)).map(|page| match contents.pending(page) {
                 Some(Pending::Data(_)) => journalled[&page],
                 Some(Pending::Hole) | None => page,

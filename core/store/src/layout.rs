@@ -54,17 +54,18 @@ impl Extent {
 
     /// The tables that it holds when it is used for tables.
     pub(crate) fn tables(self) -> impl ExactSizeIterator<Item = Table> {
-        (self.number() * EXTENT_TABLES..(self.number() + 1) * EXTENT_TABLES).map(Table)
+        (self.number() * EXTENT_TABLES..(self.number() + 1) * EXTENT_TABLES)
+            .map(|number| Table(NonZeroU32::new(number).expect("extents count from one")))
     }
 }
 
 /// The place of one object's stamp table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Table(u32);
+pub(crate) struct Table(NonZeroU32);
 
 impl Table {
     pub(crate) fn extent(self) -> Extent {
-        Extent::new(self.0 / EXTENT_TABLES)
+        Extent::new(self.0.get() / EXTENT_TABLES)
     }
 
     pub(crate) fn page(self, part: u8) -> u64 {
@@ -72,7 +73,8 @@ impl Table {
     }
 
     pub(crate) fn pages(self) -> Range<u64> {
-        let start = self.extent().pages().start + u64::from(self.0 % EXTENT_TABLES * u32::from(TABLE_PAGES));
+        let start =
+            self.extent().pages().start + u64::from(self.0.get() % EXTENT_TABLES * u32::from(TABLE_PAGES));
         start..start + u64::from(TABLE_PAGES)
     }
 }

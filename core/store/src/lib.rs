@@ -11,6 +11,7 @@
 #![allow(rustdoc::private_intra_doc_links)]
 
 mod catalogue;
+mod chain_cache;
 mod checkpoint;
 mod commit;
 mod contents;

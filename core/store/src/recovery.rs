@@ -31,7 +31,7 @@ pub(crate) struct Recovered {
     /// For each page of an extent whose data waits in the journal, the page it waits in.
     pub(crate) journalled: BTreeMap<u64, u64>,
     /// Objects with a table page that is beyond repair.
-    rotten: Vec<(ObjectId, Table)>,
+    rotten: Vec<(ObjectId, Option<Table>)>,
 }
 
 /// The data of one block of a commit.

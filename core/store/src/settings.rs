@@ -17,7 +17,7 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// Writes wait once this much has piled up behind a running checkpoint.
     pub backlog_bytes: u64,
-    /// Memory for the stamp tables that were used last.
+    /// Memory for the stamp tables that were used last. Long chains of layers may take a third more.
     pub cache_bytes: u64,
     /// Writes of this size skip the journal where they replace no data.
     pub large_write_bytes: u64,

@@ -17,7 +17,7 @@ use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Table};
 const SPARSE_BYTES: u64 = 15 << 40;
 const MOST_OBJECTS: u64 = 8 << 20;
 /// Both copies of an object's records, when the catalogue is at its longest.
-const CATALOGUE_BYTES_PER_OBJECT: u64 = 400;
+const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
 
 #[derive(Debug)]
 pub(crate) struct Space {
@@ -33,7 +33,7 @@ pub(crate) struct Space {
     discarding: usize,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Place {
     Extent(Extent),
     Table(Table),

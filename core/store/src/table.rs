@@ -55,6 +55,14 @@ pub(crate) fn parts_of(range: BlockRange) -> RangeInclusive<u8> {
     part_of(range.start)..=part_of(range.end - 1)
 }
 
+/// The range, widened to the ends of its table pages.
+pub(crate) fn whole_parts(range: BlockRange) -> BlockRange {
+    BlockRange::new(
+        range.start / PAGE_ENTRIES * PAGE_ENTRIES,
+        range.end.next_multiple_of(PAGE_ENTRIES).min(OBJECT_BLOCKS),
+    )
+}
+
 /// The blocks of the range whose entries are in one page.
 pub(crate) fn blocks_in(part: u8, range: BlockRange) -> std::ops::Range<u16> {
     let start = u16::from(part) * PAGE_ENTRIES;
@@ -67,8 +75,10 @@ pub(crate) fn page_key(tables: Key, object: ObjectId, page: u64) -> Key {
 }
 
 impl TablePage {
-    pub(crate) fn unwritten(key: Key) -> Self {
-        Self { key, bytes: vec![0; PARITY_AT].into() }
+    pub(crate) fn filled(key: Key, entry: Entry) -> Self {
+        let mut page = Self { key, bytes: vec![0; PARITY_AT].into() };
+        (0..PAGE_ENTRIES).for_each(|block| page.set(block, entry));
+        page
     }
 
     pub(crate) fn decode(key: Key, page: &[u8]) -> Loaded {

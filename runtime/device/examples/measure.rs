@@ -71,7 +71,7 @@ fn layers(mut node: Loop, objects: u64) {
         let object = object(nth % objects, 1 + nth / objects / 10);
         write(object, blocks(random.u64(..1024), 1), 2 + nth, small.clone())
     });
-    for (name, layers) in [("read 1 layer", 1), ("read 32 layers", 32)] {
+    for (name, layers) in [("read 1 layer", 1), ("read 32 layers", 32)].repeat(2) {
         measure(&mut node, name, 32, None, |_| {
             read(object(random.u64(..objects), 0), blocks(random.u64(..1024), 1), layers)
         });

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use slab::Slab;
 
 use super::Store;
-use super::read::Wanted;
+use super::delivery::Wanted;
 use crate::checkpoint::{Checkpoint, Saving};
 use crate::layout::PAGE;
 use crate::space::Place;
@@ -28,7 +28,7 @@ pub(super) struct Ios {
 #[derive(Debug)]
 enum Purpose {
     Load { object: ObjectId, page: u64, round: u64 },
-    Read { reading: usize, wanted: Wanted, round: u64 },
+    Read { delivery: usize, wanted: Wanted, round: u64 },
     Commit,
     Seal,
     Checkpoint(Saving),
@@ -44,9 +44,9 @@ impl Ios {
         }
     }
 
-    pub(super) fn read(&mut self, reading: usize, wanted: Wanted, round: u64) {
+    pub(super) fn read(&mut self, delivery: usize, wanted: Wanted, round: u64) {
         *self.reads_of(round) += 1;
-        self.push(Action::read(wanted.page, wanted.count), Purpose::Read { reading, wanted, round });
+        self.push(Action::read(wanted.page, wanted.count), Purpose::Read { delivery, wanted, round });
     }
 
     fn reads_of(&mut self, round: u64) -> &mut usize {
@@ -102,9 +102,9 @@ impl Store {
                 self.contents.loaded(object, page, &outcome.into_pages(1));
                 self.queue.stirred = true;
             }
-            Purpose::Read { reading, wanted, round } => {
+            Purpose::Read { delivery, wanted, round } => {
                 *self.ios.reads_of(round) -= 1;
-                self.piece_read(reading, wanted.piece, outcome.into_pages(wanted.count));
+                self.piece_read(delivery, wanted.piece, outcome.into_pages(wanted.count));
             }
             Purpose::Commit => self.commit_advanced(),
             Purpose::Seal => self.journal.seal_finished(),

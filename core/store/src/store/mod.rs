@@ -1,5 +1,6 @@
 //! The store as its users see it. The modules below take an operation through it.
 
+mod delivery;
 mod io;
 mod open;
 mod queue;
@@ -12,9 +13,10 @@ use std::ops::RangeInclusive;
 use paddock_types::{Digest, Epoch, Mark, ObjectId, SlotId};
 use slab::Slab;
 
+use self::delivery::Delivery;
 use self::io::Ios;
 use self::queue::Queue;
-use self::read::Reading;
+use crate::chain_cache::ChainCache;
 use crate::checkpoint::Checkpoint;
 use crate::contents::Contents;
 use crate::index::slot_objects;
@@ -44,7 +46,8 @@ pub struct Store {
     /// As of the operations submitted, which may still be in the queue.
     tenures: BTreeMap<SlotId, Epoch>,
     queue: Queue,
-    readings: Slab<Reading>,
+    chains: ChainCache,
+    deliveries: Slab<Delivery>,
     ios: Ios,
     done: VecDeque<Reply>,
 }

@@ -7,8 +7,10 @@ use paddock_types::StoreId;
 use slab::Slab;
 
 use super::{Ios, Queue, Store};
+use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
 use crate::label::Label;
+use crate::layout::PAGE;
 use crate::recovery::Recovered;
 use crate::space::{Limits, Place, Space};
 use crate::unsettled::Unsettled;
@@ -46,7 +48,8 @@ impl Store {
             unsettled: Unsettled::default(),
             checkpoint: None,
             queue: Queue::default(),
-            readings: Slab::new(),
+            chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
+            deliveries: Slab::new(),
             ios: Ios::default(),
             done: VecDeque::new(),
         }

@@ -140,7 +140,7 @@ impl Store {
     fn fetch_ahead(&mut self, job: &Job) {
         match job {
             Job::Write { object, blocks, .. } => _ = self.fetch(*object, blocks.range()),
-            Job::Read(read) => read.objects().for_each(|object| _ = self.fetch(object, read.range)),
+            Job::Read(read) => self.fetch_for(read),
             _ => {}
         }
     }
@@ -208,10 +208,11 @@ impl Store {
 
     fn remove(&mut self, objects: RangeInclusive<ObjectId>) {
         self.unsettled.remove(self.journal.next_sequence(), objects.clone());
+        self.chains.removed(objects.start().slot);
         self.change(Change::remove(objects));
     }
 
-    fn change(&mut self, change: Change) {
+    pub(super) fn change(&mut self, change: Change) {
         self.contents.change(&change);
         self.journal.add(&Item::Change(change));
     }

@@ -1,19 +1,16 @@
-//! Finds each block's highest version among the layers, fetches its data and checks it.
+//! Finds each block's highest version among the layers.
 
-use bytes::Bytes;
-use paddock_types::{
-    BlockRange, Blocks, BlocksBuilder, Content, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version,
-};
+use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::Store;
-use super::queue::{Attempt, Job};
-use crate::contents::Pending;
+use super::queue::Attempt;
+use crate::OpError;
+use crate::chain_cache::Below;
 use crate::index::Record;
 use crate::layout::Extent;
-use crate::table::{Entry, checksum};
+use crate::table::{Entry, whole_parts};
 use crate::table_cache::Presence;
-use crate::{Done, OpError};
 
 #[derive(Debug)]
 pub(super) struct Read {
@@ -24,37 +21,35 @@ pub(super) struct Read {
     pub(super) with_data: bool,
 }
 
-/// A read whose versions are settled, on its way to having their data.
+/// The highest version of each block of a range.
 #[derive(Debug)]
-pub(super) struct Reading {
-    token: u64,
-    /// The commit that makes its versions durable.
-    sequence: u64,
-    range: BlockRange,
-    winners: SmallVec<[Winner; 1]>,
-    /// The data, in order. A piece is empty until the device has delivered it.
-    pieces: SmallVec<[Bytes; 1]>,
-    missing: usize,
+pub(super) struct Finding {
+    pub(super) range: BlockRange,
+    pub(super) winners: SmallVec<[Winner; 1]>,
+    /// The commit that makes these versions durable.
+    pub(super) sequence: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Winner {
-    object: ObjectId,
-    extent: Option<Extent>,
-    entry: Entry,
+pub(super) struct Winner {
+    pub(super) object: ObjectId,
+    pub(super) extent: Option<Extent>,
+    pub(super) entry: Entry,
 }
 
-/// Consecutive pages that are to become one piece of a reading.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Wanted {
-    pub(super) piece: usize,
-    pub(super) page: u64,
-    pub(super) count: usize,
+/// Why there is no finding.
+enum Obstacle {
+    Loading,
+    Rotten(ObjectId),
 }
 
 impl Read {
-    pub(super) fn objects(&self) -> impl Iterator<Item = ObjectId> {
-        self.layers.iter().map(|&layer| ObjectId { slot: self.slot, layer, index: self.index })
+    fn object(&self, layer: LayerId) -> ObjectId {
+        ObjectId { slot: self.slot, layer, index: self.index }
+    }
+
+    fn below(&self) -> Below<'_> {
+        Below { slot: self.slot, index: self.index, layers: self.layers.get(1..).unwrap_or_default() }
     }
 }
 
@@ -64,114 +59,73 @@ impl Store {
             self.done.push_back((token, Err(OpError::LostStamps)));
             return Attempt::Over;
         }
-        let mut winners: SmallVec<_> = smallvec![Winner::default(); read.range.count().into()];
-        let (mut sequence, mut is_complete) = (0, true);
-        for object in read.objects() {
-            sequence = self.unsettled.last_change(object, read.range).max(sequence);
-            match self.fetch(object, read.range) {
-                (None, _) => {}
-                (_, Presence::Absent) => is_complete = false,
-                (Some(record), Presence::Present)
-                    if self.compete(object, record, read.range, &mut winners) => {}
-                _ => return self.lose(object, Some(token)),
-            }
-        }
-        if !is_complete {
-            return Attempt::Later;
-        }
-        let mut reading =
-            Reading { token, sequence, range: read.range, winners, pieces: SmallVec::new(), missing: 0 };
-        let wanted = if read.with_data { self.gather(&mut reading) } else { SmallVec::new() };
-        if wanted.is_empty() {
-            self.reply_after(sequence, token, Ok(Done::Blocks(reading.blocks())));
-        } else {
-            reading.missing = wanted.len();
-            let key = self.readings.insert(reading);
-            wanted.into_iter().for_each(|wanted| self.ios.read(key, wanted, self.journal.round));
+        match self.deciding_layers(read).and_then(|layers| self.find(read, &layers, read.range)) {
+            Ok(finding) => self.deliver(token, finding, read.with_data),
+            Err(Obstacle::Loading) => return Attempt::Later,
+            Err(Obstacle::Rotten(object)) => return self.lose(object, Some(token)),
         }
         Attempt::Over
     }
 
-    /// Lets one layer's versions replace lower ones. Returns false if its table is proved wrong.
-    fn compete(&self, object: ObjectId, record: Record, range: BlockRange, winners: &mut [Winner]) -> bool {
-        let entries = self.contents.entries(Some(record), range);
-        for (winner, &entry) in winners.iter_mut().zip(&entries) {
-            if entry.version > winner.entry.version {
-                *winner = Winner { object, extent: record.extent, entry };
-            }
+    pub(super) fn fetch_for(&mut self, read: &Read) {
+        let winners = self.chains.winners(read.below(), read.range);
+        for &layer in read.layers.iter().take(1).chain(winners.as_deref().unwrap_or(read.below().layers)) {
+            self.fetch(read.object(layer), read.range);
         }
-        // If the device loses a write, an old page with sound checksums stays. Only the digest can tell.
-        let digests =
-            range.iter().zip(entries).map(|(block, entry)| Digest::of_block(object, block, entry.version));
-        (range != BlockRange::OBJECT || digests.sum::<Digest>() == record.digest)
-            && (record.extent.is_some()
-                || !winners.iter().any(|winner| winner.object == object && winner.entry.version.has_data()))
     }
 
-    /// Takes the data that is in memory, and returns what must come from the device.
-    fn gather(&self, reading: &mut Reading) -> SmallVec<[Wanted; 1]> {
-        let mut wanted: SmallVec<[Wanted; 1]> = SmallVec::new();
-        for (block, winner) in reading.range.iter().zip(&reading.winners) {
-            let Some(extent) = winner.extent.filter(|_| winner.entry.version.has_data()) else { continue };
-            let (page, piece) = (extent.page(block), reading.pieces.len());
-            let in_memory = match self.contents.pending(page) {
-                Some(Pending::Data(bytes)) => Some(bytes.clone()),
-                Some(Pending::Hole) | None => self.journal.in_place(page),
-            };
-            match (in_memory, wanted.last_mut()) {
-                (Some(bytes), _) => reading.pieces.push(bytes),
-                (None, Some(last)) if last.piece + 1 == piece && last.page + last.count as u64 == page => {
-                    last.count += 1
-                }
-                (None, _) => {
-                    wanted.push(Wanted { piece, page, count: 1 });
-                    reading.pieces.push(Bytes::new());
-                }
-            }
+    /// The top layer, and those of the others that the answer can come from.
+    fn deciding_layers(&mut self, read: &Read) -> Result<SmallVec<[LayerId; 2]>, Obstacle> {
+        let below = read.below();
+        if !below.is_worth_remembering() {
+            return Ok(read.layers.clone());
         }
-        wanted
+        loop {
+            if let Some(mut layers) = self.chains.winners(below, read.range) {
+                layers.push(read.layers[0]);
+                return Ok(layers);
+            }
+            let Finding { range, winners, .. } = self.find(read, below.layers, whole_parts(read.range))?;
+            let written =
+                |winner: &Winner| (winner.entry.version != Version::UNWRITTEN).then_some(winner.object.layer);
+            self.chains.learn(below, range, winners.iter().map(written));
+        }
     }
 
-    pub(super) fn piece_read(&mut self, key: usize, piece: usize, bytes: Bytes) {
-        let reading = &mut self.readings[key];
-        reading.pieces[piece] = bytes;
-        reading.missing -= 1;
-        if reading.missing > 0 {
-            return;
-        }
-        let reading = self.readings.remove(key);
-        let blocks = reading.blocks();
-        let checked =
-            || blocks.iter().zip(&reading.winners).map(|((block, _, data), winner)| (block, winner, data));
-        let is_bad = |winner: &Winner, data: Option<&[u8]>| {
-            data.is_some_and(|data| checksum(data) != winner.entry.checksum)
-        };
-        if !checked().any(|(_, winner, data)| is_bad(winner, data)) {
-            return self.reply_after(reading.sequence, reading.token, Ok(Done::Blocks(blocks)));
-        }
-        let mut sound = BlocksBuilder::new(reading.range.start);
-        for (block, winner, data) in checked() {
-            let Version { stamp, .. } = winner.entry.version;
-            if is_bad(winner, data) {
-                self.enqueue(reading.token, Job::Condemn { object: winner.object, block, stamp });
-                sound.push(Version { stamp, content: Content::Damaged }, None);
-            } else {
-                sound.push(winner.entry.version, data);
+    fn find(&mut self, read: &Read, layers: &[LayerId], range: BlockRange) -> Result<Finding, Obstacle> {
+        let mut records: SmallVec<[_; 2]> = SmallVec::new();
+        let (mut sequence, mut is_loading) = (0, false);
+        for object in layers.iter().map(|&layer| read.object(layer)) {
+            sequence = self.unsettled.last_change(object, range).max(sequence);
+            match self.fetch(object, range) {
+                (record, Presence::Present) => records.extend(record.map(|record| (object, record))),
+                (_, Presence::Absent) => is_loading = true,
+                (_, Presence::Rotten) => return Err(Obstacle::Rotten(object)),
             }
         }
-        self.enqueue(reading.token, Job::Barrier(Done::Blocks(sound.finish())));
+        if is_loading {
+            return Err(Obstacle::Loading);
+        }
+        let mut winners: SmallVec<[Winner; 1]> = smallvec![Winner::default(); range.count().into()];
+        for (object, record) in records {
+            let entries = self.contents.entries(record, range);
+            if !agree(object, record, range, &entries) {
+                return Err(Obstacle::Rotten(object));
+            }
+            for (winner, entry) in winners.iter_mut().zip(entries) {
+                if entry.version > winner.entry.version {
+                    *winner = Winner { object, extent: record.extent, entry };
+                }
+            }
+        }
+        Ok(Finding { range, winners, sequence })
     }
 }
 
-impl Reading {
-    fn blocks(&self) -> Blocks {
-        let mut versions = BlocksBuilder::new(self.range.start);
-        self.winners.iter().for_each(|winner| versions.push(winner.entry.version, None));
-        let data = match &self.pieces[..] {
-            [only] => only.clone(),
-            pieces => pieces.concat().into(),
-        };
-
-        Blocks { data, ..versions.finish() }
-    }
+/// If the device loses a write, an old table page with sound checksums stays. Only the record can tell.
+fn agree(object: ObjectId, record: Record, range: BlockRange, entries: &[Entry]) -> bool {
+    let digests =
+        range.iter().zip(entries).map(|(block, entry)| Digest::of_block(object, block, entry.version));
+    (range != BlockRange::OBJECT || digests.sum::<Digest>() == record.digest)
+        && (record.extent.is_some() || !entries.iter().any(|entry| entry.version.has_data()))
 }

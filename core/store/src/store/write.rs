@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::Store;
 use super::queue::Attempt;
 use crate::commit::{Item, Run, Written};
-use crate::index::Record;
+use crate::index::{Change, Record};
 use crate::table::{checksum, part_of};
 use crate::table_cache::Presence;
 use crate::{Done, OpError};
@@ -18,43 +18,45 @@ const SHORTEST_KEPT_BYTES: usize = 64 << 10;
 /// What a write will do to one object.
 struct Plan {
     object: ObjectId,
-    old: Option<Record>,
-    /// Each with the place of its first block in the write's data.
+    old: Record,
+    /// It has the places of the old one until the write is carried out.
+    new: Record,
+    /// Each with the offset of its first block in the write's data.
     runs: SmallVec<[(Run, usize); 1]>,
-    difference: Digest,
-    parts: u8,
-    data_blocks: u16,
 }
 
 impl Plan {
-    fn new(object: ObjectId, old: Option<Record>) -> Self {
-        let (parts, data_blocks) = old.map_or((0, 0), |old| (old.parts, old.data_blocks));
-        Self { object, old, runs: SmallVec::new(), difference: Digest::EMPTY, parts, data_blocks }
+    fn new(object: ObjectId, old: Record) -> Self {
+        Self { object, old, new: old, runs: SmallVec::new() }
     }
 
     fn replace(&mut self, block: u16, old: Version, version: Version, data_at: usize, in_place: bool) {
-        self.difference +=
-            Digest::of_block(self.object, block, version) - Digest::of_block(self.object, block, old);
+        let Self { object, new, runs, .. } = self;
+        new.digest += Digest::of_block(*object, block, version) - Digest::of_block(*object, block, old);
         // The count is off only if the device lost a table page. Reads find that out, and list the loss.
-        self.data_blocks =
-            (self.data_blocks + u16::from(version.has_data())).saturating_sub(old.has_data().into());
-        self.parts |= 1 << part_of(block);
-        match self.runs.last_mut() {
+        new.data_blocks =
+            (new.data_blocks + u16::from(version.has_data())).saturating_sub(old.has_data().into());
+        new.parts |= 1 << part_of(block);
+        match runs.last_mut() {
             Some((run, _)) if (run.range.end, run.version, run.in_place) == (block, version, in_place) => {
                 run.range.end += 1
             }
-            _ => {
-                self.runs.push((Run { range: BlockRange::new(block, block + 1), version, in_place }, data_at))
-            }
+            _ => runs.push((Run { range: BlockRange::new(block, block + 1), version, in_place }, data_at)),
         }
     }
 
-    fn needs_extent(&self) -> bool {
-        self.data_blocks > 0 && self.old.is_none_or(|old| old.extent.is_none())
+    /// The stamp under which every block of the object becomes zero, if there is one.
+    fn zeroes_all(&self) -> Option<Stamp> {
+        let [(Run { range: BlockRange::OBJECT, version, .. }, _)] = self.runs[..] else { return None };
+        (version.content == Content::Zero).then_some(version.stamp)
     }
 
-    fn added_blocks(&self) -> u16 {
-        self.data_blocks.saturating_sub(self.old.map_or(0, |old| old.data_blocks))
+    fn needs_table(&self) -> bool {
+        self.old.table.is_none() && self.zeroes_all().is_none()
+    }
+
+    fn needs_extent(&self) -> bool {
+        self.old.extent.is_none() && self.new.data_blocks > 0
     }
 }
 
@@ -68,7 +70,7 @@ impl Store {
     ) -> Attempt {
         let range = blocks.range();
         let plan = match self.fetch(object, range) {
-            (old, Presence::Present) if self.has_room() => self.plan(object, old, blocks),
+            (old, Presence::Present) if self.has_room() => self.plan(object, old.unwrap_or_default(), blocks),
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
             _ => return Attempt::Later,
         };
@@ -77,7 +79,7 @@ impl Store {
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
         } else if !self.is_within_limits(&plan, may_use_reserve) {
             self.done.push_back((token, Err(OpError::Full)));
-        } else if self.space.has(plan.needs_extent(), plan.old.is_none()) {
+        } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
             self.carry_out(plan, range, &blocks.data);
             self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
         } else if self.is_freeing_space() {
@@ -92,7 +94,7 @@ impl Store {
     pub(super) fn condemn(&mut self, object: ObjectId, block: u16, stamp: Stamp) -> Attempt {
         let range = BlockRange::new(block, block + 1);
         let record = match self.fetch(object, range) {
-            (record, Presence::Present) if self.has_room() => record,
+            (record, Presence::Present) if self.has_room() => record.unwrap_or_default(),
             (_, Presence::Rotten) => return self.lose(object, None),
             _ => return Attempt::Later,
         };
@@ -105,10 +107,9 @@ impl Store {
         Attempt::Over
     }
 
-    fn plan(&self, object: ObjectId, old: Option<Record>, blocks: &Blocks) -> Plan {
+    fn plan(&self, object: ObjectId, old: Record, blocks: &Blocks) -> Plan {
         let is_large = |bytes: usize| bytes as u64 >= self.settings.large_write_bytes;
-        let (range, extent) = (blocks.range(), old.and_then(|old| old.extent));
-        let (mut plan, mut data_at) = (Plan::new(object, old), 0);
+        let (range, mut plan, mut data_at) = (blocks.range(), Plan::new(object, old), 0);
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
@@ -117,7 +118,7 @@ impl Store {
                 let in_place = is_large(blocks.data.len())
                     && version.has_data()
                     && !entry.version.has_data()
-                    && extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
+                    && old.extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
                 plan.replace(block, entry.version, version, data_at, in_place);
             }
             data_at += usize::from(version.has_data()) * BLOCK_BYTES;
@@ -127,10 +128,11 @@ impl Store {
     }
 
     fn is_within_limits(&self, plan: &Plan, may_use_reserve: bool) -> bool {
-        let limits = &self.space.limits;
-        let added = limits.bytes(plan.added_blocks().into(), plan.needs_extent().into());
+        let (limits, objects) = (&self.space.limits, &self.contents.index.objects);
+        let blocks = plan.new.data_blocks.saturating_sub(plan.old.data_blocks);
+        let added = limits.bytes(blocks.into(), plan.needs_extent().into());
         (added == 0 || self.used_bytes() + added <= limits.usable_bytes(may_use_reserve))
-            && (plan.old.is_some() || (self.contents.index.objects.len() as u64) < limits.most_objects)
+            && ((objects.len() as u64) < limits.most_objects || objects.contains_key(&plan.object))
     }
 
     fn is_freeing_space(&self) -> bool {
@@ -139,34 +141,35 @@ impl Store {
     }
 
     fn carry_out(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
-        let Plan { object, old, runs, difference, parts, data_blocks } = plan;
-        let table = old.map_or_else(|| self.space.take_table(), |old| old.table);
-        let extent = (data_blocks > 0)
-            .then(|| old.and_then(|old| old.extent).unwrap_or_else(|| self.space.take_extent()));
-        let digest = old.map_or(Digest::EMPTY, |old| old.digest) + difference;
+        let Plan { object, old, new, .. } = plan;
+        self.unsettled.write(self.journal.next_sequence(), object, range, new.digest - old.digest);
+        self.chains.written(object);
+        if let Some(zeroed) = plan.zeroes_all() {
+            return self
+                .change(Change::Object(object, Record { digest: new.digest, zeroed, ..Record::default() }));
+        }
+        let table = Some(old.table.unwrap_or_else(|| self.space.take_table()));
+        let extent = (new.data_blocks > 0).then(|| old.extent.unwrap_or_else(|| self.space.take_extent()));
+        self.journal_runs(object, Record { table, extent, ..new }, &plan.runs, data);
+    }
 
+    fn journal_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
         let mut checksums = SmallVec::new();
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
         for &(run, data_at) in runs.iter().filter(|(run, _)| run.version.has_data()) {
             let slice = &data[data_at..][..run.range.bytes()];
-            let bytes = if slice.len() < SHORTEST_KEPT_BYTES {
-                Bytes::copy_from_slice(slice)
-            } else {
-                data.slice_ref(slice)
-            };
+            let is_short = slice.len() < SHORTEST_KEPT_BYTES;
+            let bytes = if is_short { Bytes::copy_from_slice(slice) } else { data.slice_ref(slice) };
             checksums.extend(bytes.chunks(BLOCK_BYTES).map(checksum));
             pending.extend(
                 bytes.chunks(BLOCK_BYTES).map(|block| (!run.in_place).then(|| bytes.slice_ref(block))),
             );
-            let in_place_at = extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
+            let in_place_at =
+                record.extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
             self.journal.add_data(bytes, in_place_at);
         }
-
-        let record = Record { digest, table, parts, extent, data_blocks };
-        let written =
-            Written { object, record, runs: runs.into_iter().map(|(run, _)| run).collect(), checksums };
+        let written = Written { object, record, runs: runs.iter().map(|&(run, _)| run).collect(), checksums };
         self.contents.write(&written, pending);
-        self.unsettled.write(self.journal.next_sequence(), object, range, difference);
         self.journal.add(&Item::Write(written));
     }
 }

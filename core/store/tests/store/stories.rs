@@ -93,6 +93,22 @@ fn zeroed_and_deleted_data_leaves_the_device() {
 }
 
 #[test]
+fn discarding_a_whole_disk_takes_next_to_no_space() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    for index in 1..12_800 {
+        bench.store.submit(0, write(object(index % 16, 0, index), 0..1024, version(index.into(), Zero)));
+    }
+    bench.settle();
+    bench.lose_power();
+    assert!(bench.device_bytes() < 4 * MIB, "{} bytes", bench.device_bytes());
+
+    bench.apply(write(object(7, 0, 7), 1..2, version(8, Data)));
+    let expected =
+        build(BlockRange::OBJECT, true, |block| if block == 1 { version(8, Data) } else { version(7, Zero) });
+    assert_eq!(bench.read(object(7, 0, 7), BlockRange::OBJECT), Ok(expected));
+}
+
+#[test]
 fn the_catalogue_stays_short_and_complete_however_long_the_store_runs() {
     let mut bench = Bench::new(settings(1024 * MIB).tiny());
     bench.apply(Op::Boot { epoch: Epoch(3) });

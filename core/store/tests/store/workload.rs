@@ -63,7 +63,11 @@ impl Workload {
 
     fn draw(&mut self) -> Op {
         self.counter += 1;
-        let object = object(self.random.u32(..3), self.random.u64(..2), self.random.u32(..2));
+        let object = object(
+            self.random.u32(..3),
+            self.random.choice([0, 0, 1, 1, 2, 3]).unwrap(),
+            self.random.u32(..2),
+        );
         let ObjectId { slot, layer, index } = object;
         let (range, tenure) = (self.range(), Epoch(self.counter));
         match self.random.u8(..100) {
@@ -76,11 +80,14 @@ impl Workload {
             3 => Op::Boot { epoch: tenure },
             4..7 => Op::Barrier,
             7..35 => {
-                let layers = if self.random.bool() { vec![layer] } else { vec![LayerId(1), LayerId(0)] };
+                let depth = self.random.choice([1, 1, 2, 3, 4, 4, 4]).unwrap();
+                let layers: Vec<_> =
+                    if depth == 1 { vec![layer] } else { (0..depth).rev().map(LayerId).collect() };
                 Op::Read { slot, layers: layers.into(), index, range, with_data: self.random.u8(..4) > 0 }
             }
             35..37 => {
-                let zero = version(self.counter, Content::Zero);
+                let zero =
+                    version(self.counter.saturating_sub(self.random.u64(..3) * 20).max(1), Content::Zero);
                 Op::Write {
                     object,
                     blocks: build(BlockRange::OBJECT, true, |_| zero),
