@@ -1,0 +1,44 @@
+//! The benchmarks run from start to finish, and their figures add up.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::rig::{PADDOCK, Scratch, succeed};
+
+#[test]
+fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {
+    let scratch = Scratch::new();
+    let results =
+        bench(&scratch, "wave --quick --scenarios kill --disks 2 --disk-size 16M --away 2s --rate 300");
+
+    let [calm, kill] = &results["runs"][0]["outcomes"].as_array().unwrap()[..] else { panic!("{results}") };
+    let figure = |outcome: &Value, name: &str| outcome[name].as_f64().unwrap();
+    assert!(figure(calm, "reads") > 100.0 && figure(calm, "missed_bytes") == 0.0, "{calm}");
+    // Whatever the zone missed must have reached it somehow.
+    assert!(figure(kill, "missed_bytes") > 0.0, "{kill}");
+    assert!(figure(kill, "catch_up_bytes") > 0.9 * figure(kill, "missed_bytes"), "{kill}");
+    assert!(figure(kill, "moved_bytes") == 0.0, "{kill}");
+    assert!(fs::read_to_string(scratch.path().join("out/latency.svg")).unwrap().contains("fault begins"));
+}
+
+#[test]
+fn fio_measures_paddock_and_counts_its_cpu() {
+    let results =
+        bench(&Scratch::new(), "compare --quick --jobs mixed-peak --disks 2 --disk-size 16M --duration 1s");
+
+    let figures = &results["series"][0]["runs"][0];
+    for name in ["operations_per_second", "p50_us", "cpu_us_per_operation"] {
+        assert!(figures[name].as_f64() > Some(1.0), "{figures}");
+    }
+}
+
+fn bench(scratch: &Scratch, line: &str) -> Value {
+    let mut command = Command::new(PADDOCK);
+    command.args(["--json", "bench"]).args(line.split(' '));
+    let printed =
+        succeed(command.arg("--dir").arg(scratch.path()).arg("--out").arg(scratch.path().join("out")));
+    assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 1, "more than the results is left behind");
+    serde_json::from_str(&printed).unwrap()
+}
