@@ -14,6 +14,7 @@ use serde::Serialize;
 
 pub(crate) type Outcome<T = ()> = Result<T, Problem>;
 
+#[derive(Clone)]
 pub(crate) struct Context {
     json: bool,
     config: PathBuf,

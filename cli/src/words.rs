@@ -6,6 +6,12 @@ use comfy_table::{Table, presets};
 pub(crate) use paddock_load::units::{parse_size, size};
 pub(crate) use paddock_membership::words::{count, list};
 
+pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
+    let lease = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let is_workable = (Duration::from_millis(100)..=Duration::from_secs(3600)).contains(&lease);
+    if is_workable { Ok(lease) } else { Err("give a time from 100ms to 1h".to_owned()) }
+}
+
 pub(crate) fn seconds(seconds: u64) -> String {
     paddock_membership::words::span(Duration::from_secs(seconds))
 }

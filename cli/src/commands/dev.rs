@@ -1,4 +1,7 @@
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use humantime::parse_duration;
@@ -9,7 +12,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::words::{count, list, parse_size};
+use crate::words::{count, list, parse_lease, parse_size};
 
 const DEMO_DISK: &str = "demo";
 const DEMO_BYTES: u64 = 1 << 30;
@@ -84,7 +87,7 @@ pub(crate) struct Up {
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
     grace: Duration,
     /// How long a node may go unheard before it is reported gone
-    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
     /// Of each node; its files are sparse
     #[arg(long, default_value = "256G", value_name = "SIZE", value_parser = parse_size)]
@@ -139,27 +142,37 @@ impl Up {
         let Self { folder, nodes, zones, gateways, grace, lease, capacity, detach } = self;
         let options = Options { nodes, zones, gateways, grace, lease, capacity_bytes: capacity };
         let program = std::env::current_exe().map_err(failed("system"))?;
-        // Caught from before the first launch, so that an early Ctrl-C leaves nothing behind.
-        let signals = (!detach).then(|| Signals::new([SIGINT, SIGTERM, SIGHUP])).transpose();
-        let signals = signals.map_err(failed("system"))?;
-
-        let cluster = Cluster::launch(folder.dir, program, &options, Lifetime::Detached)?;
-        let waiting = spinner("starting the cluster");
-        let served = cluster.await_service().map_err(Problem::from);
-        drop(waiting);
-        let Some(mut signals) = signals else {
-            served?;
+        let launch = || Cluster::launch(&folder.dir, &program, &options, Lifetime::Detached);
+        if detach {
+            let cluster = launch()?;
+            await_service(&cluster)?;
             context.show(&cluster.manifest()?, running(&cluster)?);
             return Ok(());
-        };
-        let demo = served.and_then(|()| offer_demo(context, &cluster));
-        if demo.is_ok() {
-            signals.forever().next();
         }
+
+        // Caught from before the first launch, so that an early Ctrl-C leaves nothing behind.
+        let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP]).map_err(failed("system"))?;
+        let cluster = Arc::new(launch()?);
+        let (fail, failure) = mpsc::channel();
+        let (starting, context, waker) = (cluster.clone(), context.clone(), signals.handle());
+        thread::spawn(move || {
+            if let Err(problem) = await_service(&starting).and_then(|()| offer_demo(&context, &starting)) {
+                let _ = fail.send(problem);
+                waker.close();
+            }
+        });
+        signals.forever().next();
+        let outcome = failure.try_recv().map_or(Ok(()), Err);
         cluster.down()?;
-        eprintln!("\n{}", stopped(&cluster));
-        demo
+        // The terminal may be gone by now.
+        let _ = writeln!(io::stderr(), "\n{}", stopped(&cluster));
+        outcome
     }
+}
+
+fn await_service(cluster: &Cluster) -> Outcome {
+    let _waiting = spinner("starting the cluster");
+    Ok(cluster.await_service()?)
 }
 
 fn offer_demo(context: &Context, cluster: &Cluster) -> Outcome {
@@ -206,6 +219,6 @@ fn stopped(cluster: &Cluster) -> String {
     format!("The cluster has stopped. Its data stays in {}.", cluster.dir().display())
 }
 
-fn quoted(path: impl AsRef<std::path::Path>) -> String {
+fn quoted(path: impl AsRef<Path>) -> String {
     shell_words::quote(&path.as_ref().to_string_lossy()).into_owned()
 }

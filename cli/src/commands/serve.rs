@@ -15,7 +15,7 @@ use serde_json::json;
 
 use super::credential::TokenSource;
 use crate::context::{Context, Outcome, failed};
-use crate::words::parse_size;
+use crate::words::{parse_lease, parse_size};
 
 #[derive(clap::Args)]
 pub(crate) struct RunNode {
@@ -49,7 +49,7 @@ pub(crate) struct Init {
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
     grace: Duration,
     /// How long a node may go unheard before it is reported gone
-    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
 }
 

@@ -5,7 +5,7 @@ use console::style;
 use paddock_api::types::{EpochRecord, Health, Status};
 
 use crate::context::{Context, Outcome, spinner};
-use crate::words::{size, table};
+use crate::words::{seconds, size, table};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -86,6 +86,7 @@ nodes  {} up{other_nodes}
 seats  {voting} of {} voting
 disks  {disks}, in {} slots{other_slots}
 space  {} of {} used, counting every copy
+load   {} operations a second; copying {} a second
 ",
         verdict.bold(),
         nodes.up,
@@ -93,9 +94,12 @@ space  {} of {} used, counting every copy
         slots.in_use,
         size(status.used_bytes),
         size(status.capacity_bytes),
+        status.operations_per_second,
+        size(status.copied_bytes_per_second),
     );
-    if slots.moving > 0 {
-        let _ = writeln!(text, "moves  about {} left", size(status.bytes_to_move));
+    if status.bytes_to_move > 0 {
+        let eta = status.seconds_to_move.map(|left| format!(", which will take {}", seconds(left)));
+        let _ = writeln!(text, "moves  about {} left{}", size(status.bytes_to_move), eta.unwrap_or_default());
     }
     for exception in &status.exceptions {
         let _ = write!(

@@ -76,6 +76,26 @@ fn wait_does_not_pass_on_what_a_node_said_before_it_died() {
 }
 
 #[test]
+fn a_configuration_that_lists_one_node_outlives_that_node() {
+    let rig = Rig::new();
+    let mut config = AdminConfig::load(&rig.admin_config()).unwrap();
+    config.nodes.truncate(1);
+    config.save(&rig.admin_config()).unwrap();
+    rig.run("disk create first 1G");
+
+    rig.kill(&["n1"]).unwrap();
+    rig.run("disk create second 1G");
+}
+
+#[test]
+fn status_shows_the_load() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(1);
+    let _load = disks.start(&rig::steady()).unwrap();
+    rig.until_status("it is about 400", |status| (300..500).contains(&status.operations_per_second));
+}
+
+#[test]
 fn a_gateway_s_credential_cannot_use_the_api() {
     let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..rig::options() });
     let config = AdminConfig::load(&rig.admin_config()).unwrap();
@@ -88,7 +108,7 @@ fn a_client_for_each_node(rig: &Rig) -> Vec<Client> {
     let config = AdminConfig::load(&rig.admin_config()).unwrap();
     let client_of = |address: String| {
         let path = rig.dir().join("one-node.toml");
-        AdminConfig { nodes: vec![address], ..config.clone() }.save(&path).unwrap();
+        AdminConfig { nodes: vec![address], remember: None, ..config.clone() }.save(&path).unwrap();
         Client::open(&path).unwrap()
     };
     rig.admin().nodes().unwrap().into_iter().map(|node| client_of(node.address)).collect()

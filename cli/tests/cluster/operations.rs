@@ -56,6 +56,15 @@ fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
 }
 
 #[test]
+fn a_reserved_node_hands_its_seat_over_before_it_may_stop() {
+    let rig = Rig::new();
+    let seats = || rig.status().seats;
+    let leader = seats().into_iter().find(|holder| holder.seat == Seat::Leading).unwrap().node;
+    rig.run(&format!("maintenance begin {leader}"));
+    assert!(seats().iter().all(|holder| holder.node != leader), "{:?}", seats());
+}
+
+#[test]
 fn a_node_is_drained_only_while_recovery_runs_and_is_then_removed_for_good() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(4);

@@ -24,6 +24,22 @@ pub struct Report {
     /// `None` from a gateway that runs alone.
     pub store: Option<StoreReport>,
     pub gateway: GatewayReport,
+    pub rates: Rates,
+}
+
+/// Over the last few seconds. They are only shown; nothing is decided by them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rates {
+    pub operations_per_second: u64,
+    pub merged_bytes_per_second: u64,
+}
+
+impl Rates {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.operations_per_second = self.operations_per_second.saturating_add(other.operations_per_second);
+        self.merged_bytes_per_second =
+            self.merged_bytes_per_second.saturating_add(other.merged_bytes_per_second);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -173,7 +173,7 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     assert!(!settled(&cluster));
     for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
         let report =
-            Report { store: None, gateway: GatewayReport { hints_owed, ..GatewayReport::default() } };
+            Report { gateway: GatewayReport { hints_owed, ..GatewayReport::default() }, ..Report::default() };
         cluster.reports.insert(Peer::Gateway(GatewayId::of("g1")), Heard { age: seconds(age), report });
         assert_eq!(settled(&cluster), expected);
     }

@@ -203,9 +203,8 @@ fn a_rebuild_shows_the_bytes_left_and_when_it_will_end() {
     cluster.store("n3").used_bytes = 16 * GIB;
     cluster.wipe("n1");
     cluster.start("n1");
-    let earlier = cluster.health();
-    cluster.store("n1").merged_bytes = GIB;
+    cluster.report("n1").rates.merged_bytes_per_second = GIB / 2;
     let health = cluster.health();
     assert_eq!(health.bytes_left, 16 * GIB);
-    assert_eq!(health.rates_since(&earlier, seconds(2)).eta, Some(seconds(32)));
+    assert_eq!(health.eta(), Some(seconds(32)));
 }

@@ -12,5 +12,7 @@ pub use client::{AdminConfig, Client};
 pub use server::{description, serve};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
+/// On every answer: the seats' addresses, with spaces between.
+const NODES_HEADER: &str = "paddock-nodes";
 /// The most disks that one request may create.
 const DISK_BATCH: usize = 1000;

@@ -187,6 +187,6 @@ impl Reports {
             hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
             operations: self.gateways.iter().map(|report| report.operations).sum(),
         };
-        Report { store: self.store, gateway }
+        Report { store: self.store, gateway, ..Report::default() }
     }
 }

@@ -22,6 +22,7 @@ mod gateway;
 mod handle;
 mod logging;
 mod mailbox;
+mod meter;
 mod metrics;
 mod process;
 mod pulse;

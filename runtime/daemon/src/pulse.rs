@@ -8,6 +8,7 @@ use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_types::{Peer, Time};
 
 use crate::handle::Shared;
+use crate::meter::Meter;
 use crate::turns::Turns;
 use crate::{DaemonError, control};
 
@@ -21,18 +22,19 @@ pub(crate) struct PulseThread {
     pulse: Pulse,
     turns: Turns<Mail>,
     links: Links,
+    meter: Meter,
 }
 
 impl PulseThread {
     pub(crate) fn new(shared: Arc<Shared>, pulse: Pulse, turns: Turns<Mail>) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Pulse, turns.registry())?;
-        Ok(Self { shared, pulse, turns, links })
+        Ok(Self { shared, pulse, turns, links, meter: Meter::default() })
     }
 
     pub(crate) fn run(mut self) -> Result<(), DaemonError> {
         loop {
             let (now, mail) = self.turns.next(&mut self.links, self.pulse.deadline())?;
-            self.pulse.set_report(self.shared.reports().sum());
+            self.pulse.set_report(self.meter.add_rates(now, self.shared.reports().sum()));
             self.pulse.set_store_stuck(self.is_store_stuck(now));
             for mail in mail {
                 match mail {

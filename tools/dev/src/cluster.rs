@@ -81,8 +81,9 @@ impl Cluster {
     /// A handle on a cluster that [`up`](Self::up) has made. What it starts is detached.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let dir = dir.as_ref();
-        Manifest::load(dir)?;
-        Ok(Self { dir: dir.canonicalize().map_err(cannot("find", dir))?, lifetime: Lifetime::Detached })
+        let dir = dir.canonicalize().map_err(|_| Error::NoCluster(dir.to_owned()))?;
+        Manifest::load(&dir)?;
+        Ok(Self { dir, lifetime: Lifetime::Detached })
     }
 
     /// Absolute, and without symbolic links.

@@ -7,6 +7,8 @@ use paddock_api::types::{Kind, Problem};
 pub enum Error {
     #[error("{dir} holds no cluster\n  next:  paddock dev up --dir {dir}", dir = .0.display())]
     NoCluster(PathBuf),
+    #[error("the cluster in {} was made in another folder\n  next:  move it back there", .0.display())]
+    Moved(PathBuf),
     #[error("this cluster has no {kind} named {name}\n  next:  see {} for the names", .manifest.display())]
     Unknown { kind: &'static str, name: String, manifest: PathBuf },
     #[error("{0} is not running\n  next:  start it with `paddock dev start`")]

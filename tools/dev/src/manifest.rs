@@ -88,11 +88,18 @@ impl Manifest {
 
     pub(crate) fn load(dir: &Path) -> Result<Self, Error> {
         let path = Self::path(dir);
-        match fs::read(&path) {
-            Ok(json) => serde_json::from_slice(&json).map_err(cannot("understand", &path)),
-            Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::NoCluster(dir.to_owned())),
-            Err(error) => Err(cannot("read", &path)(error)),
+        let json = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(Error::NoCluster(dir.to_owned()));
+            }
+            json => json.map_err(cannot("read", &path))?,
+        };
+        let manifest: Self = serde_json::from_slice(&json).map_err(cannot("understand", &path))?;
+        // A copy would otherwise drive the original's processes, and wipe the original's data.
+        if manifest.nodes.first().is_none_or(|node| !node.data.starts_with(dir)) {
+            return Err(Error::Moved(dir.to_owned()));
         }
+        Ok(manifest)
     }
 
     /// The caller holds the folder's lock.

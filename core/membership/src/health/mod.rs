@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::space::Space;
 use crate::words::count;
-use crate::{Heard, MemberState, Reports, State};
+use crate::{Heard, MemberState, Rates, Reports, State};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -36,9 +36,8 @@ pub struct Health {
     pub exceptions: Vec<Exception>,
     /// The longest that a running process has gone unheard. `None` if one was never heard.
     pub longest_silence: Option<Duration>,
-    /// Running totals, for [`Health::rates_since`].
-    pub operations: u64,
-    pub merged_bytes: u64,
+    /// Summed over the running processes.
+    pub rates: Rates,
     removals_pending: bool,
 }
 
@@ -74,15 +73,6 @@ pub struct SlotCounts {
     pub stalled: usize,
     /// Stalled, and no absent node's return would help (R12).
     pub lost: usize,
-}
-
-/// What happened between two readings.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rates {
-    pub operations_per_second: u64,
-    pub merged_bytes_per_second: u64,
-    /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
-    pub eta: Option<Duration>,
 }
 
 /// What a pass over the slots finds besides counts.
@@ -121,19 +111,10 @@ impl Health {
             && self.longest_silence.is_some_and(|silence| silence <= waited)
     }
 
-    /// A restart resets a process's totals, so across one the rates come out too low.
-    pub fn rates_since(&self, earlier: &Self, elapsed: Duration) -> Rates {
-        let rate = |now: u64, then: u64| {
-            let per_second = u128::from(now.saturating_sub(then)) * 1_000_000 / elapsed.as_micros().max(1);
-            per_second.try_into().unwrap_or(u64::MAX)
-        };
-        let merged_bytes_per_second = rate(self.merged_bytes, earlier.merged_bytes);
-        let seconds = self.bytes_left.checked_div(merged_bytes_per_second).filter(|_| self.bytes_left > 0);
-        Rates {
-            operations_per_second: rate(self.operations, earlier.operations),
-            merged_bytes_per_second,
-            eta: seconds.map(Duration::from_secs),
-        }
+    /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
+    pub fn eta(&self) -> Option<Duration> {
+        let seconds = self.bytes_left.checked_div(self.rates.merged_bytes_per_second);
+        seconds.filter(|_| self.bytes_left > 0).map(Duration::from_secs)
     }
 
     fn count_nodes(&mut self, state: &State, findings: &mut Findings) {
@@ -186,8 +167,7 @@ impl Health {
             findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
             self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
             self.capacity_bytes = self.capacity_bytes.saturating_add(store.capacity_bytes);
-            self.merged_bytes = self.merged_bytes.saturating_add(store.merged_bytes);
-            self.operations = self.operations.saturating_add(report.gateway.operations);
+            self.rates.add(report.rates);
         }
         // Reports do not name their slots, and mostly speak of the same ones as the state.
         self.slots.degraded = self.slots.degraded.max(findings.behind.min(self.slots.in_use));

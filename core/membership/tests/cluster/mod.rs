@@ -90,7 +90,11 @@ impl Cluster {
 
     pub fn store(&mut self, name: &str) -> &mut StoreReport {
         let fresh = StoreReport { capacity_bytes: 1000 * GIB, ..StoreReport::default() };
-        self.reports.entry(Peer::Node(id(name))).or_default().report.store.get_or_insert(fresh)
+        self.report(name).store.get_or_insert(fresh)
+    }
+
+    pub fn report(&mut self, name: &str) -> &mut Report {
+        &mut self.reports.entry(Peer::Node(id(name))).or_default().report
     }
 
     /// What a new process of the node would say, with its store as it left it.

@@ -14,8 +14,10 @@ use crate::types::{Kind, Problem};
 pub struct AdminConfig {
     /// Relative to this file's folder.
     pub credential: PathBuf,
-    /// Some nodes, as `host:port`. Any one that has a quorum will do, so list several in each zone.
+    /// Some nodes, as `host:port`. Any one that has a quorum will do.
     pub nodes: Vec<String>,
+    /// A file in which to remember more nodes, as answers name them. Relative to this file's folder.
+    pub remember: Option<PathBuf>,
     /// Where gateways serve NBD, for the URIs that commands print.
     #[serde(default = "usual_socket")]
     pub socket: PathBuf,
@@ -26,7 +28,7 @@ impl AdminConfig {
     const FILE: &str = "admin.toml";
 
     pub fn new(nodes: Vec<String>, socket: PathBuf) -> Self {
-        Self { credential: "admin.pem".into(), nodes, socket }
+        Self { credential: "admin.pem".into(), nodes, remember: Some("admin.nodes".into()), socket }
     }
 
     pub fn path_in(folder: &Path) -> PathBuf {
@@ -44,7 +46,9 @@ impl AdminConfig {
         if config.nodes.is_empty() {
             return Err(unusable(&"it lists no nodes"));
         }
-        config.credential = path.with_file_name("").join(&config.credential);
+        for file in config.remember.iter_mut().chain([&mut config.credential]) {
+            *file = path.with_file_name("").join(&file);
+        }
         Ok(config)
     }
 

@@ -2,6 +2,7 @@
 //! through whichever node; the few that cannot say so.
 
 mod config;
+mod contacts;
 mod transport;
 
 use std::path::{Path, PathBuf};
@@ -9,12 +10,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use config::AdminConfig;
+use contacts::Contacts;
 use http::Method;
 use paddock_credentials::Credential;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
-use transport::{Contacts, Request, Transport};
+use transport::{Request, Transport};
 
 use crate::DISK_BATCH;
 use crate::types::{
@@ -28,7 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
 /// How long one named node has to answer for itself.
 const NODE_PATIENCE: Duration = Duration::from_secs(3);
-const POLL_PAUSE: Duration = Duration::from_millis(200);
+const SHORTEST_POLL_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_POLL_PAUSE: Duration = Duration::from_secs(1);
 
 /// It may be shared between threads.
 pub struct Client {
@@ -50,7 +53,7 @@ impl Client {
         Ok(Self {
             runtime: runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?,
             transport: Transport::new(credential.client_config()),
-            contacts: Contacts::new(config.nodes),
+            contacts: Contacts::new(config.nodes, config.remember),
             socket: config.socket,
         })
     }
@@ -62,7 +65,7 @@ impl Client {
 
     /// Without a quorum this is the newest that any node knows, and [`Status::quorum`] is false.
     pub fn status(&self) -> Result<Status> {
-        self.current_or_last_known("/status", |status: &Status| status.epoch)
+        self.current_or_last_known("/status", |status: &Status| (status.quorum, status.epoch))
     }
 
     /// Waits until the cluster is settled, judging only by what was heard since the call began.
@@ -81,15 +84,15 @@ impl Client {
         let began = Instant::now();
         loop {
             let waited = began.elapsed();
-            let patience = timeout.saturating_sub(waited).clamp(POLL_PAUSE, QUORUM_PATIENCE);
+            let patience = timeout.saturating_sub(waited).clamp(QUORUM_PATIENCE, PATIENCE);
             let obstacle = match self.ask::<Status>(&self.contacts, &Request::get("/status"), patience) {
-                Err(problem) if problem.kind == Kind::Unreachable => problem.message,
+                Err(problem) if problem.kind == Kind::Unreachable => {
+                    "no node with a quorum answers".to_owned()
+                }
                 Err(problem) => return Err(problem),
+                Ok(status) if status.was_heard_within(waited) && is_reached(&status) => return Ok(status),
                 Ok(status) => {
                     watch(&status);
-                    if status.was_heard_within(waited) && is_reached(&status) {
-                        return Ok(status);
-                    }
                     status.obstacle().to_owned()
                 }
             };
@@ -100,7 +103,8 @@ impl Client {
                     .because(obstacle)
                     .next("paddock status"));
             }
-            thread::sleep(POLL_PAUSE);
+            // Each look costs the cluster an entry in its log, so a long wait looks less often.
+            thread::sleep((waited / 20).clamp(SHORTEST_POLL_PAUSE, LONGEST_POLL_PAUSE));
         }
     }
 
@@ -237,7 +241,7 @@ impl Client {
     }
 
     fn ask_node<T: DeserializeOwned>(&self, node: &Node, request: &Request) -> Result<T> {
-        let answer = self.ask(&Contacts::new(vec![node.address.clone()]), request, NODE_PATIENCE);
+        let answer = self.ask(&Contacts::new(vec![node.address.clone()], None), request, NODE_PATIENCE);
         answer.map_err(|problem| match problem.kind {
             Kind::Unreachable => Problem { message: format!("{} did not answer", node.name), ..problem }
                 .next("paddock node list"),

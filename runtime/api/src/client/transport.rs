@@ -4,14 +4,13 @@
 //! for: when one is late, the next is asked as well. Every request is safe to repeat.
 
 use std::error::Error;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use http::header::CONTENT_TYPE;
-use http::{Method, StatusCode};
+use http::{Method, Response, StatusCode};
 use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -19,23 +18,20 @@ use hyper_util::rt::TokioExecutor;
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::IDEMPOTENCY_KEY;
+use super::contacts::Contacts;
 use crate::types::{Kind, Problem};
+use crate::{IDEMPOTENCY_KEY, NODES_HEADER};
 
 /// How long a node has to answer before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
 /// The pause after every node has been asked in vain.
 const ROUND_PAUSE: Duration = Duration::from_millis(200);
-const ATTEMPT_LIMIT: Duration = Duration::from_secs(10);
+const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
+/// How many nodes are asked when all are asked at once.
+const CROWD: usize = 24;
 
 pub(super) struct Transport {
     http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
-}
-
-/// The nodes to ask, and which of them answered last.
-pub(super) struct Contacts {
-    addresses: Vec<String>,
-    preferred: AtomicUsize,
 }
 
 pub(super) struct Request {
@@ -49,13 +45,6 @@ pub(super) struct Request {
 enum Miss {
     Silent(String),
     Unable(Problem),
-}
-
-impl Contacts {
-    pub(super) fn new(addresses: Vec<String>) -> Self {
-        assert!(!addresses.is_empty(), "there is nobody to ask");
-        Self { addresses, preferred: AtomicUsize::new(0) }
-    }
 }
 
 impl Request {
@@ -88,8 +77,9 @@ impl Transport {
         patience: Duration,
     ) -> Result<Bytes, Problem> {
         let deadline = Instant::now() + patience;
-        let count = contacts.addresses.len();
-        let mut turns = (contacts.preferred.load(Ordering::Relaxed)..).map(|turn| turn % count);
+        let addresses = contacts.in_order();
+        let count = addresses.len();
+        let mut turns = (0..count).cycle();
         let mut is_being_asked = vec![false; count];
         let mut attempts = FuturesUnordered::new();
         let (mut next_at, mut misses, mut best_miss) = (Instant::now(), 0, None);
@@ -97,10 +87,7 @@ impl Transport {
             tokio::select! {
                 biased;
                 Some((index, outcome)) = attempts.next() => match outcome {
-                    Ok(answer) => {
-                        contacts.preferred.store(index, Ordering::Relaxed);
-                        return answer;
-                    }
+                    Ok(answer) => return answer,
                     Err(miss) => {
                         is_being_asked[index] = false;
                         misses += 1;
@@ -114,7 +101,7 @@ impl Transport {
                 () = sleep_until(next_at) => {
                     if let Some(index) = turns.by_ref().take(count).find(|&index| !is_being_asked[index]) {
                         is_being_asked[index] = true;
-                        attempts.push(async move { (index, self.attempt(&contacts.addresses[index], request).await) });
+                        attempts.push(self.attempt(contacts, &addresses[index], request).map(move |outcome| (index, outcome)));
                     }
                     next_at = Instant::now() + HEDGE_AFTER;
                 }
@@ -122,49 +109,66 @@ impl Transport {
         }
     }
 
-    /// Asks every node at once, and returns the answers that come in time.
+    /// Asks many nodes at once, and returns the answers that come in time.
     pub(super) async fn ask_all(
         &self,
         contacts: &Contacts,
         request: &Request,
         patience: Duration,
     ) -> Vec<Bytes> {
-        let attempts =
-            contacts.addresses.iter().map(|address| timeout(patience, self.attempt(address, request)));
+        let addresses = contacts.in_order();
+        let attempts = addresses
+            .iter()
+            .take(CROWD)
+            .map(|address| timeout(patience, self.attempt(contacts, address, request)));
         let outcomes = futures_util::future::join_all(attempts).await;
         outcomes.into_iter().flatten().flatten().flatten().collect()
     }
 
-    async fn attempt(&self, address: &str, request: &Request) -> Result<Result<Bytes, Problem>, Miss> {
-        let (status, body) = match timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
-            Ok(Ok(response)) => response,
+    async fn attempt(
+        &self,
+        contacts: &Contacts,
+        address: &str,
+        request: &Request,
+    ) -> Result<Result<Bytes, Problem>, Miss> {
+        let (head, body) = match timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
+            Ok(Ok(response)) => response.into_parts(),
             Ok(Err(error)) => return Err(Miss::Silent(format!("{address}: {}", root_cause(&*error)))),
             Err(_) => return Err(Miss::Silent(format!("{address} is silent"))),
         };
-        if status.is_success() {
-            return Ok(Ok(body));
+        let answer =
+            if head.status.is_success() { Ok(body) } else { Err(refusal(address, head.status, &body)) };
+        match answer {
+            Err(problem) if problem.kind == Kind::Unreachable => Err(Miss::Unable(problem)),
+            answer => {
+                let named = head.headers.get(NODES_HEADER).and_then(|named| named.to_str().ok());
+                contacts.answered(address, named.unwrap_or_default());
+                Ok(answer)
+            }
         }
-        let problem = serde_json::from_slice(&body).unwrap_or_else(|_| {
-            Problem::new(Kind::Failed, "bad_answer", format!("{address} answered {status}"))
-                .because(String::from_utf8_lossy(&body))
-        });
-        if problem.kind == Kind::Unreachable { Err(Miss::Unable(problem)) } else { Ok(Err(problem)) }
     }
 
     async fn exchange(
         &self,
         address: &str,
         request: &Request,
-    ) -> Result<(StatusCode, Bytes), Box<dyn Error + Send + Sync>> {
+    ) -> Result<Response<Bytes>, Box<dyn Error + Send + Sync>> {
         let request = http::Request::builder()
             .method(&request.method)
             .uri(format!("https://{address}/v1{}", request.path))
             .header(CONTENT_TYPE, "application/json")
             .header(IDEMPOTENCY_KEY, format!("{:032x}", request.key))
             .body(Full::new(request.body.clone()))?;
-        let response = self.http.request(request).await?;
-        Ok((response.status(), response.into_body().collect().await?.to_bytes()))
+        let (head, body) = self.http.request(request).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
     }
+}
+
+fn refusal(address: &str, status: StatusCode, body: &[u8]) -> Problem {
+    serde_json::from_slice(body).unwrap_or_else(|_| {
+        Problem::new(Kind::Failed, "bad_answer", format!("{address} answered {status}"))
+            .because(String::from_utf8_lossy(body))
+    })
 }
 
 fn unanswered(best_miss: Option<Miss>) -> Problem {

@@ -18,8 +18,11 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::IDEMPOTENCY_KEY;
 use crate::types::{Kind, Problem, Seat};
 
-/// After this long a node admits that it has no quorum. The client has asked others meanwhile.
-const ORDER_LIMIT: Duration = Duration::from_secs(2);
+/// After this long a node admits that it has no quorum. It can be generous to slow disks, because the
+/// client asks others meanwhile.
+const ORDER_LIMIT: Duration = Duration::from_secs(8);
+/// How long a node that is asked what it last knew may take to fetch what the leader has.
+const FETCH_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(super) struct Cluster {
@@ -30,8 +33,8 @@ pub(super) struct Cluster {
 pub(super) struct Survey {
     pub(super) view: Arc<View>,
     pub(super) reports: Reports,
-    /// Whether the view holds every change that was made before it was asked for.
-    pub(super) is_current: bool,
+    /// If not, the view is only the last that this node knew.
+    pub(super) has_quorum: bool,
     census: Arc<Census>,
 }
 
@@ -40,7 +43,7 @@ pub(super) struct Survey {
 pub(super) struct Freshness {
     /// Answer from what this node knows, even without a quorum.
     #[serde(default)]
-    last_known: bool,
+    pub(super) last_known: bool,
 }
 
 /// Names one wish of one client, however often it is sent.
@@ -72,16 +75,18 @@ impl Cluster {
             self.view().await?;
         }
         let census = self.handle.census().await?;
-        let view = match timeout(ORDER_LIMIT, self.handle.view_at(census.position)).await {
-            _ if last_known => self.handle.view(),
-            view => view.map_err(|_| no_quorum())?,
-        };
+        let limit = if last_known { FETCH_LIMIT } else { ORDER_LIMIT };
+        let is_caught_up = timeout(limit, self.handle.view_at(census.position)).await.is_ok();
+        if !is_caught_up && !last_known {
+            return Err(no_quorum());
+        }
+        let has_quorum = !last_known || (is_caught_up && census.leader.is_some());
         let now = self.handle.now();
         let reports = census
             .heard
             .iter()
             .map(|heard| (heard.peer, Heard { age: now - heard.at, report: heard.report }));
-        Ok(Survey { view, reports: reports.collect(), is_current: !last_known, census })
+        Ok(Survey { view: self.handle.view(), reports: reports.collect(), has_quorum, census })
     }
 
     /// Orders the command that `word` makes from a current view, unless it was ordered already.
@@ -123,7 +128,8 @@ impl Survey {
         })
     }
 
-    pub(super) fn seats_are_filled(&self) -> bool {
+    /// Whether no seat is waiting to be filled or moved.
+    pub(super) fn seats_are_placed(&self) -> bool {
         self.census.leader.is_some() && !self.census.seats_moving
     }
 }

@@ -47,7 +47,10 @@ pub(super) async fn revocations(State(cluster): State<Cluster>) -> Answer<Vec<Re
 }
 
 /// Revoke a holder's credentials, and cut its open connections
-#[utoipa::path(post, path = "/revocations", params(KeyHeader), request_body = Revocation, responses((status = OK)))]
+#[utoipa::path(
+    post, path = "/revocations", request_body = Revocation,
+    params(KeyHeader), responses((status = OK))
+)]
 pub(super) async fn revoke(
     State(cluster): State<Cluster>,
     key: Key,

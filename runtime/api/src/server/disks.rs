@@ -27,7 +27,10 @@ pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Disk>> {
 }
 
 /// Create a thin disk
-#[utoipa::path(post, path = "/disks", operation_id = "create_disk", params(KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(
+    post, path = "/disks", operation_id = "create_disk",
+    params(KeyHeader), responses((status = OK, body = Disk))
+)]
 pub(super) async fn create(
     State(cluster): State<Cluster>,
     key: Key,
@@ -38,7 +41,10 @@ pub(super) async fn create(
 }
 
 /// Create up to 1,000 disks. If one is refused, others may have been created
-#[utoipa::path(post, path = "/disk-batches", operation_id = "create_disks", params(KeyHeader), responses((status = OK)))]
+#[utoipa::path(
+    post, path = "/disk-batches", operation_id = "create_disks",
+    params(KeyHeader), responses((status = OK))
+)]
 pub(super) async fn create_many(
     State(cluster): State<Cluster>,
     key: Key,
@@ -56,13 +62,19 @@ pub(super) async fn create_many(
 }
 
 /// Show a disk
-#[utoipa::path(get, path = "/disks/{name}", operation_id = "show_disk", params(("name" = String, Path)), responses((status = OK, body = Disk)))]
+#[utoipa::path(
+    get, path = "/disks/{name}", operation_id = "show_disk",
+    params(("name" = String, Path)), responses((status = OK, body = Disk))
+)]
 pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Disk> {
     described(&*cluster.view().await?, &name)
 }
 
 /// Make a disk larger
-#[utoipa::path(patch, path = "/disks/{name}", operation_id = "grow_disk", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(
+    patch, path = "/disks/{name}", operation_id = "grow_disk",
+    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))
+)]
 pub(super) async fn grow(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
@@ -75,7 +87,10 @@ pub(super) async fn grow(
 }
 
 /// Delete a disk and free its space
-#[utoipa::path(delete, path = "/disks/{name}", operation_id = "remove_disk", params(("name" = String, Path), Force, KeyHeader), responses((status = OK)))]
+#[utoipa::path(
+    delete, path = "/disks/{name}", operation_id = "remove_disk",
+    params(("name" = String, Path), Force, KeyHeader), responses((status = OK))
+)]
 pub(super) async fn remove(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
@@ -89,7 +104,10 @@ pub(super) async fn remove(
 }
 
 /// Fence the gateway that has a disk, so that another can attach it
-#[utoipa::path(delete, path = "/disks/{name}/attachment", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+#[utoipa::path(
+    delete, path = "/disks/{name}/attachment",
+    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))
+)]
 pub(super) async fn take_over(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
@@ -100,7 +118,10 @@ pub(super) async fn take_over(
 }
 
 /// Show which nodes hold one byte of a disk
-#[utoipa::path(get, path = "/disks/{name}/locations/{offset}", params(("name" = String, Path), ("offset" = u64, Path)), responses((status = OK, body = Location)))]
+#[utoipa::path(
+    get, path = "/disks/{name}/locations/{offset}",
+    params(("name" = String, Path), ("offset" = u64, Path)), responses((status = OK, body = Location))
+)]
 pub(super) async fn locate(
     State(cluster): State<Cluster>,
     Path((name, offset)): Path<(String, u64)>,

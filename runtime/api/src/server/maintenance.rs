@@ -4,10 +4,13 @@ use axum::Json;
 use axum::extract::State;
 use paddock_membership::{Command, View};
 use paddock_types::NodeId;
+use tokio::time::{sleep, timeout};
 
-use super::cluster::{Cluster, Key, KeyHeader};
+use super::cluster::{Cluster, Freshness, Key, KeyHeader};
 use super::{Answer, nodes};
 use crate::types::{Plan, Problem, Reservation, Wave};
+
+const SEAT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Split the cluster into waves that are safe to stop, one at a time
 #[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = Plan)))]
@@ -28,7 +31,17 @@ pub(super) async fn begin(
         (Duration::from_secs(wish.lasts_seconds), wish.grace_seconds.map(Duration::from_secs));
     let begin =
         |view: &View| Ok(Command::BeginMaintenance { nodes: all_named(view, &wish.nodes)?, lasts, grace });
-    cluster.command(key.with(&wish), begin).await.map(drop)
+    cluster.command(key.with(&wish), begin).await?;
+    // Stopping the wave is safe either way, but smoother once its seats have moved.
+    let _ = timeout(SEAT_PATIENCE, seats_placed(&cluster)).await;
+    Ok(())
+}
+
+async fn seats_placed(cluster: &Cluster) {
+    while !cluster.survey(Freshness { last_known: true }).await.is_ok_and(|survey| survey.seats_are_placed())
+    {
+        sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Give up the reservation of nodes

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -24,6 +24,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::NODES_HEADER;
 use crate::types::{Kind, Problem};
 use cluster::Cluster;
 
@@ -40,6 +41,7 @@ pub async fn serve(handle: Handle, mut listener: AdminListener) {
     let router = Router::from(routes())
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(problem::explain_rejection))
+        .layer(middleware::map_response_with_state(handle.clone(), name_nodes))
         .with_state(Cluster::new(handle));
     loop {
         let (stream, admin) = listener.accept().await;
@@ -98,4 +100,12 @@ async fn refuse_revoked(
         return Err(Problem::new(Kind::Failed, "revoked", format!("the credential of {admin} was revoked")));
     }
     Ok(next.run(request).await)
+}
+
+/// Tells the client where else to ask. The seats are few, spread over the zones, and kept alive.
+async fn name_nodes(State(handle): State<Handle>, response: Response) -> impl IntoResponse {
+    let view = handle.view();
+    let addresses: Vec<&str> =
+        view.seats().filter_map(|seat| Some(view.member(seat)?.address.as_str())).collect();
+    ([(NODES_HEADER, addresses.join(" "))], response)
 }

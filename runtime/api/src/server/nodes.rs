@@ -8,7 +8,10 @@ use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
 use crate::types::{Intent, Node, NodeChange, NodeState, Preview, Problem};
 
 /// List every node, in order of name
-#[utoipa::path(get, path = "/nodes", operation_id = "list_nodes", params(Freshness), responses((status = OK, body = [Node])))]
+#[utoipa::path(
+    get, path = "/nodes", operation_id = "list_nodes",
+    params(Freshness), responses((status = OK, body = [Node]))
+)]
 pub(super) async fn list(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
@@ -22,7 +25,10 @@ pub(super) async fn list(
 }
 
 /// Drain or remove a node, or change its weight or zone
-#[utoipa::path(patch, path = "/nodes/{name}", operation_id = "change_node", params(("name" = String, Path), KeyHeader), responses((status = OK)))]
+#[utoipa::path(
+    patch, path = "/nodes/{name}", operation_id = "change_node",
+    params(("name" = String, Path), KeyHeader), responses((status = OK))
+)]
 pub(super) async fn change(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,
@@ -33,7 +39,10 @@ pub(super) async fn change(
 }
 
 /// Show how much a change would move, without making it
-#[utoipa::path(post, path = "/nodes/{name}/previews", params(("name" = String, Path)), responses((status = OK, body = Preview)))]
+#[utoipa::path(
+    post, path = "/nodes/{name}/previews",
+    params(("name" = String, Path)), responses((status = OK, body = Preview))
+)]
 pub(super) async fn preview(
     State(cluster): State<Cluster>,
     Path(name): Path<String>,

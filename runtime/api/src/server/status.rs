@@ -14,7 +14,10 @@ use crate::types::{
 };
 
 /// Show the cluster's health, and what needs attention
-#[utoipa::path(get, path = "/status", operation_id = "status", params(Freshness), responses((status = OK, body = Status)))]
+#[utoipa::path(
+    get, path = "/status", operation_id = "status",
+    params(Freshness), responses((status = OK, body = Status))
+)]
 pub(super) async fn show(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
@@ -64,9 +67,9 @@ fn status(survey: &Survey) -> Status {
 
     let mut exceptions: Vec<Exception> =
         health.exceptions.iter().map(|each| exception(each, &health)).collect();
-    let (level, verdict) = if survey.is_current {
+    let (level, verdict) = if survey.has_quorum {
         exceptions.extend(of_seats);
-        (health.level, health.verdict)
+        (health.level, health.verdict.clone())
     } else {
         exceptions.splice(..0, of_seats);
         (
@@ -85,7 +88,7 @@ fn status(survey: &Survey) -> Status {
             Level::Stalled => Health::Stalled,
         },
         verdict,
-        quorum: survey.is_current,
+        quorum: survey.has_quorum,
         nodes: NodeCounts { up, away, catching_up, out },
         slots: SlotCounts { in_use, degraded, moving, stalled, lost },
         seats,
@@ -93,8 +96,9 @@ fn status(survey: &Survey) -> Status {
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
         bytes_to_move: health.bytes_left,
-        operations: health.operations,
-        merged_bytes: health.merged_bytes,
+        seconds_to_move: health.eta().map(|eta| eta.as_secs()),
+        operations_per_second: health.rates.operations_per_second,
+        copied_bytes_per_second: health.rates.merged_bytes_per_second,
         exceptions,
         settled,
         heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence) + 1),
@@ -122,10 +126,10 @@ fn seat_exception(seats: &[SeatHolder], survey: &Survey) -> Option<Exception> {
     let reasons = reasons.into_iter().filter(|(_, nodes)| !nodes.is_empty());
     let message = reasons.fold(tally, |text, (reason, nodes)| format!("{text}; {reason}: {}", list(nodes)));
 
-    let (code, next) = if survey.is_current && absent.is_empty() && survey.seats_are_filled() {
+    let (code, next) = if survey.has_quorum && absent.is_empty() && survey.seats_are_placed() {
         return None;
-    } else if survey.is_current {
-        ("SEATS_HEALING", "nothing: the cluster fills and moves its seats by itself")
+    } else if survey.has_quorum {
+        ("SEATS_HEALING", "start the nodes that are down; the cluster moves its seats by itself")
     } else if !waiting.is_empty() && 2 * silent.len() < seats.len() {
         ("AWAITING_VOUCH", "start the silent seats; if they are gone for good, paddock vouch")
     } else {

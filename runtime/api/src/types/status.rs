@@ -19,10 +19,12 @@ super::json! {
         pub capacity_bytes: u64,
         /// An estimate of what recovery and rebalancing have yet to copy.
         pub bytes_to_move: u64,
-        /// Guest operations since each running gateway started. Two readings give a rate.
-        pub operations: u64,
-        /// Likewise for what catch-up, repair and moves have copied.
-        pub merged_bytes: u64,
+        /// At the present rate. Absent if nothing is left, or nothing is being copied.
+        pub seconds_to_move: Option<u64>,
+        /// Of all guests, over the last few seconds.
+        pub operations_per_second: u64,
+        /// Likewise, by catch-up, repair and moves.
+        pub copied_bytes_per_second: u64,
         /// The gravest first.
         pub exceptions: Vec<Exception>,
         /// Every member that is not out is up, every seat votes, and no slot is degraded, moving or stalled.
