@@ -149,6 +149,8 @@ impl Links {
         }
         match sent.errand {
             Errand::Operation(operation) => return Some(operation),
+            // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
+            Errand::Ping if reply.answer == Answer::Done => self.lose_before(cx, node, reply.id),
             errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),
             _ => {}
         }
@@ -161,7 +163,7 @@ impl Links {
         if link.unanswered_bytes > 0 {
             link.down = true;
             self.add_chore(cx, node);
-            self.lose_all(cx, node);
+            self.lose_before(cx, node, self.next_id);
         }
     }
 
@@ -270,13 +272,14 @@ impl Links {
 
     fn do_chores(&mut self, cx: &mut Context, node: NodeId) {
         let link = self.links.entry(node).or_default();
-        if !cx.view.is_present(node) || !link.down && link.hints.is_empty() {
+        let closed = link.down || !link.waiting.is_empty();
+        if !cx.view.is_present(node) || !closed && link.hints.is_empty() {
             return;
         }
         let gathered = cx.now - link.hinted_at;
         // A node that is limping would only fall behind again, and copy the same hot blocks each time.
         let settled = !link.stuck && link.avoid_until <= cx.now || gathered >= cx.tuning.hint_max;
-        if link.down {
+        if closed {
             self.dispatch(cx, node, Ask::Ping, Errand::Ping);
         } else if link.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
             let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| link.hints.pop_first()).collect();
@@ -304,9 +307,9 @@ impl Links {
         }
     }
 
-    fn lose_all(&mut self, cx: &Context, node: NodeId) {
+    fn lose_before(&mut self, cx: &Context, node: NodeId, end: RequestId) {
         let lost: Vec<_> =
-            self.sent.iter().filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
+            self.sent.range(..end).filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
         for id in lost {
             self.lose(cx, id);
         }
@@ -314,6 +317,8 @@ impl Links {
 
     fn lose(&mut self, cx: &Context, id: RequestId) {
         if let Some(sent) = self.take(id) {
+            // The window may have opened with no reply to say so.
+            self.woken.extend(mem::take(&mut self.links.entry(sent.node).or_default().waiting));
             self.fail(cx, sent.node, sent.errand);
         }
     }

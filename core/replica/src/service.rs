@@ -170,7 +170,12 @@ fn admit(Parts { cx, standing, merge }: &mut Parts, caller: Caller, request: &Re
     let to = Address::of(caller, request);
     let Plan { slot, fence, shape, op } = match &request.ask {
         Ask::Ping => {
-            reply(cx, to, request.epoch, Answer::Done);
+            // The answer follows those to every earlier write, which tells the gateway which ones were lost.
+            let (epoch, slot) = (request.epoch, SlotId::default());
+            cx.submit(
+                Job::Answer(Admitted { to, epoch, slot, fence: None, shape: Shape::Stored }),
+                Op::Barrier,
+            );
             return Ok(());
         }
         Ask::Missed { slots } => {

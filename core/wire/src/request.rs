@@ -27,7 +27,7 @@ pub enum Ask {
     Survey { fence: Fence, slot: SlotId, from: ObjectIndex },
     /// A hint: writes to these slots were acknowledged without you.
     Missed { slots: Vec<SlotId> },
-    /// Are you serving?
+    /// Are you serving, and done with what I sent before?
     Ping,
     /// A page of a merge. Only nodes may ask for one.
     Merge(Query),
