@@ -228,8 +228,9 @@ impl Operation {
     ) -> Result<(), IoError> {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
-        let question =
-            Question { target, index, range, with_data: !matches!(purpose, Purpose::Status), caution };
+        let (with_data, exclusive) =
+            (!matches!(purpose, Purpose::Status), above.is_none() && self.access() == Access::Exclusive);
+        let question = Question { target, index, range, with_data, caution, exclusive };
         self.phase =
             Phase::Reading { reading: Reading::new(self.new_round(cx, layer)?, question), layer, above };
         Ok(())

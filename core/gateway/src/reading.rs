@@ -29,6 +29,8 @@ pub(crate) struct Question {
     pub range: BlockRange,
     pub with_data: bool,
     pub caution: Caution,
+    /// Whether the reader holds the blocks' locks alone, and so may draw a stamp.
+    pub exclusive: bool,
 }
 
 /// What to do about a winner of an earlier generation (R8).
@@ -86,7 +88,8 @@ impl Reading {
             (_, Caution::HearAll) if heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        Standard { slot: self.round.slot, with_data: self.question.with_data, rewrite_before }
+        let Question { with_data, exclusive, .. } = self.question;
+        Standard { slot: self.round.slot, with_data, rewrite_before, buries_damage: exclusive && heard_all() }
     }
 
     /// Whether every holder not yet heard is about to answer, which costs less than a rewrite.
@@ -95,6 +98,7 @@ impl Reading {
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
         self.question.caution == Caution::HearAll
             && finding.remedies.contains(&Remedy::Rewrite)
+            && self.round.slot.all_holders().any(|node| !self.tally.has_heard(node))
             && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
     }
 
@@ -103,7 +107,7 @@ impl Reading {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
                 || !cx.view.trusts(node, self.round.slot_id())
         };
-        self.round.slot.old_holders().into_iter().all(|node| self.tally.has_heard(node) || gone(node))
+        self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || gone(node))
     }
 
     fn ask_for_quorum(&mut self, cx: &mut Context, links: &mut Links) {

@@ -36,6 +36,9 @@ pub(crate) struct Standard {
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
+    /// Every holder has answered, and the read may draw a stamp. A damaged winner that only one of them has
+    /// was then never acknowledged nor read, and is buried under the value that it would have replaced.
+    pub buries_damage: bool,
 }
 
 #[derive(Debug)]
@@ -85,7 +88,13 @@ impl Tally {
                 .iter_mut()
                 .filter_map(|(node, blocks)| blocks.next().map(|(_, version, data)| (*node, version, data)))
                 .collect();
-            let winner = said.iter().map(|&(_, version, _)| version).max().expect("answers cover the range");
+            let versions = || said.iter().map(|&(_, version, _)| version);
+            let highest = versions().max().expect("answers cover the range");
+            let buried = standard.buries_damage
+                && highest.content == Content::Damaged
+                && versions().filter(|&version| version == highest).count() == 1;
+            let winner =
+                versions().filter(|&version| !buried || version != highest).max().expect("others answered");
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
             if standard.with_data && winner.content == Content::Damaged {
@@ -95,7 +104,7 @@ impl Tally {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }
             found.push(winner, data);
-            remedies.push(if standard.must_rewrite(winner) {
+            remedies.push(if buried || standard.must_rewrite(winner) {
                 Remedy::Rewrite
             } else if standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node)) {
                 Remedy::None

@@ -49,7 +49,10 @@ pub(super) struct Goal {
     /// The sources of the passes that have ended well.
     pub merged: SmallVec<[NodeId; 3]>,
     pub running: SmallVec<[(NodeId, PassId); 2]>,
-    pub saw_damage: bool,
+    /// The sources that have shown a damaged block with a higher stamp than ours.
+    pub damaged: SmallVec<[NodeId; 3]>,
+    /// Whether to store such stamps, over our good data. See [`Goal::must_copy_damage`].
+    pub copies_damage: bool,
     /// A hint came too late for this goal's passes.
     pub repair_after: bool,
 }
@@ -91,8 +94,19 @@ impl Aim {
 
 impl Goal {
     pub(super) fn new(aim: Aim, tenure: Epoch) -> Self {
-        let (merged, running) = Default::default();
-        Self { aim, tenure, merged, running, saw_damage: false, repair_after: false }
+        let (merged, running, damaged) = Default::default();
+        Self { aim, tenure, merged, running, damaged, copies_damage: false, repair_after: false }
+    }
+
+    /// A damaged stamp that only one holder has was never acknowledged, and must not destroy the good copies
+    /// of the write before it. One that two holders have, or may have had, must not be forgotten, or a read
+    /// would return that earlier write. Then the passes are made again, to copy it.
+    pub(super) fn must_copy_damage(&self) -> bool {
+        let unknown = match self.aim {
+            Aim::Fill | Aim::Rebuild => 3usize.saturating_sub(self.merged.len()),
+            Aim::Read | Aim::CatchUp | Aim::Repair | Aim::Patrol(_) => 0,
+        };
+        !self.copies_damage && !self.damaged.is_empty() && self.damaged.len() + unknown >= 2
     }
 
     /// Sources are merged one after another, so that each block comes from one of them. Only when one
@@ -116,7 +130,11 @@ impl Goal {
             Aim::Rebuild if slot.loss_accepted => unmerged.iter().all(|&node| is_out(node)),
             Aim::Rebuild => merged.len() == 2,
             // The only good copy of a damaged block may be the third, which the handover may delete.
-            Aim::Fill => merged.len() >= 2 && (!self.saw_damage || candidates().next().is_none()),
+            Aim::Fill => {
+                merged.len() >= 2
+                    && (self.damaged.is_empty()
+                        || unmerged.iter().all(|&node| is_out(node) || !cx.view.trusts(node, id)))
+            }
         };
         if reached {
             return Next::Reached;

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use paddock_store::{Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId};
+use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
 use paddock_wire::{Answer, Part, Query, RUNS, Refusal, Reply, Summary};
 
 use super::compare;
@@ -29,7 +29,9 @@ pub(super) struct Pass {
     queries: Vec<Query>,
     /// Queries sent, and operations that the store has not finished.
     busy: usize,
+    /// The source has a damaged block whose stamp is higher than ours.
     pub saw_damage: bool,
+    pub copies_damage: bool,
 }
 
 /// What a pass has asked of its own store.
@@ -67,8 +69,18 @@ impl Pass {
     ) -> Self {
         let source_return = cx.view.member(source).map(|member| member.return_epoch);
         let queries = Vec::new();
-        let mut pass =
-            Self { id, scope, aim, source, source_return, tenure, queries, busy: 0, saw_damage: false };
+        let mut pass = Self {
+            id,
+            scope,
+            aim,
+            source,
+            source_return,
+            tenure,
+            queries,
+            busy: 0,
+            saw_damage: false,
+            copies_damage: false,
+        };
         // Our digests mean nothing until what an earlier tenure left is gone.
         cx.take_up(scope.slot(), tenure);
         pass.submit(cx, Step::Begin, Op::Barrier);
@@ -216,9 +228,14 @@ impl Pass {
         }
     }
 
-    fn store(&mut self, cx: &mut Context, object: ObjectId, blocks: Blocks) {
+    fn store(&mut self, cx: &mut Context, object: ObjectId, mut blocks: Blocks) {
+        for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
+            self.saw_damage = true;
+            if !self.copies_damage {
+                span.version = Version::UNWRITTEN;
+            }
+        }
         if cx.view.layer(object.layer).is_some() {
-            self.saw_damage |= blocks.spans.iter().any(|span| span.version.content == Content::Damaged);
             // A guest's read waits for this, and a full store must still be readable.
             self.submit(
                 cx,

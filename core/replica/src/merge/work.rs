@@ -161,7 +161,11 @@ impl Work {
         let Some(pass) = self.passes.remove(&id) else { return };
         let goal = self.goals.get_mut(&pass.scope).expect("a goal's passes end with it");
         goal.running.retain(|&mut (_, running)| running != id);
-        goal.saw_damage |= pass.saw_damage;
+        if pass.saw_damage && !goal.damaged.contains(&pass.source) {
+            goal.damaged.push(pass.source);
+            // Only a look at both other holders can tell what to do about it.
+            goal.repair_after |= matches!(goal.aim, Aim::Patrol(_));
+        }
         match result {
             Ok(()) => goal.merged.push(pass.source),
             Err(Failure::Source) => self.sources.shun(cx, pass.source),
@@ -191,9 +195,17 @@ impl Work {
             Some(Next::Pass(source)) => {
                 let id = PassId(cx.new_request_id().0);
                 goal.running.push((source, id));
-                self.passes.insert(id, Pass::begin(cx, id, scope, goal.aim, source, goal.tenure));
+                let mut pass = Pass::begin(cx, id, scope, goal.aim, source, goal.tenure);
+                pass.copies_damage = goal.copies_damage;
+                self.passes.insert(id, pass);
                 // Nothing else will say so if this source is already late, and another is not.
                 self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
+            }
+            Some(Next::Reached) if goal.must_copy_damage() => {
+                goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
+                goal.merged.clear();
+                goal.copies_damage = true;
+                self.stirred.insert(scope);
             }
             Some(Next::AwaitPass) => {}
             Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
