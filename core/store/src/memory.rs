@@ -115,6 +115,11 @@ impl MemoryDevice {
         self.fail_next_sync = true;
     }
 
+    /// Takes back [`Self::fail_next_sync`], if no sync has come since.
+    pub fn sync_soundly(&mut self) {
+        self.fail_next_sync = false;
+    }
+
     /// Flips a random bit among all that is stored, and says in which byte.
     pub fn rot(&mut self) -> Option<u64> {
         let offset = self.random.choice(self.pages())? + self.random.u64(..PAGE);

@@ -1,0 +1,51 @@
+//! True time, and what is due when. Things due at the same instant happen in the order they were planned.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use paddock_types::Time;
+use slab::Slab;
+
+#[derive(Debug)]
+pub(crate) struct Agenda<T> {
+    now: Time,
+    planned: u64,
+    /// The items stay outside the heap, which then moves only three words at a time.
+    order: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    items: Slab<T>,
+}
+
+impl<T> Agenda<T> {
+    pub(crate) fn new() -> Self {
+        Self { now: Time::ZERO, planned: 0, order: BinaryHeap::new(), items: Slab::new() }
+    }
+
+    pub(crate) fn now(&self) -> Time {
+        self.now
+    }
+
+    pub(crate) fn at(&mut self, due: Time, item: T) {
+        self.planned += 1;
+        self.order.push(Reverse((due.max(self.now), self.planned, self.items.insert(item))));
+    }
+
+    pub(crate) fn after(&mut self, delay: Duration, item: T) {
+        self.at(self.now + delay, item);
+    }
+
+    pub(crate) fn due(&self) -> Time {
+        self.order.peek().map_or(Time::NEVER, |next| next.0.0)
+    }
+
+    /// Moves time on to the next item, or to `limit` if nothing is due by then.
+    pub(crate) fn next(&mut self, limit: Time) -> Option<T> {
+        let Some(&Reverse((due, _, key))) = self.order.peek().filter(|next| next.0.0 <= limit) else {
+            self.now = self.now.max(limit);
+            return None;
+        };
+        self.order.pop();
+        self.now = due;
+        Some(self.items.remove(key))
+    }
+}

@@ -1,0 +1,25 @@
+//! No replica serves a request under a stale epoch (promise 3, R4).
+
+use std::collections::BTreeSet;
+
+use paddock_types::Epoch;
+use paddock_wire::{Answer, Reply, RequestId};
+
+use crate::host::{HostId, Link};
+
+/// The requests that replicas may serve: those that were not stale when they arrived.
+#[derive(Debug, Default)]
+pub(crate) struct Fences {
+    admissible: BTreeSet<(HostId, u64, RequestId, Epoch)>,
+}
+
+impl Fences {
+    pub(crate) fn admit(&mut self, replica: HostId, link: Link, request: RequestId, epoch: Epoch) {
+        self.admissible.insert((replica, link.number(), request, epoch));
+    }
+
+    pub(crate) fn allows(&self, replica: HostId, link: Link, reply: &Reply) -> bool {
+        matches!(reply.answer, Answer::Refused(_))
+            || self.admissible.contains(&(replica, link.number(), reply.id, reply.epoch))
+    }
+}

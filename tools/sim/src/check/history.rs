@@ -1,0 +1,193 @@
+//! The history of one sector, as the guests saw it (promises 2, 6 and 7).
+//!
+//! A disk has one writer at a time, which keeps the order of overlapping writes. So the only order in
+//! which writes may take effect is known beforehand, and each answer is judged as it arrives, with no search.
+
+use paddock_types::Generation;
+
+use crate::guest::Value;
+
+#[derive(Clone, Debug)]
+pub(crate) struct History {
+    /// In order of rank. The first is the zeroes of a new disk.
+    writes: Vec<Write>,
+    /// The latest write that was acknowledged.
+    acknowledged: Rank,
+    /// The latest write that was acknowledged or read. Nothing earlier may be read again.
+    floor: Rank,
+    /// The latest generation that has read the sector. Earlier ones can no longer change it.
+    reader: Generation,
+}
+
+/// An operation's place in the order: by the generation in which its guest opened the disk, then by submission.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub(crate) generation: Generation,
+    pub(crate) tag: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Write {
+    rank: Rank,
+    value: Value,
+    /// The first tag that was drawn after the write was answered with an error.
+    failed_before: Option<u64>,
+    /// It was over, and a read found that it had not happened. So it never may.
+    void: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Anomaly {
+    #[error("promise 7: a read returned bytes that nobody wrote there")]
+    Garbage,
+    #[error("promise 2: a read returned {read:?}, although write {since} was acknowledged before it began")]
+    Stale { read: Value, since: u64 },
+    #[error("promise 6: a read returned {read:?}, although an earlier read had returned write {since}")]
+    WentBack { read: Value, since: u64 },
+    #[error("promise 6: write {0} appeared after a read had found that it never happened")]
+    Reappeared(u64),
+    #[error("promise 6: a read missed write {0}, which was over before it began and has taken effect")]
+    Missed(u64),
+    #[error("promise 2: write {0} was acknowledged after a later generation had passed over it")]
+    Lost(u64),
+}
+
+impl Default for History {
+    fn default() -> Self {
+        let blank = Write { rank: Rank::default(), value: Value::Zero, failed_before: None, void: false };
+        Self { writes: vec![blank], acknowledged: blank.rank, floor: blank.rank, reader: Generation(0) }
+    }
+}
+
+impl History {
+    /// What a read that begins now must not go behind.
+    pub(crate) fn floor(&self) -> Rank {
+        self.floor
+    }
+
+    pub(crate) fn begin_write(&mut self, rank: Rank, value: Value) {
+        let void = rank.generation < self.reader || rank < self.floor;
+        let place = self.writes.partition_point(|write| write.rank < rank);
+        self.writes.insert(place, Write { rank, value, failed_before: None, void });
+    }
+
+    pub(crate) fn acknowledge(&mut self, rank: Rank) -> Result<(), Anomaly> {
+        if self.write(rank).void {
+            return Err(Anomaly::Lost(rank.tag));
+        }
+        self.acknowledged = self.acknowledged.max(rank);
+        self.floor = self.floor.max(rank);
+        Ok(())
+    }
+
+    pub(crate) fn fail(&mut self, rank: Rank, next_tag: u64) {
+        self.write(rank).failed_before = Some(next_tag);
+    }
+
+    /// Judges the answer to the read `rank`, which began when the floor was `floor`.
+    pub(crate) fn read(&mut self, rank: Rank, floor: Rank, value: Value) -> Result<(), Anomaly> {
+        // Zeroes are not unique, so a read of them stands for any of several writes.
+        let mut candidates = self.since(floor).filter(|write| write.value == value && !write.void);
+        let Some(earliest) = candidates.next() else { return Err(self.explain(floor, value)) };
+        let (earliest, latest) = (earliest.rank, candidates.last().unwrap_or(earliest).rank);
+        self.floor = self.floor.max(earliest);
+        self.reader = self.reader.max(rank.generation);
+        for write in self.writes.iter_mut().rev().take_while(|write| write.rank > latest) {
+            if write.rank.generation < rank.generation
+                || write.failed_before.is_some_and(|tag| tag <= rank.tag)
+            {
+                if write.rank == self.floor {
+                    return Err(Anomaly::Missed(write.rank.tag));
+                }
+                write.void |= write.rank > self.floor;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a copy with this value has the latest acknowledged write, or a later one.
+    pub(crate) fn is_kept_by(&self, value: Value) -> bool {
+        self.since(self.acknowledged).any(|write| write.value == value)
+    }
+
+    pub(crate) fn acknowledged(&self) -> Option<u64> {
+        Some(self.acknowledged.tag).filter(|&tag| tag > 0)
+    }
+
+    /// An operator has accepted a loss (R12): any value that the sector ever had may come back.
+    pub(crate) fn forgive(&mut self) {
+        (self.acknowledged, self.floor) = Default::default();
+        self.writes.iter_mut().for_each(|write| (write.void, write.failed_before) = (false, None));
+    }
+
+    fn since(&self, rank: Rank) -> impl Iterator<Item = &Write> {
+        self.writes[self.writes.partition_point(|write| write.rank < rank)..].iter()
+    }
+
+    fn write(&mut self, rank: Rank) -> &mut Write {
+        let place = self.writes.binary_search_by_key(&rank, |write| write.rank);
+        &mut self.writes[place.expect("a write begins before it ends")]
+    }
+
+    fn explain(&self, floor: Rank, read: Value) -> Anomaly {
+        match self.writes.iter().rfind(|write| write.value == read) {
+            None => Anomaly::Garbage,
+            Some(write) if write.rank >= floor => Anomaly::Reappeared(write.rank.tag),
+            Some(_) if floor <= self.acknowledged => Anomaly::Stale { read, since: floor.tag },
+            Some(_) => Anomaly::WentBack { read, since: floor.tag },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn rank(generation: u64, tag: u64) -> Rank {
+        Rank { generation: Generation(generation), tag }
+    }
+
+    /// Write 1 is acknowledged and write 2 is in progress, both in generation 1.
+    fn one_done_one_open() -> History {
+        let mut history = History::default();
+        history.begin_write(rank(1, 1), Value::Tagged(1));
+        history.acknowledge(rank(1, 1)).unwrap();
+        history.begin_write(rank(1, 2), Value::Tagged(2));
+        history
+    }
+
+    fn read(history: &mut History, rank: Rank, value: Value) -> Result<(), Anomaly> {
+        history.read(rank, history.floor(), value)
+    }
+
+    #[test]
+    fn a_stale_or_misplaced_read_is_caught() {
+        let mut history = one_done_one_open();
+        assert!(matches!(read(&mut history, rank(1, 3), Value::Zero), Err(Anomaly::Stale { .. })));
+        assert_eq!(read(&mut history, rank(1, 3), Value::Tagged(9)), Err(Anomaly::Garbage));
+    }
+
+    #[test]
+    fn a_write_in_progress_may_appear_but_not_vanish() {
+        let mut history = one_done_one_open();
+        assert_eq!(read(&mut history, rank(1, 3), Value::Tagged(1)), Ok(()));
+        assert_eq!(read(&mut history, rank(1, 4), Value::Tagged(2)), Ok(()));
+        assert!(matches!(read(&mut history, rank(1, 5), Value::Tagged(1)), Err(Anomaly::WentBack { .. })));
+    }
+
+    #[test]
+    fn a_write_that_the_next_generation_did_not_see_never_happens() {
+        let mut history = one_done_one_open();
+        assert_eq!(read(&mut history, rank(2, 3), Value::Tagged(1)), Ok(()));
+        assert_eq!(read(&mut history, rank(2, 4), Value::Tagged(2)), Err(Anomaly::Reappeared(2)));
+        assert_eq!(history.acknowledge(rank(1, 2)), Err(Anomaly::Lost(2)));
+    }
+
+    #[test]
+    fn a_failed_write_is_settled_by_the_next_read() {
+        let mut history = one_done_one_open();
+        history.fail(rank(1, 2), 3);
+        assert_eq!(read(&mut history, rank(1, 3), Value::Tagged(1)), Ok(()));
+        assert_eq!(read(&mut history, rank(1, 4), Value::Tagged(2)), Err(Anomaly::Reappeared(2)));
+    }
+}

@@ -1,0 +1,67 @@
+//! The checks of the promises. They judge from outside: by what guests are told, what devices hold,
+//! and what passes between processes.
+
+mod copies;
+mod fence;
+mod history;
+mod order;
+
+use std::time::Duration;
+
+use paddock_gateway::IoError;
+use paddock_types::{DiskId, Epoch, Position, SlotId};
+
+pub(crate) use self::fence::Fences;
+pub use self::history::Anomaly;
+pub(crate) use self::history::{History, Rank};
+pub(crate) use self::order::Order;
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("{anomaly} (operation {tag}, sector {sector} of disk {disk})")]
+    History { disk: DiskId, sector: u64, tag: u64, anomaly: Anomaly },
+    #[error(
+        "promises 1 and 4: write {tag} was acknowledged, but only {holders:?} would keep sector {sector} of disk {disk} through a loss of power"
+    )]
+    TooFewCopies { disk: DiskId, sector: u64, tag: u64, holders: Vec<String> },
+    #[error("promise 3: {host} has another state at position {position} than others had")]
+    Disagreement { host: String, position: Position },
+    #[error("promise 3: {host} went back to position {position}")]
+    WentBack { host: String, position: Position },
+    #[error("promise 3: {host} served a request under epoch {epoch}, which was stale or not the request's")]
+    StaleService { host: String, epoch: Epoch },
+    #[error("promise 3: {host} was reported gone, although its lease never ran out and has {left:?} left")]
+    GoneWithinLease { host: String, left: Duration },
+    #[error("promise 5: {host} went Out after only {away:?} away")]
+    GraceCutShort { host: String, away: Duration },
+    #[error("promise 5: slot {slot} began to move, although no node had joined, changed or gone Out")]
+    NeedlessMove { slot: SlotId },
+    #[error("promise 7: {host} came back with an old disk, and was trusted")]
+    OldDiskTrusted { host: String },
+    /// No broken promise, but the end of the run: nothing is promised after it.
+    #[error("a disk went back to a point after its last recorded mark, which is a stated limit")]
+    LateRollback,
+    #[error("R10: {host} came back with all that it had, and was not trusted")]
+    IntactDiskDistrusted { host: String },
+    #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]
+    WrongAnswer { tag: u64 },
+    #[error("operation {tag} failed, and no fault explains it: {error}")]
+    NeedlessError { tag: u64, error: IoError },
+    #[error("the store of {host} does not open: {cause}")]
+    StoreRefused { host: String, cause: String },
+    #[error("{host} exited: {cause}")]
+    Exited { host: String, cause: String },
+    #[error("I/O waited for {host} to be reported gone: {waiting}")]
+    WaitedForDetection { host: String, waiting: String },
+    #[error("faults have stopped, but {waiting}")]
+    Stalled { waiting: String },
+    #[error("a panic: {0}")]
+    Panic(String),
+}
+
+impl Anomaly {
+    pub(crate) fn at(self, disk: DiskId, sector: u64, tag: u64) -> Violation {
+        Violation::History { disk, sector, tag, anomaly: self }
+    }
+}

@@ -1,0 +1,140 @@
+//! One sequence of epochs (promise 3), in which nothing moves without cause (promise 5).
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_membership::{Intent, Member, MemberState, State, View};
+use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
+
+use super::Violation;
+use crate::totals::{Totals, Work};
+
+/// Every state that any process has installed.
+#[derive(Debug)]
+pub(crate) struct Order {
+    views: BTreeMap<Position, Arc<View>>,
+    head: Arc<View>,
+    head_since: Time,
+    /// When each epoch was first installed, in true time.
+    began: BTreeMap<Epoch, Time>,
+    /// For how long each node has been `Away` since it was last `Up`, in true time.
+    away: BTreeMap<NodeId, Duration>,
+    /// Slots that came into use after the last change that may move any.
+    at_rest: Vec<SlotId>,
+    /// Some clock has not kept true time, so leases and grace may have been short.
+    pub(crate) clocks_skewed: bool,
+}
+
+impl Order {
+    pub(crate) fn new(genesis: State) -> Self {
+        Self {
+            views: BTreeMap::new(),
+            head: Arc::new(View::new(genesis)),
+            head_since: Time::ZERO,
+            began: BTreeMap::new(),
+            away: BTreeMap::new(),
+            at_rest: Vec::new(),
+            clocks_skewed: false,
+        }
+    }
+
+    /// The newest state that any process has installed.
+    pub(crate) fn head(&self) -> &Arc<View> {
+        &self.head
+    }
+
+    pub(crate) fn began(&self, epoch: Epoch) -> Time {
+        self.began.range(epoch..).next().map_or(Time::NEVER, |(_, &at)| at)
+    }
+
+    /// Checks what a process has installed. If that is a new head, returns the one before.
+    pub(crate) fn install(
+        &mut self,
+        now: Time,
+        host: &str,
+        view: &Arc<View>,
+        totals: &mut Totals,
+    ) -> Result<Option<Arc<View>>, Violation> {
+        let position = view.position();
+        match self.views.entry(position) {
+            Entry::Occupied(seen) if seen.get().state() != view.state() => {
+                return Err(Violation::Disagreement { host: host.into(), position });
+            }
+            entry => entry.or_insert_with(|| Arc::clone(view)),
+        };
+        if position <= self.head.position() {
+            return Ok(None);
+        }
+        let earlier = std::mem::replace(&mut self.head, Arc::clone(view));
+        self.began.entry(view.epoch()).or_insert(now);
+        self.check_grace(now, &earlier)?;
+        self.check_moves(&earlier)?;
+        count(&earlier, view, totals);
+        Ok(Some(earlier))
+    }
+
+    fn check_grace(&mut self, now: Time, earlier: &State) -> Result<(), Violation> {
+        let lasted = now - std::mem::replace(&mut self.head_since, now);
+        for (node, was) in earlier.members() {
+            let away = self.away.entry(node).or_default();
+            match was.state {
+                MemberState::Away => *away += lasted,
+                MemberState::Up => *away = Duration::ZERO,
+                MemberState::CatchingUp | MemberState::Out => {}
+            }
+            let expired = self.head.member(node).is_some_and(|member| has_expired(was, member));
+            if expired && *away < earlier.settings().grace && !self.clocks_skewed {
+                return Err(Violation::GraceCutShort { host: was.name.clone(), away: *away });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_moves(&mut self, earlier: &State) -> Result<(), Violation> {
+        fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, u32)> {
+            let targets = state.members().filter(|(_, member)| member.is_target());
+            targets.map(|(node, member)| (node, member.zone.as_str(), member.weight))
+        }
+        if shape(earlier).eq(shape(&self.head)) {
+            let new = |&slot: &SlotId| earlier.slot(slot).is_none();
+            self.at_rest.extend(self.head.slots_changed_since(earlier).into_iter().filter(new));
+        } else {
+            self.at_rest.clear();
+        }
+        match self.head.moves().find(|(slot, _)| self.at_rest.contains(slot)) {
+            Some((slot, _)) => Err(Violation::NeedlessMove { slot }),
+            None => Ok(()),
+        }
+    }
+}
+
+fn has_expired(was: &Member, is: &Member) -> bool {
+    was.state != MemberState::Out && is.state == MemberState::Out && is.intent != Intent::Remove
+}
+
+fn count(earlier: &State, later: &State, totals: &mut Totals) {
+    totals.did(Work::SeatChanges, usize::from(earlier.seats().ne(later.seats())));
+    let swept = earlier.disks().filter(|was| was.unswept && later.disk(was.id).is_some_and(|is| !is.unswept));
+    totals.did(Work::Sweeps, swept.count());
+    if earlier.epoch() == later.epoch() {
+        return;
+    }
+    totals.did(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
+    for (node, was) in earlier.members() {
+        let Some(is) = later.member(node) else { continue };
+        totals.did(Work::Returns, usize::from(was.return_epoch != is.return_epoch));
+        totals.did(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
+        totals.did(Work::Expiries, usize::from(has_expired(was, is)));
+        let rebuilt = |&slot: &SlotId| {
+            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_holder(node))
+        };
+        totals.did(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
+    }
+    totals.did(Work::MovesOpened, later.moves().filter(|(_, moving)| moving.epoch > earlier.epoch()).count());
+    let handed_over = |&(slot, moving): &(SlotId, paddock_membership::Move)| {
+        later.slot(slot).is_some_and(|slot| slot.is_old_holder(moving.newcomer))
+    };
+    totals.did(Work::Handovers, earlier.moves().filter(handed_over).count());
+}

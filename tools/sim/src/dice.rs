@@ -1,0 +1,67 @@
+//! The only source of chance in a run.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// A seeded generator with the few kinds of throw that the simulator needs.
+#[derive(Clone, Debug)]
+pub(crate) struct Dice(fastrand::Rng);
+
+impl Dice {
+    pub(crate) fn new(seed: u64) -> Self {
+        // Neighbouring seeds must not begin alike.
+        Self(fastrand::Rng::with_seed(seed).fork())
+    }
+
+    pub(crate) fn fork(&mut self) -> Self {
+        Self(self.0.fork())
+    }
+
+    pub(crate) fn bits(&mut self) -> u64 {
+        self.0.u64(..)
+    }
+
+    pub(crate) fn within(&mut self, range: RangeInclusive<u64>) -> u64 {
+        self.0.u64(range)
+    }
+
+    pub(crate) fn below(&mut self, bound: usize) -> usize {
+        self.0.usize(..bound)
+    }
+
+    /// True once in `n` throws; never if `n` is 0.
+    pub(crate) fn one_in(&mut self, n: u32) -> bool {
+        n > 0 && self.0.u32(..n) == 0
+    }
+
+    pub(crate) fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.below(choices.len())].clone()
+    }
+
+    pub(crate) fn any<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut choices: Vec<T> = choices.into_iter().collect();
+        (!choices.is_empty()).then(|| choices.swap_remove(self.below(choices.len())))
+    }
+
+    /// Picks in proportion to the weights. `None` if they are all 0.
+    pub(crate) fn weighted<T: Copy>(&mut self, choices: &[(T, u32)]) -> Option<T> {
+        let total: u32 = choices.iter().map(|(_, weight)| weight).sum();
+        let mut left = self.0.u32(..total.max(1));
+        let lands_on = |&&(_, weight): &&(T, u32)| {
+            let hit = left < weight;
+            left = left.wrapping_sub(weight);
+            hit
+        };
+        choices.iter().find(lands_on).map(|&(choice, _)| choice)
+    }
+
+    pub(crate) fn up_to(&mut self, longest: Duration) -> Duration {
+        Duration::from_micros(self.within(0..=longest.as_micros().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// A span whose order of magnitude is drawn too, since races hide at every scale.
+    pub(crate) fn any_scale(&mut self, longest: Duration) -> Duration {
+        let scale = self.0.u32(..8);
+        self.up_to(longest / (1 << scale))
+    }
+}

@@ -1,0 +1,173 @@
+//! The guests: who has which disk open, what they have asked, and whether the answers were right.
+
+mod sector;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
+use paddock_types::{DiskId, Generation};
+
+pub(crate) use self::sector::{Sectors, Value};
+use crate::check::{History, Rank, Violation};
+use crate::host::HostId;
+
+pub(crate) struct Guests {
+    pub(crate) sectors: Sectors,
+    pub(crate) clients: BTreeMap<ClientId, Client>,
+    pub(crate) pending: BTreeMap<u64, Operation>,
+    /// Of every sector that was ever read or written.
+    pub(crate) histories: BTreeMap<(DiskId, u64), History>,
+    /// Numbers both clients and operations.
+    next_tag: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Client {
+    pub(crate) host: HostId,
+    pub(crate) disk: DiskId,
+    /// `None` until the disk is open.
+    pub(crate) generation: Option<Generation>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Operation {
+    pub(crate) client: ClientId,
+    pub(crate) host: HostId,
+    pub(crate) disk: DiskId,
+    pub(crate) kind: Kind,
+    pub(crate) sectors: Range<u64>,
+    rank: Rank,
+    /// For a read, each sector's floor as it began.
+    floors: Vec<Rank>,
+}
+
+impl Operation {
+    pub(crate) fn generation(&self) -> Generation {
+        self.rank.generation
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Read,
+    Write,
+    Zero,
+    Status,
+}
+
+impl Guests {
+    pub(crate) fn new(sectors: Sectors) -> Self {
+        Self {
+            sectors,
+            clients: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            next_tag: 1,
+        }
+    }
+
+    pub(crate) fn open(&mut self, host: HostId, disk: DiskId) -> ClientId {
+        let client = ClientId(self.draw_tag());
+        self.clients.insert(client, Client { host, disk, generation: None });
+        client
+    }
+
+    /// Records the start of an operation, and returns its tag and what to ask of the gateway.
+    pub(crate) fn begin(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> (u64, Io) {
+        let Client { host, disk, generation } = self.clients[&client];
+        let tag = self.draw_tag();
+        let rank = Rank { generation: generation.expect("the disk is open"), tag };
+        let mut floors = Vec::new();
+        for sector in sectors.clone() {
+            let history = self.histories.entry((disk, sector)).or_default();
+            match kind {
+                Kind::Read | Kind::Status => floors.push(history.floor()),
+                Kind::Write => history.begin_write(rank, Value::Tagged(tag)),
+                Kind::Zero => history.begin_write(rank, Value::Zero),
+            }
+        }
+        let offset = self.sectors.offset(sectors.start);
+        let length = self.sectors.bytes(&sectors).try_into().expect("operations are small");
+        let io = match kind {
+            Kind::Read => Io::Read { offset, length },
+            Kind::Write => Io::Write { offset, data: self.sectors.encode(sectors.clone(), tag).into() },
+            Kind::Zero => Io::Zero { offset, length },
+            Kind::Status => Io::Status { offset, length },
+        };
+        self.pending.insert(tag, Operation { client, host, disk, kind, sectors, rank, floors });
+        (tag, io)
+    }
+
+    /// Judges an answer. Returns the operation, and the values if it read any.
+    pub(crate) fn finish(
+        &mut self,
+        tag: u64,
+        result: &Result<Outcome, IoError>,
+    ) -> Result<(Operation, Vec<Value>), Violation> {
+        let operation = self.pending.remove(&tag).ok_or(Violation::WrongAnswer { tag })?;
+        let Operation { disk, rank, .. } = operation;
+        let seen: Vec<_> = match (operation.kind, result) {
+            (Kind::Read, Ok(Outcome::Data(parts))) => {
+                let data = parts.concat();
+                if data.len() != self.sectors.bytes(&operation.sectors) {
+                    return Err(Violation::WrongAnswer { tag });
+                }
+                self.sectors.decode(operation.sectors.clone(), &data).collect()
+            }
+            (Kind::Status, Ok(Outcome::Extents(extents))) => self.zeroes(&operation.sectors, extents),
+            (Kind::Read | Kind::Status, Err(_)) => Vec::new(),
+            (Kind::Write | Kind::Zero, Ok(Outcome::Done) | Err(_)) => {
+                for (&(_, sector), history) in self.histories.range_mut(keys(disk, &operation.sectors)) {
+                    match result {
+                        Ok(_) => {
+                            history.acknowledge(rank).map_err(|anomaly| anomaly.at(disk, sector, tag))?
+                        }
+                        Err(_) => history.fail(rank, self.next_tag),
+                    }
+                }
+                Vec::new()
+            }
+            _ => return Err(Violation::WrongAnswer { tag }),
+        };
+        for &(sector, value) in &seen {
+            let floor =
+                operation.floors[usize::try_from(sector - operation.sectors.start).expect("it is small")];
+            let history = self.histories.get_mut(&(disk, sector)).expect("it was made as the read began");
+            history.read(rank, floor, value).map_err(|anomaly| anomaly.at(disk, sector, tag))?;
+        }
+        Ok((operation, seen.into_iter().map(|(_, value)| value).collect()))
+    }
+
+    /// The host's process has ended. Its writes stay in progress for ever.
+    pub(crate) fn lose_host(&mut self, host: HostId) -> Vec<(ClientId, Client)> {
+        self.pending.retain(|_, operation| operation.host != host);
+        self.clients.extract_if(.., |_, client| client.host == host).collect()
+    }
+
+    /// Block status is a read: a sector that lies in an extent of zeroes counts as read as zeroes.
+    fn zeroes(&self, sectors: &Range<u64>, extents: &[Extent]) -> Vec<(u64, Value)> {
+        let mut start = self.sectors.offset(sectors.start);
+        let mut zeroes = Vec::new();
+        for extent in extents {
+            let end = start + u64::from(extent.length);
+            let overlaps =
+                |&sector: &u64| self.sectors.offset(sector) < end && start < self.sectors.offset(sector + 1);
+            if extent.zero {
+                zeroes.extend(sectors.clone().filter(overlaps).map(|sector| (sector, Value::Zero)));
+            }
+            start = end;
+        }
+        zeroes
+    }
+
+    fn draw_tag(&mut self) -> u64 {
+        self.next_tag += 1;
+        self.next_tag - 1
+    }
+}
+
+/// Where some sectors lie among the histories.
+pub(crate) fn keys(disk: DiskId, sectors: &Range<u64>) -> Range<(DiskId, u64)> {
+    (disk, sectors.start)..(disk, sectors.end)
+}

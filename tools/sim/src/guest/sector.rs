@@ -1,0 +1,117 @@
+//! Sectors, the unit of the guests' I/O, and the values written to them.
+//!
+//! Each run cuts every block into sectors at the same few bytes, drawn at random. That tries every
+//! alignment at the cost of a handful of histories for each block.
+
+use std::ops::Range;
+
+use paddock_types::BLOCK_BYTES;
+
+use crate::dice::Dice;
+
+/// Where a block is cut.
+#[derive(Clone, Debug)]
+pub(crate) struct Sectors {
+    starts: Vec<usize>,
+}
+
+/// What a sector holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Value {
+    Zero,
+    /// The data of the operation with this tag. Tags are never reused.
+    Tagged(u64),
+    /// Bytes that nobody wrote there.
+    Garbage,
+}
+
+const WORD: usize = 8;
+
+impl Sectors {
+    pub(crate) fn whole_blocks() -> Self {
+        Self { starts: vec![0] }
+    }
+
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let starts = match dice.below(4) {
+            0 => vec![0],
+            1 => vec![0, 512, BLOCK_BYTES - 512],
+            2 => vec![0, 2 * WORD + dice.below(BLOCK_BYTES - 4 * WORD)],
+            _ => vec![0, 2 * WORD + dice.below(2000), 2100 + dice.below(1900)],
+        };
+        Self { starts }
+    }
+
+    pub(crate) fn in_a_block(&self) -> u64 {
+        self.starts.len() as u64
+    }
+
+    pub(crate) fn of_blocks(&self, blocks: Range<u64>) -> Range<u64> {
+        blocks.start * self.in_a_block()..blocks.end * self.in_a_block()
+    }
+
+    /// Where a sector begins on its disk.
+    pub(crate) fn offset(&self, sector: u64) -> u64 {
+        let within = usize::try_from(sector % self.in_a_block()).expect("a block has few sectors");
+        sector / self.in_a_block() * BLOCK_BYTES as u64 + self.starts[within] as u64
+    }
+
+    pub(crate) fn bytes(&self, sectors: &Range<u64>) -> usize {
+        usize::try_from(self.offset(sectors.end) - self.offset(sectors.start)).expect("operations are small")
+    }
+
+    /// The data of a write. It names the write and the sector, so it is wrong anywhere else.
+    pub(crate) fn encode(&self, sectors: Range<u64>, tag: u64) -> Vec<u8> {
+        let mut data = Vec::with_capacity(self.bytes(&sectors));
+        for sector in sectors {
+            let end = data.len() + self.bytes(&(sector..sector + 1));
+            data.extend_from_slice(&tag.to_le_bytes());
+            let filler = data.len();
+            data.extend_from_slice(&filler_word(sector, tag));
+            while data.len() < end {
+                data.extend_from_within(filler..data.len().min(filler + end - data.len()));
+            }
+        }
+        data
+    }
+
+    pub(crate) fn decode(&self, sectors: Range<u64>, mut data: &[u8]) -> impl Iterator<Item = (u64, Value)> {
+        sectors.map(move |sector| {
+            let bytes = data.split_off(..self.bytes(&(sector..sector + 1)));
+            (sector, bytes.map_or(Value::Garbage, |bytes| value_of(sector, bytes)))
+        })
+    }
+}
+
+fn value_of(sector: u64, bytes: &[u8]) -> Value {
+    let (tag, filler) = bytes.split_first_chunk().expect("a sector holds two words or more");
+    let tag = u64::from_le_bytes(*tag);
+    let (word, value) =
+        if tag == 0 { ([0; WORD], Value::Zero) } else { (filler_word(sector, tag), Value::Tagged(tag)) };
+    let repeats = filler[WORD..] == filler[..filler.len() - WORD];
+    if filler[..WORD] == word && repeats { value } else { Value::Garbage }
+}
+
+fn filler_word(sector: u64, tag: u64) -> [u8; WORD] {
+    (sector.rotate_left(32) ^ tag).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_is_recognised_only_whole_and_in_its_place() {
+        for seed in 0..50 {
+            let mut dice = Dice::new(seed);
+            let sectors = Sectors::draw(&mut dice);
+            let mut data = sectors.encode(5..9, 77);
+            assert!(sectors.decode(5..9, &data).all(|(_, value)| value == Value::Tagged(77)));
+            assert!(sectors.decode(11..15, &data).all(|(_, value)| value == Value::Garbage));
+
+            let flipped = dice.below(data.len());
+            data[flipped] ^= 1;
+            assert_eq!(sectors.decode(5..9, &data).filter(|&(_, value)| value == Value::Garbage).count(), 1);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What goes into the threads of a process, and what comes out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use paddock_gateway::{ClientId, Export, Io, IoError, OpenError, Outcome};
+use paddock_group::{Beat, Census, Exit, Message, News, Notice, Write};
+use paddock_membership::{Entry, Event, Lost, View};
+use paddock_replica::Caller;
+use paddock_types::{Epoch, Mark, NodeId, Peer, Position, Time};
+use paddock_wire::{Reply, Request};
+
+use super::HostId;
+use crate::network::Lane;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thread {
+    Control,
+    Pulse,
+    /// The replica and its store.
+    Data,
+    Gateway,
+}
+
+impl Thread {
+    pub const ALL: &[Self] = &[Self::Control, Self::Pulse, Self::Data, Self::Gateway];
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Input {
+    Control(ToControl),
+    Pulse(ToPulse),
+    Data(ToData),
+    Gateway(ToGateway),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ToControl {
+    Message(Peer, Message),
+    Disconnected(Peer),
+    Persisted,
+    News(News),
+    Propose(Event),
+    Return(Mark, Lost),
+    Offer(Vec<Arc<Entry>>),
+    Behind(Position, Option<NodeId>),
+    Goodbye,
+    Census,
+    Vouch,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ToPulse {
+    Beat(Peer, Beat),
+    Closed(Peer),
+    Notice(Notice),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ToData {
+    Install(Arc<View>),
+    Lease(Time),
+    Returned(Epoch),
+    Request(Caller, Request),
+    Reply(NodeId, Reply),
+    Disconnected(NodeId),
+    Scrub,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ToGateway {
+    Install(Arc<View>),
+    Open(ClientId, String),
+    Submit(ClientId, u64, Io),
+    Close(ClientId),
+    Reply(NodeId, Reply),
+    Disconnected(NodeId),
+}
+
+impl Input {
+    pub(crate) fn thread(&self) -> Thread {
+        match self {
+            Self::Control(_) => Thread::Control,
+            Self::Pulse(_) => Thread::Pulse,
+            Self::Data(_) => Thread::Data,
+            Self::Gateway(_) => Thread::Gateway,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Effect {
+    /// For another thread of the same process.
+    Hand(Input),
+    Send(Peer, Packet),
+    Contact(String, Message),
+    /// The replica has taken in a request, with this epoch installed.
+    Took {
+        link: Link,
+        request: paddock_wire::RequestId,
+        tagged: Epoch,
+        installed: Epoch,
+    },
+    Answer(Link, Reply),
+    Persist(Write),
+    Install(Arc<View>),
+    Census(Arc<Census>),
+    Opened(ClientId, Result<Export, OpenError>),
+    Done(u64, Result<Outcome, IoError>),
+    Exit(Exit),
+    SyncFailed,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Packet {
+    Message(Message),
+    Beat(Beat),
+    Request(Link, Request),
+    Reply(Link, Reply),
+    /// The sender's process has ended, or there was none to take the call.
+    Closed(Lane),
+}
+
+impl Packet {
+    pub(crate) fn lane(&self) -> Lane {
+        match *self {
+            Self::Message(_) => Lane::Control,
+            Self::Beat(_) => Lane::Pulse,
+            Self::Request(link, _) | Self::Reply(link, _) => link.lane,
+            Self::Closed(lane) => lane,
+        }
+    }
+
+    /// The packet as its receiver would decode it.
+    pub(crate) fn through_encoding(self) -> Self {
+        const SOUND: &str = "whatever a core sends must decode";
+        let mut head = Vec::new();
+        match self {
+            Self::Message(message) => {
+                message.encode(&mut head);
+                assert!(head.len() <= paddock_group::MAX_MESSAGE_BYTES, "a message is too long");
+                Self::Message(Message::decode(&head).expect(SOUND))
+            }
+            Self::Beat(beat) => {
+                beat.encode(&mut head);
+                Self::Beat(Beat::decode(&head).expect(SOUND))
+            }
+            Self::Request(link, request) => {
+                let payload = request.encode(&mut head);
+                Self::Request(link, Request::decode(frame(head, &payload)).expect(SOUND))
+            }
+            Self::Reply(link, reply) => {
+                let payload = reply.encode(&mut head);
+                Self::Reply(link, Reply::decode(frame(head, &payload)).expect(SOUND))
+            }
+            Self::Closed(_) => self,
+        }
+    }
+}
+
+fn frame(mut head: Vec<u8>, payload: &[u8]) -> Bytes {
+    head.extend_from_slice(payload);
+    assert!(head.len() <= paddock_wire::MAX_FRAME_BYTES, "a frame is too long");
+    head.into()
+}
+
+/// A connection of the data protocol, named by who dialled it. It ends with that process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Link {
+    pub(crate) host: HostId,
+    pub(crate) life: usize,
+    pub(crate) lane: Lane,
+}
+
+impl Link {
+    pub(crate) fn number(self) -> u64 {
+        (self.host.0 as u64) << 32 | (self.life as u64) << 1 | u64::from(self.lane == Lane::Merge)
+    }
+
+    pub(crate) fn numbered(number: u64) -> Self {
+        let lane = if number & 1 == 1 { Lane::Merge } else { Lane::Guest };
+        Self { host: HostId((number >> 32) as usize), life: (number >> 1 & 0x7fff_ffff) as usize, lane }
+    }
+}

@@ -1,0 +1,84 @@
+//! What outlasts a process: the store's device and the group layer's file.
+
+use std::time::Duration;
+
+use paddock_group::Write;
+use paddock_store::{Done, MemoryDevice, Op, OpenError, Settings, Store};
+use paddock_types::{BlockRange, Blocks, ObjectId, Time};
+
+use crate::dice::Dice;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Media {
+    pub(crate) device: MemoryDevice,
+    pub(crate) file: Vec<u8>,
+    /// A change to the file that is not durable yet.
+    pub(crate) writing: Option<Write>,
+}
+
+impl Media {
+    pub(crate) fn blank(dice: &mut Dice) -> Self {
+        Self { device: MemoryDevice::new(dice.bits()), file: Vec::new(), writing: None }
+    }
+
+    pub(crate) fn finish_writing(&mut self) {
+        let Some(write) = self.writing.take() else { return };
+        if write.replaces_file() {
+            self.file.clear();
+        }
+        self.file.extend(write.to_bytes());
+    }
+
+    /// The change happens whole or not at all, or else an append stops short, perhaps on a hole.
+    pub(crate) fn interrupt_writing(&mut self, dice: &mut Dice) {
+        match self.writing.as_ref().filter(|_| !dice.one_in(3)) {
+            Some(write) if !write.replaces_file() && dice.one_in(2) => {
+                let mut bytes = write.to_bytes();
+                let (length, kept) = (bytes.len(), dice.below(bytes.len() + 1));
+                bytes.truncate(kept);
+                bytes.resize(if dice.one_in(2) { length } else { kept }, 0);
+                self.file.extend(bytes);
+            }
+            Some(_) => self.finish_writing(),
+            None => {}
+        }
+        self.writing = None;
+    }
+
+    /// A copy of these media as they would be if the power failed now.
+    pub(crate) fn after_power_loss(&self) -> Self {
+        let mut copy = Self { writing: None, ..self.clone() };
+        copy.device.lose_power();
+        copy
+    }
+}
+
+/// A store as a loss of power would leave it now, recovered on the side. The real one is not touched.
+pub(crate) struct Inspection {
+    device: MemoryDevice,
+    pub(crate) store: Store,
+}
+
+impl Inspection {
+    pub(crate) fn of(device: &MemoryDevice, settings: Settings) -> Result<Self, OpenError> {
+        let mut device = device.clone();
+        device.lose_power();
+        device.sync_soundly();
+        device.set_delay(Duration::ZERO);
+        Ok(Self { store: Store::open(&mut device, settings)?, device })
+    }
+
+    /// `None` if the store has lost stamps of the slot.
+    pub(crate) fn read(&mut self, object: ObjectId, range: BlockRange) -> Option<Blocks> {
+        let ObjectId { slot, layer, index } = object;
+        self.store.submit(
+            0,
+            Op::Read { slot, layers: [layer].into_iter().collect(), index, range, with_data: true },
+        );
+        self.device.run(Time::ZERO, &mut self.store).expect("a copy's syncs do not fail");
+        match self.store.poll_done().expect("a device without delays finishes a read at once") {
+            (_, Ok(Done::Blocks(blocks))) => Some(blocks),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! A machine, and the Paddock process on it, wired as the daemon wires it.
+
+mod mail;
+mod media;
+mod process;
+
+use paddock_group::Role;
+use paddock_membership::Session;
+use paddock_types::{GatewayId, NodeId, Peer};
+
+pub use self::mail::Thread;
+pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
+pub(crate) use self::media::{Inspection, Media};
+pub(crate) use self::process::Process;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId(pub(crate) usize);
+
+pub(crate) struct Host {
+    /// Also its address.
+    pub(crate) name: String,
+    pub(crate) role: Role,
+    pub(crate) peer: Peer,
+    pub(crate) media: Media,
+    pub(crate) process: Option<Box<Process>>,
+    /// A machine that has power but no process refuses connections. One without power is silent.
+    pub(crate) powered: bool,
+    /// One for each process that has run here.
+    pub(crate) sessions: Vec<Session>,
+}
+
+impl Host {
+    pub(crate) fn new(name: String, role: Role, media: Media) -> Self {
+        let peer = match role {
+            Role::Node { .. } => Peer::Node(NodeId::of(&name)),
+            Role::Gateway => Peer::Gateway(GatewayId::of(&name)),
+        };
+        Self { name, role, peer, media, process: None, powered: true, sessions: Vec::new() }
+    }
+
+    pub(crate) fn node(&self) -> Option<NodeId> {
+        match self.peer {
+            Peer::Node(node) => Some(node),
+            Peer::Gateway(_) => None,
+        }
+    }
+
+    /// Counts the processes that have run here, and so names the latest.
+    pub(crate) fn life(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+}

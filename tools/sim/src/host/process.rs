@@ -1,0 +1,330 @@
+//! One process: the production cores, each on a thread of its own that takes turns.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use paddock_gateway::{self as gateway, Gateway};
+use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
+use paddock_membership::{Attachment, Disk, Lost, Report, View};
+use paddock_replica::{self as replica, Replica};
+use paddock_store::{Losses, MemoryDevice, Store};
+use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Time};
+
+use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
+use crate::clock::Clock;
+use crate::network::Lane;
+use crate::setup::Tunings;
+
+pub(crate) struct Process {
+    host: HostId,
+    life: usize,
+    attachment: Attachment,
+    tunings: Tunings,
+    pub(crate) clock: Clock,
+    pub(crate) threads: [Schedule; 4],
+    pub(crate) control: Control,
+    pub(crate) pulse: Pulse,
+    /// The store, until the first view lets a replica take it.
+    store: Option<(NodeId, Store)>,
+    pub(crate) replica: Option<Replica>,
+    /// What the replica has installed.
+    replica_view: Option<Arc<View>>,
+    pub(crate) gateway: Option<Gateway>,
+    gateway_view: Option<Arc<View>>,
+    /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
+    pub(crate) generations: BTreeMap<DiskId, Generation>,
+    /// By the process's own clock.
+    pub(crate) lease: Time,
+    /// When the process last had no lease, in true time.
+    pub(crate) unleased_at: Time,
+    /// The marks of recent heartbeats, each with when it was read, by this clock and in true time.
+    marks_sent: VecDeque<(Time, Time, Mark)>,
+    /// The latest of those that a majority of seats have heard, as a lease proves.
+    pub(crate) heard: Option<(Time, Mark)>,
+    /// The device finishes nothing before this true time.
+    pub(crate) disk_hung_until: Time,
+    /// Peers with an open link of the group layer, which need no address.
+    pub(crate) linked: BTreeSet<(Peer, Lane)>,
+}
+
+/// When a thread runs, in true time.
+#[derive(Debug)]
+pub(crate) struct Schedule {
+    pub(crate) inbox: VecDeque<Input>,
+    pub(crate) wakes_at: Time,
+    pub(crate) held_until: Time,
+}
+
+impl Process {
+    pub(crate) fn new(
+        (host, life): (HostId, usize),
+        config: Config,
+        tunings: Tunings,
+        clock: Clock,
+        now: Time,
+        file: &[u8],
+        store: Option<Store>,
+    ) -> Self {
+        let idle = |_| Schedule { inbox: VecDeque::new(), wakes_at: Time::NEVER, held_until: Time::ZERO };
+        Self {
+            host,
+            life,
+            attachment: Attachment { gateway: GatewayId::of(&config.name), session: config.session },
+            tunings,
+            clock,
+            threads: std::array::from_fn(idle),
+            store: store.map(|store| (NodeId::of(&config.name), store)),
+            pulse: Pulse::new(&config, clock.read(now)),
+            control: Control::new(config, file, clock.read(now))
+                .expect("a damaged file counts as an old disk"),
+            replica: None,
+            replica_view: None,
+            gateway: None,
+            gateway_view: None,
+            generations: BTreeMap::new(),
+            lease: Time::ZERO,
+            unleased_at: now,
+            marks_sent: VecDeque::new(),
+            heard: None,
+            disk_hung_until: Time::ZERO,
+            linked: BTreeSet::new(),
+        }
+    }
+
+    /// Whether the disk is attached to this process, and has been without a break since that generation.
+    pub(crate) fn holds(&self, disk: &Disk, since: Option<Generation>) -> bool {
+        disk.attachment == Some(self.attachment) && self.generations.get(&disk.id).copied() == since
+    }
+
+    pub(crate) fn schedule(&mut self, thread: Thread) -> &mut Schedule {
+        &mut self.threads[thread as usize]
+    }
+
+    /// Gives a thread its inbox and lets it work until it has nothing to do. Returns when it next has.
+    pub(crate) fn turn(
+        &mut self,
+        thread: Thread,
+        now: Time,
+        device: &mut MemoryDevice,
+        out: &mut Vec<Effect>,
+    ) -> Time {
+        let reading = self.clock.read(now);
+        if thread == Thread::Pulse {
+            self.report(now, reading);
+        }
+        while let Some(input) = self.schedule(thread).inbox.pop_front() {
+            match input {
+                Input::Control(input) => self.tell_control(reading, input),
+                Input::Pulse(input) => self.tell_pulse(reading, input),
+                Input::Data(input) => self.tell_replica(reading, input, out),
+                Input::Gateway(input) => self.tell_gateway(reading, input),
+            }
+        }
+        let (deadline, device_deadline) = match thread {
+            Thread::Control => (self.poll_control(reading, out), Time::NEVER),
+            Thread::Pulse => (self.poll_pulse(reading, out), Time::NEVER),
+            Thread::Data => self.poll_replica(now, device, out),
+            Thread::Gateway => (self.poll_gateway(reading, out), Time::NEVER),
+        };
+        assert!(deadline > reading, "the {thread:?} thread would spin: it has nothing to do, yet is due");
+        self.clock.reaches(deadline).min(device_deadline)
+    }
+
+    fn tell_control(&mut self, now: Time, input: ToControl) {
+        let control = &mut self.control;
+        match input {
+            ToControl::Message(from, message) => control.receive(now, from, message),
+            ToControl::Disconnected(peer) => control.disconnected(now, peer),
+            ToControl::Persisted => control.persisted(now),
+            ToControl::News(news) => control.news(now, news),
+            ToControl::Propose(event) => drop(control.propose(now, event)),
+            ToControl::Return(found, lost) => control.request_return(now, found, lost),
+            ToControl::Offer(entries) => control.offer(now, &entries),
+            ToControl::Behind(position, hint) => control.behind(now, position, hint),
+            ToControl::Goodbye => {
+                control.goodbye(now, self.replica.as_ref().map(|replica| replica.report().mark))
+            }
+            ToControl::Census => control.request_census(now),
+            ToControl::Vouch => control.vouch(now),
+        }
+    }
+
+    fn poll_control(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
+        while let Some(output) = self.control.poll(now) {
+            out.push(match output {
+                group::Output::Send { to, message } => Effect::Send(to, Packet::Message(message)),
+                group::Output::Contact { address, message } => Effect::Contact(address, message),
+                group::Output::Persist(write) => Effect::Persist(write),
+                group::Output::Install(view) => Effect::Install(view),
+                group::Output::Ordered { .. } => continue,
+                group::Output::Returned(epoch) => Effect::Hand(Input::Data(ToData::Returned(epoch))),
+                group::Output::Census(census) => Effect::Census(census),
+                group::Output::Pulse(notice) => Effect::Hand(Input::Pulse(ToPulse::Notice(notice))),
+                group::Output::Exit(exit) => Effect::Exit(exit),
+            });
+        }
+        self.control.deadline()
+    }
+
+    fn report(&mut self, now: Time, reading: Time) {
+        let gateway = self.gateway.as_ref().map(Gateway::report).unwrap_or_default();
+        let store = self.replica.as_ref().map(Replica::report);
+        let is_news = |&mark: &Mark| self.marks_sent.back().is_none_or(|&(.., last)| last != mark);
+        self.marks_sent
+            .extend(store.map(|store| store.mark).filter(is_news).map(|mark| (reading, now, mark)));
+        self.pulse.set_report(Report { store, gateway });
+        self.pulse.set_store_stuck(now < self.disk_hung_until);
+        if reading >= self.lease {
+            self.unleased_at = now;
+        }
+    }
+
+    fn tell_pulse(&mut self, now: Time, input: ToPulse) {
+        match input {
+            ToPulse::Beat(from, beat) => self.pulse.receive(now, from, beat),
+            ToPulse::Closed(peer) => self.pulse.closed(now, peer),
+            ToPulse::Notice(notice) => self.pulse.notice(now, notice),
+        }
+    }
+
+    fn poll_pulse(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
+        while let Some(output) = self.pulse.poll(reading) {
+            out.push(match output {
+                PulseOutput::Send { to, beat } => Effect::Send(to, Packet::Beat(beat)),
+                PulseOutput::Lease(until) => {
+                    self.renew(until);
+                    Effect::Hand(Input::Data(ToData::Lease(until)))
+                }
+                PulseOutput::Control(news) => Effect::Hand(Input::Control(ToControl::News(news))),
+            });
+        }
+        self.pulse.deadline()
+    }
+
+    fn renew(&mut self, until: Time) {
+        self.lease = until;
+        let Some(lease) = self.replica_view.as_ref().map(|view| view.settings().lease) else { return };
+        while let Some((_, at, mark)) = self.marks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until) {
+            self.heard = Some((at, mark));
+        }
+    }
+
+    fn tell_replica(&mut self, now: Time, input: ToData, out: &mut Vec<Effect>) {
+        if let ToData::Install(view) = &input {
+            self.replica_view = Some(Arc::clone(view));
+            if let Some((me, store)) = self.store.take() {
+                let mut replica =
+                    Replica::new(me, store, Arc::clone(view), now, self.tunings.replica.clone());
+                replica.set_lease(self.lease);
+                self.replica = Some(replica);
+                return;
+            }
+        }
+        let (Some(replica), Some(view)) = (&mut self.replica, &self.replica_view) else { return };
+        match input {
+            ToData::Install(view) => replica.install(now, view),
+            ToData::Lease(until) => replica.set_lease(until),
+            ToData::Returned(epoch) => replica.returned(now, epoch),
+            ToData::Request(caller, request) => {
+                let link = Link::numbered(caller.link);
+                out.push(Effect::Took {
+                    link,
+                    request: request.id,
+                    tagged: request.epoch,
+                    installed: view.epoch(),
+                });
+                replica.request(now, caller, request);
+            }
+            ToData::Reply(from, reply) => replica.reply(now, from, reply),
+            ToData::Disconnected(node) => replica.disconnected(now, node),
+            ToData::Scrub => replica.start_scrub(now),
+        }
+    }
+
+    /// Returns the replica's deadline, and the device's in true time.
+    fn poll_replica(&mut self, now: Time, device: &mut MemoryDevice, out: &mut Vec<Effect>) -> (Time, Time) {
+        let Some(replica) = &mut self.replica else { return (Time::NEVER, Time::NEVER) };
+        let (reading, link) =
+            (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Merge });
+        loop {
+            while let Some(output) = replica.poll(reading) {
+                let to_control = |input| Effect::Hand(Input::Control(input));
+                out.push(match output {
+                    replica::Output::Reply { link, reply } => Effect::Answer(Link::numbered(link), reply),
+                    replica::Output::Request { to, request } => {
+                        Effect::Send(Peer::Node(to), Packet::Request(link, request))
+                    }
+                    replica::Output::Propose(event) => to_control(ToControl::Propose(event)),
+                    replica::Output::Behind(position) => to_control(ToControl::Behind(position, None)),
+                    replica::Output::Return { found, lost } => {
+                        to_control(ToControl::Return(found, lost_of(lost)))
+                    }
+                });
+            }
+            if now < self.disk_hung_until {
+                return (replica.deadline(), self.disk_hung_until);
+            }
+            match device.step(now, replica.store_mut()) {
+                Ok(true) => {}
+                Ok(false) => return (replica.deadline(), device.deadline()),
+                Err(_) => {
+                    out.push(Effect::SyncFailed);
+                    return (Time::NEVER, Time::NEVER);
+                }
+            }
+        }
+    }
+
+    fn tell_gateway(&mut self, now: Time, input: ToGateway) {
+        if let ToGateway::Install(view) = &input {
+            let was_mine =
+                |id| self.gateway_view.as_ref()?.disk(id)?.attachment.filter(|&to| to == self.attachment);
+            let taken = view
+                .disks()
+                .filter(|disk| disk.attachment == Some(self.attachment) && was_mine(disk.id).is_none());
+            self.generations.extend(taken.map(|disk| (disk.id, disk.generation)));
+            self.gateway_view = Some(Arc::clone(view));
+            self.gateway.get_or_insert_with(|| {
+                Gateway::new(self.attachment, Arc::clone(view), self.tunings.gateway.clone())
+            });
+        }
+        let Some(gateway) = &mut self.gateway else { return };
+        match input {
+            ToGateway::Install(view) => gateway.install(now, view),
+            ToGateway::Open(client, name) => gateway.open(now, client, &name),
+            ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
+            ToGateway::Close(client) => gateway.close(now, client),
+            ToGateway::Reply(from, reply) => gateway.reply(now, from, reply),
+            ToGateway::Disconnected(node) => gateway.disconnected(now, node),
+        }
+    }
+
+    fn poll_gateway(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
+        let Some(gateway) = &mut self.gateway else { return Time::NEVER };
+        let link = Link { host: self.host, life: self.life, lane: Lane::Guest };
+        while let Some(output) = gateway.poll(now) {
+            let to_control = |input| Effect::Hand(Input::Control(input));
+            out.push(match output {
+                gateway::Output::Request { to, request } => {
+                    Effect::Send(Peer::Node(to), Packet::Request(link, request))
+                }
+                gateway::Output::Propose(event) => to_control(ToControl::Propose(event)),
+                gateway::Output::Learn(entries) => to_control(ToControl::Offer(entries)),
+                gateway::Output::Behind { position, hint } => {
+                    to_control(ToControl::Behind(position, Some(hint)))
+                }
+                gateway::Output::Opened { client, result } => Effect::Opened(client, result),
+                gateway::Output::Done { tag, result, .. } => Effect::Done(tag, result),
+            });
+        }
+        gateway.deadline()
+    }
+}
+
+fn lost_of(losses: Losses) -> Lost {
+    match losses {
+        Losses::None => Lost::Nothing,
+        Losses::Slots(slots) => Lost::Slots(slots),
+        Losses::All => Lost::Everything,
+    }
+}

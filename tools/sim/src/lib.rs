@@ -1,0 +1,28 @@
+//! A deterministic simulator for whole clusters.
+//!
+//! It runs the production cores (group layer, membership, replica, store, gateway) over a simulated
+//! network, clocks and devices, and checks the promises while it breaks things. A seed decides everything.
+//!
+//! - [`run`] plays one seed: a random cluster, load and storm of faults, then a calm.
+//! - [`story`] plays what a test tells it to, under the same checks.
+//!
+//! Underneath both, `world` moves time and messages between each `host`, `guest` keeps the record
+//! of what was asked and answered, and `check` judges.
+
+mod agenda;
+mod check;
+mod clock;
+mod dice;
+mod guest;
+mod host;
+mod network;
+mod run;
+mod setup;
+mod totals;
+mod trace;
+mod world;
+
+pub use check::Violation;
+pub use run::{Failure, run};
+pub use totals::{Fault, Totals, Work};
+pub use trace::{Detail, Trace};

@@ -1,0 +1,96 @@
+//! `cargo sim`: runs seeds on every core, and reports what happened in them.
+
+use std::error::Error;
+use std::num::{NonZeroUsize, ParseIntError};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+use std::{fs, io, thread};
+
+use clap::Parser;
+use paddock_sim::{Detail, Totals, Trace};
+
+/// The cores allocate a great deal, and this takes a fifth off a run.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs whole Paddock clusters through seeded faults, and checks every promise.
+#[derive(Parser)]
+#[command(name = "cargo sim")]
+struct Arguments {
+    /// One seed, or a range without its end.
+    #[arg(long, default_value = "0..1000", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// Defaults to the number of cores.
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Tell what happens, in this much detail.
+    #[arg(long, num_args = 0..=1, default_missing_value = "guests")]
+    trace: Option<Detail>,
+    /// Stop once this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+    /// Print the totals as JSON.
+    #[arg(long)]
+    json: bool,
+    /// Run nothing, and add up these files of totals, as from several machines.
+    #[arg(long, num_args = 1.., conflicts_with_all = ["seeds", "trace"])]
+    add: Vec<PathBuf>,
+}
+
+fn main() -> Result<ExitCode, Box<dyn Error>> {
+    let arguments = Arguments::parse();
+    let totals = if arguments.add.is_empty() { run(&arguments)? } else { add(&arguments.add)? };
+    if arguments.json {
+        println!("{}", serde_json::to_string_pretty(&totals)?);
+    } else {
+        println!("{totals}");
+    }
+    Ok(if totals.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run(arguments: &Arguments) -> io::Result<Totals> {
+    let threads = match arguments.trace {
+        Some(_) => NonZeroUsize::MIN,
+        None => arguments.threads.map_or_else(thread::available_parallelism, Ok)?,
+    };
+    let (began, next, totals) =
+        (Instant::now(), AtomicU64::new(arguments.seeds.start), Mutex::new(Totals::default()));
+    let work = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < arguments.seeds.end
+        {
+            let trace = arguments.trace.map(|detail| Trace::new(io::stdout(), detail));
+            let outcome = paddock_sim::run(seed, trace).unwrap_or_else(|failure| {
+                eprintln!("{failure}");
+                Totals { seeds: 1, failed_seeds: vec![seed], ..Totals::default() }
+            });
+            let mut totals = totals.lock().expect("adding does not panic");
+            *totals += outcome;
+            if totals.failed_seeds.len() >= arguments.max_failures {
+                break;
+            }
+        }
+    };
+    thread::scope(|scope| (0..threads.get()).for_each(|_| drop(scope.spawn(work))));
+    eprintln!("took {:.1?} on {threads} threads", began.elapsed());
+    Ok(totals.into_inner().expect("adding does not panic"))
+}
+
+fn add(files: &[PathBuf]) -> Result<Totals, Box<dyn Error>> {
+    let mut totals = Totals::default();
+    for file in files {
+        totals += serde_json::from_slice(&fs::read(file)?)?;
+    }
+    Ok(totals)
+}
+
+fn seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
+    match text.split_once("..") {
+        Some((start, end)) => Ok(start.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed + 1),
+    }
+}

@@ -1,0 +1,234 @@
+//! After the storm: once faults stop, everything completes, or stalls exactly as R3 or R12 says.
+
+use std::time::Duration;
+
+use paddock_group::SeatState;
+use paddock_membership::{Command, MemberState};
+use paddock_types::Time;
+
+use super::workload::Pace;
+use super::{Run, unrest};
+use crate::check::Violation;
+use crate::clock::TRUE_PACE;
+use crate::guest::Kind;
+use crate::host::{HostId, Input, Thread, ToControl, ToData};
+use crate::setup::AMPLE_BYTES;
+use crate::totals::{Fault, Work};
+use crate::trace::trace;
+use crate::world::{Ending, World};
+
+/// How many leases anything may take, grace aside. The operator looks in after each few.
+const PATIENCE: u32 = 60;
+const VISIT: u32 = 10;
+
+impl Run {
+    pub(super) fn calm(&mut self) -> Result<(), Violation> {
+        self.mend()?;
+        self.serve_beside_a_hung_node()?;
+        self.settle(|run| run.unfinished_io().or_else(|| run.unswept()).or_else(|| unrest(&run.world)))?;
+        self.serve_beside_a_paused_node()?;
+        self.read_everything()?;
+        self.workload.pace = Pace::Closed;
+        self.settle(|run| run.attached().or_else(|| unrest(&run.world)))?;
+        self.world.audit_everything()
+    }
+
+    /// Ends every fault that can end.
+    fn mend(&mut self) -> Result<(), Violation> {
+        let world = &mut self.world;
+        trace!(world, Events, "the storm is over");
+        self.nemesis.end();
+        self.workload.pace = Pace::Idle;
+        world.network.calm();
+        let needs_space = std::mem::replace(&mut world.setup.capacity_bytes, AMPLE_BYTES) < AMPLE_BYTES;
+        for host in world.all() {
+            if needs_space {
+                world.stop(host, Ending::Kill);
+            }
+            world.hosts[host.0].media.device.sync_soundly();
+            world.start(host)?;
+            world.hold(host, Thread::ALL, world.now());
+            world.hang_disk(host, world.now());
+            world.set_pace(host, TRUE_PACE);
+        }
+        Ok(())
+    }
+
+    /// While the others come back, one replica answers nothing. It still heartbeats, so it is never reported.
+    fn serve_beside_a_hung_node(&mut self) -> Result<(), Violation> {
+        let world = &mut self.world;
+        world.review_rot();
+        let steady = |host: HostId| {
+            let member = world.host(host).node().and_then(|node| world.head().member(node));
+            member.is_some_and(|member| {
+                member.state.is_present() && world.host(host).sessions.last() == Some(&member.session)
+            })
+        };
+        let candidates: Vec<_> = world.running().filter(|&host| steady(host)).collect();
+        let has_disks =
+            self.workload.disks.iter().all(|plan| plan.id.is_some_and(|id| world.head().disk(id).is_some()));
+        let applies = has_disks
+            && !world.has_losses()
+            && !world.totals.has(Fault::SecondLoss)
+            && world.retired.is_empty();
+        let Some(hung) = world.dice.any(candidates).filter(|_| applies) else { return Ok(()) };
+        trace!(world, Events, "the replica of {} hangs", world.host(hung).name);
+        world.hold(hung, &[Thread::Data], Time::NEVER);
+        self.serve_beside(hung, self.world.lease() * PATIENCE)
+    }
+
+    /// A node stops dead, and I/O goes on long before anyone could know.
+    fn serve_beside_a_paused_node(&mut self) -> Result<(), Violation> {
+        let world = &mut self.world;
+        let has_no_guest = |&host: &HostId| world.guests.clients.values().all(|client| client.host != host);
+        let candidates: Vec<_> = world.running().filter(has_no_guest).collect();
+        let is_quick = world.setup.weather.latency.max(world.setup.disk_delay).max(world.setup.hop)
+            <= world.lease() / 200;
+        let Some(paused) = world.dice.any(candidates).filter(|_| is_quick && !world.has_losses()) else {
+            return Ok(());
+        };
+        trace!(world, Events, "{} is paused", world.host(paused).name);
+        world.hold(paused, Thread::ALL, Time::NEVER);
+        self.serve_beside(paused, self.world.lease() / 2)
+    }
+
+    fn serve_beside(&mut self, silent: HostId, patience: Duration) -> Result<(), Violation> {
+        for kind in [None, Some(Kind::Read), Some(Kind::Write)] {
+            for disk in 0..self.workload.disks.len() {
+                if let (Some(client), Some(kind)) = (self.workload.client(&self.world, disk), kind) {
+                    self.workload.issue(&mut self.world, client, kind);
+                }
+            }
+            if !self.wait(patience, |run| run.unfinished_io().is_none())? {
+                let (host, waiting) =
+                    (self.world.host(silent).name.clone(), self.unfinished_io().unwrap_or_default());
+                return Err(Violation::WaitedForDetection { host, waiting });
+            }
+        }
+        self.world.totals.did(Work::HungHolderTrials, 1);
+        self.world.hold(silent, Thread::ALL, self.world.now());
+        Ok(())
+    }
+
+    fn read_everything(&mut self) -> Result<(), Violation> {
+        self.settle(Self::unfinished_io)?;
+        for disk in 0..self.workload.disks.len() {
+            let client = self.workload.client(&self.world, disk).expect("every disk is open");
+            for patch in &self.workload.disks[disk].patches {
+                self.world.submit(client, Kind::Read, patch.clone());
+            }
+        }
+        self.settle(Self::unfinished_io)
+    }
+
+    /// Waits until nothing is left to wait for, with an operator who does only what the design asks of one.
+    fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
+        let lease = self.world.lease();
+        let mut limit = self.world.now() + lease * PATIENCE + self.world.setup.settings.grace;
+        self.scrub_rot();
+        while !self.wait(lease * VISIT, |run| waiting(run).is_none())? {
+            trace!(self.world, Events, "the operator finds that {}", waiting(self).unwrap_or_default());
+            if self.intervene()? {
+                limit = limit.max(self.world.now() + lease * PATIENCE);
+            } else if self.world.now() >= limit {
+                return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a last resort that is called for, once. Says whether there was one.
+    fn intervene(&mut self) -> Result<bool, Violation> {
+        self.scrub_rot();
+        let Some(through) = self.world.dice.any(Vec::from_iter(
+            self.world.nodes().map(|(host, _)| host).filter(|&host| self.world.takes_guests(host)),
+        )) else {
+            return Ok(false);
+        };
+        self.world.census = None;
+        self.world.hand(through, Input::Control(ToControl::Census));
+        self.wait(Duration::from_secs(2), |run| run.world.census.is_some())?;
+        let world = &mut self.world;
+        trace!(
+            world,
+            Events,
+            "{} finds {:?}",
+            world.host(through).name,
+            world.census.as_ref().map(|census| (census.leader, &census.seats))
+        );
+        let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
+        if awaits_vouching(world) && first_time(world, Work::StallsForVouching) {
+            world.totals.did(Work::StallsForVouching, 1);
+            world.hand(through, Input::Control(ToControl::Vouch));
+        } else if world.head().placement().zones() < 3 && is_complete(world) {
+            let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
+            world.start(host)?;
+        } else if world.totals.has(Fault::SecondLoss)
+            && is_complete(world)
+            && !world.head().lost_slots().is_empty()
+            && first_time(world, Work::StallsForLoss)
+        {
+            world.totals.did(Work::StallsForLoss, 1);
+            world.command(through, Command::AcceptLoss { slots: world.head().lost_slots() });
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn scrub_rot(&mut self) {
+        self.world.review_rot();
+        for host in self.world.all() {
+            if self.world.is_hurt(host) && self.world.totals.has(Fault::BitRot) {
+                self.world.hand(host, Input::Data(ToData::Scrub));
+            }
+        }
+    }
+
+    fn unfinished_io(&self) -> Option<String> {
+        let pending = self.world.guests.pending.iter().next();
+        let pending = pending.map(|(tag, operation)| {
+            format!(
+                "operation {tag}, a {:?} on {}, has not ended",
+                operation.kind,
+                self.world.host(operation.host).name
+            )
+        });
+        pending.or_else(|| (!self.workload.is_running(&self.world)).then(|| "a disk cannot be opened".into()))
+    }
+
+    fn unswept(&self) -> Option<String> {
+        self.world.head().disks().find(|disk| disk.unswept).map(|disk| format!("{} is not swept", disk.name))
+    }
+
+    fn attached(&self) -> Option<String> {
+        // A dead process's proposal to attach may be ordered late, and nobody is left to undo that.
+        let is_running = |session| {
+            self.world.running().any(|host| self.world.host(host).sessions.last() == Some(&session))
+        };
+        self.world
+            .head()
+            .disks()
+            .find(|disk| disk.attachment.is_some_and(|to| is_running(to.session)))
+            .map(|disk| format!("{} is still attached", disk.name))
+    }
+}
+
+/// R3 lets seats wait for an operator only if one of them is gone, or has lost its log.
+fn awaits_vouching(world: &World) -> bool {
+    let waits = |census: &paddock_group::Census| {
+        census.leader.is_none() && census.seats.iter().any(|&(_, seat)| seat == SeatState::Waiting)
+    };
+    world.census.as_deref().is_some_and(waits) && world.has_lost_a_log()
+}
+
+/// Whether every node that will ever come back has, and the others are `Out`.
+fn is_complete(world: &World) -> bool {
+    world.nodes().all(|(host, node)| match world.head().member(node) {
+        Some(member) if world.retired.contains(&host) => member.state == MemberState::Out,
+        Some(member) => {
+            member.state.is_present() && world.host(host).sessions.last() == Some(&member.session)
+        }
+        None => false,
+    })
+}

@@ -1,0 +1,137 @@
+//! One seeded run: a storm of faults under load, then a calm in which everything must come right.
+//!
+//! The seed draws everything: the cluster, the load, which kinds of fault there are at all, and how
+//! often. A run with few kinds goes deep where one with every kind would only thrash.
+
+mod calm;
+mod nemesis;
+mod strikes;
+mod unrest;
+mod workload;
+
+use std::cell::RefCell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::time::Duration;
+
+use paddock_types::Time;
+
+use self::nemesis::Nemesis;
+pub(crate) use self::unrest::unrest;
+use self::workload::Workload;
+use crate::check::Violation;
+use crate::dice::Dice;
+use crate::setup::Setup;
+use crate::totals::{Totals, Work};
+use crate::trace::Trace;
+use crate::world::World;
+
+/// A seed that broke a promise.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("seed {seed} failed: {violation}\n  replay: cargo sim --seeds {seed} --trace")]
+pub struct Failure {
+    pub seed: u64,
+    pub violation: Violation,
+}
+
+/// Runs one seed. The same seed gives the same run, on any machine, for as long as the code is the same.
+pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
+    let outcome = catching_panics(|| {
+        let mut run = Run::new(Dice::new(seed), trace)?;
+        match run.storm().and_then(|()| run.calm()) {
+            Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
+            other => other?,
+        }
+        let simulated_millis = run.world.now().as_micros() / 1000;
+        Ok(Totals { seeds: 1, simulated_millis, ..run.world.totals })
+    });
+    outcome.map_err(|violation| Failure { seed, violation })
+}
+
+struct Run {
+    world: World,
+    workload: Workload,
+    nemesis: Nemesis,
+    storm: Duration,
+}
+
+impl Run {
+    fn new(mut dice: Dice, trace: Option<Trace>) -> Result<Self, Violation> {
+        let setup = Setup::draw(&mut dice);
+        let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, 20]) };
+        let storm = setup.settings.lease * leases;
+        let mut world = World::new(setup, dice.fork(), trace)?;
+        let workload = Workload::draw(dice.fork(), &world, storm);
+        let nemesis = Nemesis::draw(dice.fork(), &mut world, storm);
+        Ok(Self { world, workload, nemesis, storm })
+    }
+
+    fn storm(&mut self) -> Result<(), Violation> {
+        // Some storms break over a cluster that is still forming.
+        if !self.world.dice.one_in(8) {
+            let formed =
+                |run: &Self| run.workload.is_running(&run.world) && run.world.head().seats().len() >= 3;
+            self.wait(self.world.lease() * 10, formed)?;
+        }
+        self.nemesis.begin(self.world.now());
+        for _ in 0..2 {
+            self.advance(self.world.now() + self.storm / 2)?;
+            self.world.audit_everything()?;
+        }
+        Ok(())
+    }
+
+    /// Says whether the condition came to hold in time.
+    fn wait(&mut self, patience: Duration, mut holds: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
+        let limit = self.world.now() + patience;
+        while !holds(self) {
+            if self.world.now() >= limit {
+                return Ok(false);
+            }
+            self.advance(limit.min(self.world.now() + self.world.lease() / 16))?;
+        }
+        Ok(true)
+    }
+
+    fn advance(&mut self, limit: Time) -> Result<(), Violation> {
+        let Self { world, workload, nemesis, .. } = self;
+        loop {
+            while let Some(sighting) = world.sightings.pop_front() {
+                workload.see(world, &sighting);
+                nemesis.see(world, &sighting)?;
+            }
+            let cue = workload.due().min(nemesis.due());
+            if world.step(cue.min(limit))? {
+                continue;
+            }
+            if cue > limit {
+                return Ok(());
+            }
+            workload.act(world);
+            nemesis.act(world, workload)?;
+        }
+    }
+}
+
+thread_local! {
+    /// `Some` while this thread runs a seed: the message of its panic, once there is one.
+    static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+fn catching_panics<T>(run: impl FnOnce() -> Result<T, Violation>) -> Result<T, Violation> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            let caught =
+                PANIC.with_borrow_mut(|message| message.as_mut().map(|message| *message = panic.to_string()));
+            if caught.is_none() || std::env::var_os("RUST_BACKTRACE").is_some() {
+                usual(panic);
+            }
+        }));
+    });
+    PANIC.set(Some(String::new()));
+    let outcome = panic::catch_unwind(AssertUnwindSafe(run));
+    let message = PANIC.take().unwrap_or_default();
+    outcome.unwrap_or(Err(Violation::Panic(message)))
+}

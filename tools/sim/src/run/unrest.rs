@@ -1,0 +1,75 @@
+//! What it means for a cluster to have come to rest.
+
+use paddock_membership::{Intent, MemberState};
+use paddock_replica::Replica;
+use paddock_types::{NodeId, SlotId};
+
+use crate::world::World;
+
+/// What is still to be done, in words. `None` once every node is `Up` or gone for good, and every slot
+/// is at its target with three equal copies and no fourth.
+pub(crate) fn unrest(world: &World) -> Option<String> {
+    members(world).or_else(|| placement(world)).or_else(|| copies(world))
+}
+
+fn members(world: &World) -> Option<String> {
+    let head = world.head();
+    for (host, node) in world.nodes() {
+        let (name, member) = (&world.host(host).name, head.member(node));
+        let leaves =
+            world.retired.contains(&host) || member.is_some_and(|member| member.intent == Intent::Remove);
+        let is_back = member.map(|member| member.session).as_ref() == world.host(host).sessions.last();
+        match member.map(|member| member.state) {
+            Some(MemberState::Out) | None if leaves && !head.is_seat(node) => {}
+            Some(MemberState::Up) if is_back && !leaves => {}
+            state => {
+                return Some(format!(
+                    "{name} is {state:?}; has returned: {is_back}; a seat: {}",
+                    head.is_seat(node)
+                ));
+            }
+        }
+        if let Some(slot) = head.distrusted_slots(node).next() {
+            return Some(format!("{name} is not trusted with slot {slot}"));
+        }
+    }
+    (head.seats().len() < 3).then(|| format!("there are {} seats", head.seats().len()))
+}
+
+fn placement(world: &World) -> Option<String> {
+    let head = world.head();
+    let at_target = |slot, holders: [NodeId; 3]| {
+        head.placement().target(slot).is_some_and(|target| holders.iter().all(|node| target.contains(node)))
+    };
+    let astray = head.slots().find(|&(slot, holders)| !at_target(slot, holders)).map(|(slot, _)| slot);
+    let slot = astray.or(head.moves().next().map(|(slot, _)| slot))?;
+    Some(format!("slot {slot} is not at its target: {}", describe(world, slot)))
+}
+
+fn copies(world: &World) -> Option<String> {
+    let head = world.head();
+    let store = |node| world.host(world.host_of(node)).process.as_ref()?.replica.as_ref().map(Replica::store);
+    for (slot, holders) in head.slots() {
+        let [a, b, c] = holders.map(|node| store(node).map(|store| store.slot_digest(slot)));
+        if a != b || b != c {
+            return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
+        }
+    }
+    for (node, member) in head.members().filter(|(_, member)| member.state == MemberState::Up) {
+        let is_spare =
+            |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_old_holder(node));
+        if let Some((slot, _)) = store(node).and_then(|store| store.slots().find(is_spare)) {
+            return Some(format!("{} still stores slot {slot}", member.name));
+        }
+    }
+    None
+}
+
+fn describe(world: &World, slot: SlotId) -> String {
+    let head = world.head();
+    let names = |nodes: [NodeId; 3]| nodes.map(|node| head.name_of(node)).join(" ");
+    let (holders, target) =
+        (head.slot(slot).map(|slot| names(slot.old_holders())), head.placement().target(slot).map(names));
+    let newcomer = head.slot(slot).and_then(|slot| slot.moving).map(|moving| head.name_of(moving.newcomer));
+    format!("holders {holders:?}, target {target:?}, newcomer {newcomer:?}")
+}

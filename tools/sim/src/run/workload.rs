@@ -1,0 +1,242 @@
+//! The load: a few disks whose guests read, write, zero and probe, and move from gateway to gateway.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use paddock_gateway::{ClientId, IoError};
+use paddock_membership::Command;
+use paddock_types::{BLOCK_BYTES, DiskId, OBJECT_BLOCKS, OBJECT_BYTES, Time};
+
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+use crate::guest::{Client, Kind};
+use crate::host::HostId;
+use crate::world::{Sighting, World};
+
+pub(super) struct Workload {
+    dice: Dice,
+    cues: Agenda<Cue>,
+    pub(super) disks: Vec<Plan>,
+    mix: [(Kind, u32); 4],
+    depth: usize,
+    /// The longest wait between an answer and the next operation.
+    think: Duration,
+    /// After one answer in so many, the guest closes its disk and opens it anywhere.
+    wander: u32,
+    pub(super) pace: Pace,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pace {
+    Busy,
+    /// Disks are kept open, and get no operations but those that are asked for.
+    Idle,
+    Closed,
+}
+
+/// One disk, and where on it the guest works.
+#[derive(Clone, Debug)]
+pub(super) struct Plan {
+    name: String,
+    size: u64,
+    /// `None` until the disk exists.
+    pub(super) id: Option<DiskId>,
+    /// Ranges of sectors. They are few and small, so that operations meet.
+    pub(super) patches: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Cue {
+    /// Makes sure that the disk exists and has a client.
+    Tend(usize),
+    Open(usize, HostId),
+    Issue(ClientId),
+}
+
+impl Workload {
+    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration) -> Self {
+        let disks: Vec<_> =
+            (1..=dice.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut dice, world, number)).collect();
+        let depth = dice.pick(&[1, 1, 2, 4, 8]);
+        let operations = dice.pick(&[40, 100, 250])
+            * u32::try_from(storm.div_duration_f32(world.lease() * 10).ceil() as u64).unwrap_or(1);
+        let mix = [
+            (Kind::Read, dice.pick(&[2, 8, 24])),
+            (Kind::Write, 8),
+            (Kind::Zero, dice.pick(&[0, 1, 4])),
+            (Kind::Status, dice.pick(&[0, 1, 4])),
+        ];
+        let streams = u32::try_from(depth * disks.len()).expect("there are few");
+        let mut cues = Agenda::new();
+        (0..disks.len()).for_each(|disk| cues.at(Time::ZERO, Cue::Tend(disk)));
+        // A span of any scale is an eighth of the longest, on average.
+        let think = storm * streams * 8 / operations;
+        Self { wander: dice.pick(&[0, 0, 100, 15]), dice, cues, disks, mix, depth, think, pace: Pace::Busy }
+    }
+
+    pub(super) fn due(&self) -> Time {
+        self.cues.due()
+    }
+
+    /// Whether every disk has a guest that has it open.
+    pub(super) fn is_running(&self, world: &World) -> bool {
+        (0..self.disks.len()).all(|disk| self.client(world, disk).is_some())
+    }
+
+    /// The client of the disk's latest attachment, if that has one.
+    pub(super) fn client(&self, world: &World, disk: usize) -> Option<ClientId> {
+        let disk = world.head().disk(self.disks[disk].id?)?;
+        let is_current = |client: &Client| {
+            let process = world.host(client.host).process.as_ref();
+            client.disk == disk.id
+                && client.generation.is_some()
+                && process.is_some_and(|process| process.holds(disk, client.generation))
+        };
+        world.guests.clients.iter().rev().find(|(_, client)| is_current(client)).map(|(&id, _)| id)
+    }
+
+    pub(super) fn act(&mut self, world: &mut World) {
+        match self.cues.next(world.now()) {
+            Some(Cue::Tend(disk)) => {
+                self.tend(world, disk);
+                self.cues.at(world.now() + world.lease() / 4, Cue::Tend(disk));
+            }
+            Some(Cue::Open(disk, host)) => self.open(world, disk, host),
+            Some(Cue::Issue(client)) if self.pace == Pace::Busy => {
+                let kind = self.dice.weighted(&self.mix).expect("there are always writes");
+                self.issue(world, client, kind);
+            }
+            Some(Cue::Issue(_)) | None => {}
+        }
+    }
+
+    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) {
+        match *sighting {
+            Sighting::Opened(id, Ok(())) => {
+                (0..self.depth).for_each(|_| self.cues.at(world.now(), Cue::Issue(id)));
+            }
+            Sighting::Done { ref operation, result: Err(IoError::Fenced), .. } => {
+                world.close(operation.client)
+            }
+            Sighting::Done { ref operation, .. }
+                if self.pace == Pace::Busy && self.dice.one_in(self.wander) =>
+            {
+                world.close(operation.client);
+                self.open_elsewhere(world, operation.disk, None);
+            }
+            Sighting::Done { ref operation, .. } => {
+                self.cues.at(world.now() + self.dice.any_scale(self.think), Cue::Issue(operation.client));
+            }
+            Sighting::Dropped(client) => self.open_elsewhere(world, client.disk, None),
+            _ => {}
+        }
+    }
+
+    /// Starts one operation, if the client still has its disk open.
+    pub(super) fn issue(&mut self, world: &mut World, id: ClientId, kind: Kind) -> Option<Range<u64>> {
+        let client = world.guests.clients.get(&id).filter(|client| client.generation.is_some())?;
+        let plan = self.disks.iter().find(|plan| plan.id == Some(client.disk))?;
+        let patch = self.dice.pick(&plan.patches);
+        let in_a_block = world.guests.sectors.in_a_block();
+        let longest =
+            self.dice.pick(&[1, 1, in_a_block, in_a_block * 3, u64::MAX]).min(patch.end - patch.start);
+        let count = self.dice.within(1..=longest);
+        let mut sectors = self.dice.within(patch.start..=patch.end - count);
+        let mut end = sectors + count;
+        if self.dice.one_in(2) {
+            (sectors, end) =
+                (sectors - sectors % in_a_block, end.next_multiple_of(in_a_block).min(patch.end));
+        }
+        world.submit(id, kind, sectors..end);
+        Some(sectors..end)
+    }
+
+    /// Soon opens the disk on any host but `avoided`, whether or not it has a guest already.
+    pub(super) fn open_elsewhere(&mut self, world: &World, disk: DiskId, avoided: Option<HostId>) {
+        let hosts = world.running().filter(|&host| Some(host) != avoided);
+        if let (Some(disk), Some(host)) =
+            (self.disks.iter().position(|plan| plan.id == Some(disk)), self.dice.any(hosts))
+        {
+            self.cues.at(world.now() + self.dice.any_scale(world.lease() / 4), Cue::Open(disk, host));
+        }
+    }
+
+    fn tend(&mut self, world: &mut World, at: usize) {
+        let plan = &mut self.disks[at];
+        if plan.id.is_some_and(|id| world.head().disk(id).is_none()) {
+            // The disk was removed, and its guest goes on to a new one.
+            (plan.id, plan.name) = (None, format!("{}x", plan.name));
+        }
+        plan.id = world.head().disk_named(&plan.name).map(|disk| disk.id);
+        let Some(id) = plan.id else {
+            let through = self.dice.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
+            if let Some((host, _)) = through.filter(|_| world.head().placement().zones() >= 3) {
+                world.command(host, Command::CreateDisk { name: plan.name.clone(), size: plan.size });
+            }
+            return;
+        };
+        let current = self.client(world, at);
+        let clients = || world.guests.clients.iter().filter(|(_, client)| client.disk == id);
+        let opening = clients().any(|(_, client)| client.generation.is_none());
+        if self.pace != Pace::Busy {
+            let unwanted = |&(&id, client): &(&ClientId, &Client)| {
+                self.pace == Pace::Closed
+                    || Some(id) != current && (client.generation.is_some() || current.is_some())
+            };
+            Vec::from_iter(clients().filter(unwanted).map(|(&id, _)| id))
+                .into_iter()
+                .for_each(|id| world.close(id));
+        }
+        if current.is_none()
+            && !opening
+            && let Some(host) = self.dice.any(world.running())
+        {
+            self.open(world, at, host);
+        }
+    }
+
+    /// A disk has one client at a time on each host, so that its operations there have one order.
+    fn open(&mut self, world: &mut World, disk: usize, host: HostId) {
+        let Plan { id: Some(id), ref name, .. } = self.disks[disk] else { return };
+        let taken = world.guests.clients.values().any(|client| client.disk == id && client.host == host);
+        if world.takes_guests(host) && !taken && self.pace != Pace::Closed {
+            world.open(host, id, name);
+        }
+    }
+}
+
+impl Plan {
+    fn draw(dice: &mut Dice, world: &World, number: usize) -> Self {
+        let sectors = &world.guests.sectors;
+        let objects: u64 = dice.pick(&[1, 1, 1, 2, 2, 3, 4, 4, 8, 64]);
+        let blocks = objects * u64::from(OBJECT_BLOCKS);
+        let mut patches = Vec::new();
+        for _ in 0..dice.pick(&[1, 1, 2, 4]) {
+            let count = if dice.one_in(60) { 300 } else { dice.pick(&[1, 1, 1, 2, 2, 5, 12, 40]) };
+            let border = dice.within(0..=objects) * u64::from(OBJECT_BLOCKS);
+            let start =
+                if dice.one_in(3) { border.saturating_sub(count / 2) } else { dice.within(0..=blocks) };
+            let start = start.min(blocks - count);
+            patches.push(sectors.of_blocks(start..start + count));
+        }
+        if objects > 16 {
+            // Objects that are 16 apart share a slot, whose merges then take several pages.
+            let first = |object: u64| object * u64::from(OBJECT_BLOCKS);
+            let objects = objects * dice.pick(&[1, 4]);
+            patches.extend(
+                (0..objects)
+                    .filter(|object| object % 16 < 2)
+                    .map(|object| sectors.of_blocks(first(object)..first(object) + 1)),
+            );
+        }
+        let end = patches.iter().map(|patch| sectors.offset(patch.end)).max().unwrap_or_default();
+        let mut size = end.next_multiple_of(OBJECT_BYTES).max(objects * OBJECT_BYTES);
+        let last = size / BLOCK_BYTES as u64 * sectors.in_a_block();
+        if sectors.bytes(&(last..last + 1)) == 512 && dice.one_in(2) {
+            // The disk ends within a block.
+            size += 512;
+            patches.push(last - sectors.in_a_block()..last + 1);
+        }
+        Self { name: format!("d{number}"), size, id: None, patches }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a world is made of, before anything happens in it.
+
+use std::time::Duration;
+
+use paddock_membership::Settings;
+
+use crate::dice::Dice;
+use crate::guest::Sectors;
+use crate::network::Weather;
+
+pub(crate) const AMPLE_BYTES: u64 = 1 << 40;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub(crate) nodes: usize,
+    /// Nodes take these in turn. With none, each node is a zone of its own.
+    pub(crate) zones: usize,
+    pub(crate) gateways: usize,
+    pub(crate) settings: Settings,
+    pub(crate) tunings: Tunings,
+    pub(crate) weather: Weather,
+    /// The longest that a device takes, and that one thread takes to wake another.
+    pub(crate) disk_delay: Duration,
+    pub(crate) hop: Duration,
+    pub(crate) tiny_stores: bool,
+    pub(crate) capacity_bytes: u64,
+    /// Whether messages pass through their encodings.
+    pub(crate) encode: bool,
+    pub(crate) sectors: Sectors,
+    /// One acknowledgement in so many is audited at once.
+    pub(crate) audit_gap: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tunings {
+    pub(crate) group: paddock_group::Tuning,
+    pub(crate) replica: paddock_replica::Tuning,
+    pub(crate) gateway: paddock_gateway::Tuning,
+}
+
+impl Default for Setup {
+    /// Production settings on a quick, sound network, with every check at its strictest.
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            zones: 3,
+            gateways: 1,
+            settings: Settings::default(),
+            tunings: Tunings::default(),
+            weather: Weather { latency: Duration::from_micros(200), ..Weather::default() },
+            disk_delay: Duration::from_micros(200),
+            hop: Duration::from_micros(50),
+            tiny_stores: false,
+            capacity_bytes: AMPLE_BYTES,
+            encode: true,
+            sectors: Sectors::whole_blocks(),
+            audit_gap: 1,
+        }
+    }
+}
+
+impl Setup {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let lease = Duration::from_millis(dice.pick(&[500, 1000, 1000, 2000]));
+        let nodes =
+            if dice.one_in(50) { 10 + dice.below(8) } else { dice.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]) };
+        let weather = Weather {
+            latency: lease / dice.pick(&[5000, 1000, 200, 50]),
+            loss: dice.pick(&[0, 0, 0, 200, 30, 8]),
+            duplication: dice.pick(&[0, 0, 100, 10]),
+            straggling: dice.pick(&[0, 0, 100, 10]),
+            straggle: lease * dice.pick(&[1, 4]),
+        };
+        Self {
+            nodes,
+            zones: dice.pick(&[0, 3, 3, 4]),
+            gateways: dice.pick(&[0, 1, 2, 2]),
+            settings: Settings { lease, grace: lease * dice.pick(&[1, 3, 3, 12]), ..Settings::default() },
+            tunings: Tunings::draw(dice, lease),
+            weather,
+            disk_delay: lease / dice.pick(&[u32::MAX, 2000, 200, 40]),
+            hop: lease / dice.pick(&[u32::MAX, u32::MAX, 2000, 100]),
+            tiny_stores: !dice.one_in(4),
+            capacity_bytes: if dice.one_in(12) { dice.pick(&[256, 512, 1024]) << 10 } else { AMPLE_BYTES },
+            encode: dice.one_in(4),
+            sectors: Sectors::draw(dice),
+            audit_gap: dice.pick(&[0, 100, 100, 20]),
+        }
+    }
+}
+
+impl Tunings {
+    /// Timers in step with the lease, and bounds so small that a few blocks reach them.
+    fn draw(dice: &mut Dice, lease: Duration) -> Self {
+        let gateway = paddock_gateway::Tuning {
+            hedge_max: lease / 25,
+            avoid_max: lease,
+            silence: lease / dice.pick(&[4, 20]),
+            retry: lease / dice.pick(&[10, 40]),
+            resend: lease / dice.pick(&[4, 20]),
+            forget: lease * 2,
+            window_bytes: dice.pick(&[8 << 10, 64 << 10, 32 << 20]),
+            hint_min: lease / dice.pick(&[1, 4, 20]),
+            hint_max: lease * 2,
+            patience: lease / 10,
+            repropose: lease / 2,
+            ..Default::default()
+        };
+        let replica = paddock_replica::Tuning {
+            hold: lease / dice.pick(&[2, 10]),
+            hold_bytes: dice.pick(&[16 << 10, 64 << 20, 64 << 20]),
+            survey_objects: dice.pick(&[1, 3, 256]),
+            summary_parts: dice.pick(&[2, 3, 48]),
+            page_blocks: dice.pick(&[1, 4, 32]),
+            passes: dice.pick(&[1, 2, 8]),
+            steps_per_pass: dice.pick(&[1, 2, 8]),
+            late: lease / dice.pick(&[10, 50]),
+            retry: lease / dice.pick(&[5, 20]),
+            resend: lease / dice.pick(&[1, 3]),
+            busy_bytes_per_second: dice.pick(&[1 << 20, 96 << 20]),
+            notice_delay: lease / dice.pick(&[4, 100]),
+            patrol_step: lease / 2,
+            patrol_rest: lease * dice.pick(&[2, 8]),
+            scrub_rest: lease * dice.pick(&[5, 1000, 1000]),
+            reclaim_delay: lease / dice.pick(&[1, 10]),
+            ..Default::default()
+        };
+        let steward = paddock_membership::Tuning {
+            tick: lease / 4,
+            pace: lease / dice.pick(&[2, 20]),
+            settle: lease / dice.pick(&[2, 20]),
+            settle_at_most: lease * 2,
+            mark_interval: lease / dice.pick(&[1, 4]),
+            moves_into_node: dice.pick(&[1, 3, 128]),
+            moves_in_all: dice.pick(&[4, 4096]),
+            slice: dice.pick(&[3, 4096]),
+        };
+        let group = paddock_group::Tuning {
+            log_entries: dice.pick(&[4, 16, 8192]),
+            log_bytes: dice.pick(&[2 << 10, 2 << 20]),
+            batch_bytes: dice.pick(&[400, 256 << 10]),
+            history_epochs: dice.pick(&[4, 4096]),
+            epoch_gap: lease / dice.pick(&[10, 100]),
+            join_gap: lease / 10,
+            steward,
+        };
+        Self { group, replica, gateway }
+    }
+}

@@ -1,0 +1,139 @@
+//! What happened in one run or in many. Totals of separate machines add up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub seeds: u64,
+    pub failed_seeds: Vec<u64>,
+    pub simulated_millis: u64,
+    pub work: BTreeMap<Work, u64>,
+    pub faults: BTreeMap<Fault, u64>,
+}
+
+/// What the cluster got done, and how often it was checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Work {
+    Reads,
+    Writes,
+    Zeroings,
+    BlockStatuses,
+    FailedAsFenced,
+    FailedAsFull,
+    FailedAsDamaged,
+    Opens,
+    Sweeps,
+    Epochs,
+    Returns,
+    Departures,
+    Expiries,
+    MovesOpened,
+    Handovers,
+    SlotsRebuilt,
+    SeatChanges,
+    Messages,
+    StaleRequests,
+    CopiesAudited,
+    /// Runs in which I/O was shown to finish beside a holder that hung and was never reported.
+    HungHolderTrials,
+    /// Runs that stalled as R3 says, until the operator vouched for the disks.
+    StallsForVouching,
+    /// Runs that stalled as R12 says, until the operator accepted the loss.
+    StallsForLoss,
+    /// Runs that ended early, because the seats forgot the mark that would have shown a rollback.
+    LateRollbacks,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fault {
+    MessageLost,
+    MessageDelayed,
+    MessageDuplicated,
+    MessageReordered,
+    LinkReset,
+    SlowLinks,
+    Partition,
+    OneWayPartition,
+    /// Only the heartbeats are lost.
+    FalseDeparture,
+    Pause,
+    /// One thread of a process stands still while the others run.
+    StarvedThread,
+    HungDisk,
+    ClockSkew,
+    Goodbye,
+    Kill,
+    /// Unsynced writes are kept, dropped or torn.
+    PowerLoss,
+    ZoneReboot,
+    ColdStart,
+    FailedSync,
+    BitRot,
+    /// A run whose stores are too small for its load.
+    SmallStores,
+    Wipe,
+    Rollback,
+    /// A wipe or rollback that takes a seat's log with it. It counts as one of those too.
+    OldSeatDisk,
+    /// A loss before the last one was made good, which is beyond what the design survives.
+    SecondLoss,
+    /// A node vanishes for good.
+    Destruction,
+    /// A gateway stops, and its guest goes to another.
+    GatewayCrash,
+    /// The guest goes to another gateway while the old one still runs, and still has a guest.
+    Takeover,
+    /// A write can reach only some of its holders.
+    StrandedWrite,
+    JoinStorm,
+    Removal,
+    /// A node's weight, zone or intent changes.
+    Reshaping,
+    DiskRemoval,
+}
+
+impl Totals {
+    pub(crate) fn did(&mut self, work: Work, count: usize) {
+        *self.work.entry(work).or_default() += count as u64;
+    }
+
+    pub(crate) fn has(&self, fault: Fault) -> bool {
+        self.faults.contains_key(&fault)
+    }
+
+    pub(crate) fn suffered(&mut self, fault: Fault) {
+        *self.faults.entry(fault).or_default() += 1;
+    }
+}
+
+impl AddAssign for Totals {
+    fn add_assign(&mut self, other: Self) {
+        self.seeds += other.seeds;
+        self.simulated_millis += other.simulated_millis;
+        self.failed_seeds.extend(other.failed_seeds);
+        self.failed_seeds.sort_unstable();
+        for (work, count) in other.work {
+            *self.work.entry(work).or_default() += count;
+        }
+        for (fault, count) in other.faults {
+            *self.faults.entry(fault).or_default() += count;
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let in_words =
+            |name: &dyn fmt::Debug| heck::AsSnakeCase(format!("{name:?}")).to_string().replace('_', " ");
+        writeln!(f, "Work")?;
+        self.work.iter().try_for_each(|(work, count)| writeln!(f, "{count:>14}  {}", in_words(work)))?;
+        writeln!(f, "Faults")?;
+        self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>14}  {}", in_words(fault)))?;
+        let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
+        write!(f, "{} seeds, {hours:.1} simulated hours, {failed} failed", self.seeds)
+    }
+}

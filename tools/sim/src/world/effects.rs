@@ -1,0 +1,190 @@
+//! Carries out what a thread's turn asked for, and shows it to the checks.
+
+use std::sync::Arc;
+
+use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
+use paddock_group::Exit;
+use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
+
+use super::{Ending, Happening, Harm, Sighting, World};
+use crate::check::Violation;
+use crate::guest::{Kind, Operation};
+use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
+use crate::setup::AMPLE_BYTES;
+use crate::totals::{Fault, Work};
+use crate::trace::{summary, trace};
+
+impl World {
+    pub(super) fn carry_out(&mut self, host: HostId, effect: Effect) -> Result<(), Violation> {
+        match effect {
+            Effect::Hand(input) => self.hand(host, input),
+            Effect::Send(peer, packet) => self.send(host, peer, packet),
+            Effect::Contact(address, message) => {
+                let to = self.all().find(|&to| self.host(to).name == address).expect("contacts are hosts");
+                self.post(host, to, Packet::Message(message));
+            }
+            Effect::Took { link, request, tagged, installed } if tagged >= installed => {
+                self.fences.admit(host, link, request, tagged);
+            }
+            Effect::Took { .. } => self.totals.did(Work::StaleRequests, 1),
+            Effect::Answer(link, reply) => {
+                if !self.fences.allows(host, link, &reply) {
+                    return Err(Violation::StaleService {
+                        host: self.host(host).name.clone(),
+                        epoch: reply.epoch,
+                    });
+                }
+                self.post(host, link.host, Packet::Reply(link, reply));
+            }
+            Effect::Persist(write) => {
+                let earlier = self.hosts[host.0].media.writing.replace(write);
+                assert!(earlier.is_none(), "two writes to the file are outstanding");
+                let (life, delay) = (self.host(host).life(), self.dice.up_to(self.setup.disk_delay));
+                self.agenda.after(delay, Happening::Persisted { host, life });
+            }
+            Effect::Install(view) => self.install(host, &view)?,
+            Effect::Census(census) => self.census = Some(census),
+            Effect::Opened(client, result) => self.opened(client, result),
+            Effect::Done(tag, result) => self.done(tag, &result)?,
+            Effect::Exit(exit) => self.exit(host, &exit)?,
+            Effect::SyncFailed => {
+                self.totals.suffered(Fault::FailedSync);
+                self.stop(host, Ending::Kill);
+            }
+        }
+        Ok(())
+    }
+
+    fn install(&mut self, host: HostId, view: &Arc<View>) -> Result<(), Violation> {
+        let (now, position) = (self.now(), view.position());
+        trace!(self, Data, "{} installs position {position}, epoch {}", self.host(host).name, view.epoch());
+        let name = &self.hosts[host.0].name;
+        if self.positions.insert(host, position).is_some_and(|earlier| position < earlier) {
+            return Err(Violation::WentBack { host: name.clone(), position });
+        }
+        if let Some(earlier) = self.order.install(now, name, view, &mut self.totals)? {
+            self.follow_head(&earlier, view)?;
+            self.sightings.push_back(Sighting::NewHead(earlier));
+        }
+        if self.host(host).node().is_some() {
+            self.hand(host, Input::Data(ToData::Install(Arc::clone(view))));
+        }
+        self.hand(host, Input::Gateway(ToGateway::Install(Arc::clone(view))));
+        Ok(())
+    }
+
+    fn follow_head(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
+        for entry in head.entries_after(earlier.position()) {
+            for proposal in &entry.proposals {
+                trace!(
+                    self,
+                    Events, "position {}, term {}: {:?}", entry.position, entry.term, proposal.event
+                );
+                self.check_departure(earlier, head, &proposal.event)?;
+            }
+        }
+        if earlier.seats().ne(head.seats()) {
+            self.seats_forgot_at = self.now();
+        }
+        if earlier.epoch() != head.epoch() {
+            trace!(self, Events, "{}", summary(head));
+            self.follow_losses(earlier, head)?;
+        }
+        Ok(())
+    }
+
+    /// A cut-off node has stopped serving by the time anyone reports it gone (promise 3, R2). The report may
+    /// then wait any time to be ordered, so the node may have been heard again, but its lease did run out.
+    fn check_departure(&self, earlier: &View, head: &View, event: &Event) -> Result<(), Violation> {
+        let &Event::Leave { node, return_epoch, cause: Departure::Gone, .. } = event else { return Ok(()) };
+        let host = self.host(self.host_of(node));
+        let (Some(process), Some(member)) = (&host.process, head.member(node)) else { return Ok(()) };
+        let took_effect = earlier.is_present(node)
+            && member.state == MemberState::Away
+            && member.return_epoch == return_epoch;
+        let left = process.lease - process.clock.read(self.now());
+        let never_ran_out = !left.is_zero() && process.unleased_at < self.order.began(return_epoch);
+        if took_effect
+            && host.sessions.last() == Some(&member.session)
+            && never_ran_out
+            && !self.order.clocks_skewed
+        {
+            return Err(Violation::GoneWithinLease { host: host.name.clone(), left });
+        }
+        Ok(())
+    }
+
+    fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
+        let Some(client) = self.guests.clients.get_mut(&id) else { return };
+        let process = self.hosts[client.host.0].process.as_ref().expect("it has just answered");
+        client.generation = result.is_ok().then(|| process.generations[&client.disk]);
+        let client = *client;
+        trace!(self, Events, "client {} is answered: {:?}", id.0, result.as_ref().map(|_| client.generation));
+        match result {
+            Ok(_) => self.totals.did(Work::Opens, 1),
+            Err(_) => drop(self.guests.clients.remove(&id)),
+        }
+        self.sightings.push_back(Sighting::Opened(id, result.map(drop)));
+    }
+
+    fn done(&mut self, tag: u64, result: &Result<Outcome, IoError>) -> Result<(), Violation> {
+        let (operation, values) = self.guests.finish(tag, result)?;
+        trace!(
+            self,
+            Guests,
+            "client {} ends {tag}: {:?}",
+            operation.client.0,
+            result.as_ref().map(|_| &values)
+        );
+        let work = match (result, operation.kind) {
+            (Ok(_), Kind::Read) => Work::Reads,
+            (Ok(_), Kind::Status) => Work::BlockStatuses,
+            (Ok(_), Kind::Write) => Work::Writes,
+            (Ok(_), Kind::Zero) => Work::Zeroings,
+            (&Err(error), _) => {
+                self.excuse(&operation, error).ok_or(Violation::NeedlessError { tag, error })?
+            }
+        };
+        self.totals.did(work, 1);
+        if matches!(work, Work::Writes | Work::Zeroings) && self.dice.one_in(self.setup.audit_gap) {
+            self.audit(operation.disk, operation.sectors.clone())?;
+        }
+        let result = result.as_ref().map(|_| values).map_err(|&error| error);
+        self.sightings.push_back(Sighting::Done { tag, operation, result });
+        Ok(())
+    }
+
+    /// No fault of a node or of the network may reach a guest as an error.
+    fn excuse(&self, operation: &Operation, error: IoError) -> Option<Work> {
+        let generation = self.head().disk(operation.disk).map(|disk| disk.generation);
+        match error {
+            IoError::Fenced if generation != Some(operation.generation()) => Some(Work::FailedAsFenced),
+            IoError::NoSpace
+                if self.setup.capacity_bytes < AMPLE_BYTES || self.totals.has(Fault::SmallStores) =>
+            {
+                Some(Work::FailedAsFull)
+            }
+            IoError::Damaged if self.losses.iter().any(|loss| loss.harm == Harm::Rot) => {
+                Some(Work::FailedAsDamaged)
+            }
+            _ => None,
+        }
+    }
+
+    fn exit(&mut self, host: HostId, exit: &Exit) -> Result<(), Violation> {
+        let member = self.host(host).node().and_then(|node| self.head().member(node));
+        match exit {
+            Exit::Goodbye => {}
+            Exit::Refused(Refusal::Removed { .. })
+                if member.is_some_and(|member| member.intent == Intent::Remove) =>
+            {
+                self.retired.push(host);
+            }
+            _ => {
+                return Err(Violation::Exited { host: self.host(host).name.clone(), cause: exit.to_string() });
+            }
+        }
+        self.stop(host, Ending::Kill);
+        Ok(())
+    }
+}

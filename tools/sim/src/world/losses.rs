@@ -1,0 +1,265 @@
+//! Faults that destroy what a node had stored, and the bookkeeping that keeps them within the design's limits.
+//!
+//! The design survives one such loss at a time. A loss lasts until the node is whole again, or holds nothing.
+
+use std::collections::BTreeSet;
+
+use paddock_membership::{State, View};
+use paddock_store::Losses;
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, Mark, NodeId, ObjectId, ObjectIndex, SlotId, Time};
+
+use super::{Ending, World};
+use crate::check::Violation;
+use crate::host::{HostId, Media};
+use crate::totals::Fault;
+use crate::trace::trace;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Loss {
+    host: HostId,
+    pub(super) harm: Harm,
+    /// The process that had the disk before it came to harm.
+    life: usize,
+    /// Whether the group layer's file is affected.
+    takes_log: bool,
+    /// Whether a later process has returned, and whether how it was received has been checked.
+    returned: bool,
+    judged: bool,
+    made_good: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Harm {
+    /// The store is behind a mark in the log, or is another store.
+    Erasure,
+    /// The store is behind a mark that a majority of seats had heard by then, but not logged.
+    ErasureAfter(Time),
+    Rot,
+    /// Only the group layer's file is old or damaged.
+    OldLog,
+    Destruction,
+}
+
+impl World {
+    pub(crate) fn is_hurt(&self, host: HostId) -> bool {
+        self.open_losses().any(|loss| loss.host == host)
+    }
+
+    pub(crate) fn has_losses(&self) -> bool {
+        self.open_losses().next().is_some()
+    }
+
+    pub(crate) fn has_lost_a_log(&self) -> bool {
+        self.open_losses().any(|loss| loss.takes_log)
+    }
+
+    /// Replaces a node's store with an empty or older one, and its file too if `whole`.
+    /// Does nothing, and says so, if no mark that others know would show the difference: that is a stated limit.
+    pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
+        let found =
+            self.inspect_device(host, &older.device).map(|copy| copy.store.mark()).unwrap_or_default();
+        let Some(harm) = self.erasure(host, found) else { return false };
+        trace!(
+            self,
+            Events,
+            "{} goes back to {found:?}, {harm:?}, with its file: {whole}",
+            self.host(host).name
+        );
+        self.stop(host, Ending::PowerLoss);
+        let media = &mut self.hosts[host.0].media;
+        media.device = older.device;
+        if whole {
+            media.file = older.file;
+        }
+        // What the store is judged by is the latest of its replacements.
+        self.losses.iter_mut().filter(|loss| loss.host == host).for_each(|loss| loss.judged = true);
+        self.record(host, harm, whole);
+        true
+    }
+
+    /// Garbles a byte, a sector or a page of the node's store. Does nothing if that would pass for a crash: the same limit again.
+    pub(crate) fn rot(&mut self, host: HostId) -> bool {
+        let mut device = self.host(host).media.device.clone();
+        let Some(page) = self.dice.any(device.pages()) else { return false };
+        let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
+        let offset = page + (self.dice.below(BLOCK_BYTES / length) * length) as u64;
+        device.damage(offset, &Vec::from_iter((0..length).map(|_| self.dice.bits().to_le_bytes()[0] | 1)));
+        let (Ok(before), Ok(after)) = (self.inspect(host), self.inspect_device(host, &device)) else {
+            return false;
+        };
+        let unnoticed = after.store.lost() == Losses::None && !after.store.mark().covers(before.store.mark());
+        if unnoticed && self.erasure(host, after.store.mark()) != Some(Harm::Erasure) {
+            return false;
+        }
+        trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
+        self.hosts[host.0].media.device = device;
+        self.record(host, Harm::Rot, false);
+        true
+    }
+
+    /// Stops the node, and flips a bit of its file.
+    pub(crate) fn rot_file(&mut self, host: HostId) {
+        self.stop(host, Ending::PowerLoss);
+        let file = &mut self.hosts[host.0].media.file;
+        // The first byte names the format, and a node rightly refuses a file of a format unknown to it.
+        let at = 1 + self.dice.below(file.len().max(1));
+        file.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << self.dice.below(8));
+        trace!(self, Events, "the file of {} rots at byte {at}", self.host(host).name);
+        self.record(host, Harm::OldLog, true);
+    }
+
+    pub(crate) fn destroy(&mut self, host: HostId) {
+        trace!(self, Events, "{} is destroyed", self.host(host).name);
+        self.retired.push(host);
+        self.stop(host, Ending::PowerLoss);
+        self.record(host, Harm::Destruction, true);
+    }
+
+    /// Looks for rot that has been repaired since. This reads whole stores, so it is done only on demand.
+    pub(crate) fn review_rot(&mut self) {
+        for at in 0..self.losses.len() {
+            let Loss { host, harm, made_good, .. } = self.losses[at];
+            if harm == Harm::Rot && !made_good && self.is_sound(host) {
+                self.losses[at].made_good = true;
+            }
+        }
+    }
+
+    /// Checks how each return was judged (R10), and notes which losses the new epoch has made good.
+    pub(super) fn follow_losses(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
+        for (node, was) in earlier.members() {
+            if head.member(node).is_some_and(|member| member.return_epoch != was.return_epoch) {
+                self.judge_return(node, earlier, head)?;
+            }
+        }
+        for loss in self.losses.iter_mut().filter(|loss| !loss.made_good) {
+            let node = self.hosts[loss.host.0].node().expect("only nodes lose data");
+            let is_gone = head.slots_of(node).next().is_none() && !head.is_seat(node);
+            loss.made_good = match loss.harm {
+                Harm::Rot => false,
+                Harm::Destruction => is_gone && head.member(node).is_some_and(|member| !member.is_target()),
+                _ => {
+                    loss.returned && head.distrusted_slots(node).next().is_none()
+                        || is_gone && self.retired.contains(&loss.host)
+                }
+            };
+        }
+        self.forgive_accepted_losses(earlier, head);
+        Ok(())
+    }
+
+    fn judge_return(&mut self, node: NodeId, earlier: &State, head: &State) -> Result<(), Violation> {
+        let id = self.host_of(node);
+        let (host, session) = (&self.hosts[id.0], head.member(node).map(|member| member.session));
+        let life =
+            1 + host.sessions.iter().position(|&each| Some(each) == session).expect("sessions are recorded");
+        let mut kept = earlier
+            .slots_of(node)
+            .filter(|&slot| head.slot(slot).is_some_and(|slot| slot.is_old_holder(node)));
+        let trusted = kept.any(|slot| head.trusts(node, slot));
+        let doubted = head
+            .distrusted_slots(node)
+            .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
+        let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
+        if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
+            return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
+        }
+        for loss in
+            self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.returned)
+        {
+            loss.returned = true;
+            let trusted = trusted && !std::mem::replace(&mut loss.judged, true);
+            let forgot = |since| self.seats_forgot_at >= since;
+            match loss.harm {
+                Harm::ErasureAfter(heard) if trusted && forgot(heard) => return Err(Violation::LateRollback),
+                Harm::Erasure | Harm::ErasureAfter(_) if trusted => {
+                    return Err(Violation::OldDiskTrusted { host: host.name.clone() });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn forgive_accepted_losses(&mut self, earlier: &State, head: &State) {
+        let accepted = |state: &State, slot| state.slot(slot).is_some_and(|slot| slot.loss_accepted);
+        let slots: BTreeSet<SlotId> = head
+            .slots()
+            .map(|(slot, _)| slot)
+            .filter(|&slot| accepted(head, slot) && !accepted(earlier, slot))
+            .collect();
+        if slots.is_empty() {
+            return;
+        }
+        for (&(disk, sector), history) in &mut self.guests.histories {
+            let index = ObjectIndex::containing(self.guests.sectors.offset(sector));
+            if head.disk(disk).is_some_and(|disk| slots.contains(&disk.slot_of(index))) {
+                history.forgive();
+            }
+        }
+    }
+
+    fn open_losses(&self) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(|loss| !loss.made_good)
+    }
+
+    fn record(&mut self, host: HostId, harm: Harm, takes_log: bool) {
+        if self.open_losses().any(|loss| loss.host != host) {
+            self.totals.suffered(Fault::SecondLoss);
+        }
+        if takes_log && self.host(host).node().is_some_and(|node| self.head().is_seat(node)) {
+            self.totals.suffered(Fault::OldSeatDisk);
+        }
+        let life = self.host(host).life();
+        self.losses.push(Loss {
+            host,
+            harm,
+            life,
+            takes_log,
+            returned: false,
+            judged: false,
+            made_good: false,
+        });
+    }
+
+    /// How it will show that the node's store has gone back to `found`, if it will.
+    fn erasure(&self, host: HostId, found: Mark) -> Option<Harm> {
+        let logged = self.head().member(self.host(host).node()?)?.mark;
+        let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
+        match heard {
+            _ if !found.covers(logged) => Some(Harm::Erasure),
+            Some((at, mark)) if mark.store == logged.store && !found.covers(mark) => {
+                Some(Harm::ErasureAfter(at))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the node is trusted, and everything in its store reads back.
+    fn is_sound(&self, host: HostId) -> bool {
+        let (Some(node), Ok(mut copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
+        let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica.as_ref())
+        else {
+            return false;
+        };
+        let in_a_block = self.guests.sectors.in_a_block();
+        let blocks: BTreeSet<_> =
+            self.guests.histories.keys().map(|&(disk, sector)| (disk, sector / in_a_block)).collect();
+        let mut reads_back = |&(disk, block): &(_, u64)| {
+            let Some(disk) = self.head().disk(disk) else { return true };
+            let index = ObjectIndex::containing(block * BLOCK_BYTES as u64);
+            let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
+            let within =
+                u16::try_from(block - index.offset() / BLOCK_BYTES as u64).expect("an object has few blocks");
+            let found = copy.read(object, BlockRange::new(within, within + 1));
+            found.is_some_and(|found| found.spans[0].version.content != Content::Damaged)
+        };
+        let is_current =
+            self.head().member(node).is_some_and(|member| replica.report().mark.boot == member.return_epoch);
+        is_current
+            && self.head().distrusted_slots(node).next().is_none()
+            && blocks.iter().all(&mut reads_back)
+            && copy.store.lost() == Losses::None
+            && copy.store.mark().covers(replica.report().mark)
+    }
+}

@@ -1,0 +1,286 @@
+//! The simulated world: hosts, the network between them, their guests, and the checks that watch it all.
+//!
+//! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
+//! whoever drives it: a seeded [`crate::run`], or a [`crate::story`].
+
+mod effects;
+mod losses;
+mod post;
+mod power;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_gateway::{ClientId, IoError, OpenError};
+use paddock_group::{Census, Role};
+use paddock_membership::{Command, Event, State, View};
+use paddock_types::{DiskId, NodeId, Peer, Position, Time};
+
+pub(crate) use self::losses::Harm;
+use self::losses::Loss;
+pub use self::power::Ending;
+use crate::agenda::Agenda;
+use crate::check::{Fences, Order, Violation};
+use crate::dice::Dice;
+use crate::guest::{Client, Guests, Kind, Operation, Value};
+use crate::host::{Effect, Host, HostId, Input, Media, Packet, Thread, ToControl, ToGateway};
+use crate::network::Network;
+use crate::setup::Setup;
+use crate::totals::Totals;
+use crate::trace::{Trace, trace};
+
+pub(crate) struct World {
+    pub(crate) setup: Setup,
+    pub(crate) dice: Dice,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) network: Network,
+    pub(crate) guests: Guests,
+    pub(crate) order: Order,
+    pub(crate) totals: Totals,
+    pub(crate) trace: Option<Trace>,
+    /// For the driver to take.
+    pub(crate) sightings: VecDeque<Sighting>,
+    pub(crate) census: Option<Arc<Census>>,
+    /// Hosts that will never run again.
+    pub(crate) retired: Vec<HostId>,
+    agenda: Agenda<Happening>,
+    by_peer: BTreeMap<Peer, HostId>,
+    fences: Fences,
+    losses: Vec<Loss>,
+    /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
+    seats_forgot_at: Time,
+    /// What each running process has installed.
+    positions: BTreeMap<HostId, Position>,
+    /// When the last message on each link is due, to tell when another passes it.
+    last_due: BTreeMap<(HostId, HostId), Time>,
+    effects: Vec<Effect>,
+}
+
+#[derive(Debug)]
+enum Happening {
+    Arrival { from: HostId, to: HostId, packet: Packet },
+    Turn(HostId, Thread),
+    Persisted { host: HostId, life: usize },
+}
+
+/// Something that the driver may want to react to.
+#[derive(Debug)]
+pub(crate) enum Sighting {
+    Opened(ClientId, Result<(), OpenError>),
+    Done {
+        tag: u64,
+        operation: Operation,
+        result: Result<Vec<Value>, IoError>,
+    },
+    /// The client's gateway has stopped.
+    Dropped(Client),
+    /// A process has ended, by a fault or by itself.
+    Stopped(HostId),
+    /// The state before the one that has just become the head.
+    NewHead(Arc<View>),
+}
+
+impl World {
+    /// Founds a cluster, and starts every process.
+    pub(crate) fn new(setup: Setup, dice: Dice, trace: Option<Trace>) -> Result<Self, Violation> {
+        let mut world = Self {
+            dice,
+            hosts: Vec::new(),
+            network: Network { weather: setup.weather, obstacles: Vec::new() },
+            guests: Guests::new(setup.sectors.clone()),
+            order: Order::new(State::genesis(setup.settings.clone())),
+            totals: Totals::default(),
+            trace,
+            sightings: VecDeque::new(),
+            census: None,
+            retired: Vec::new(),
+            agenda: Agenda::new(),
+            by_peer: BTreeMap::new(),
+            fences: Fences::default(),
+            losses: Vec::new(),
+            seats_forgot_at: Time::ZERO,
+            positions: BTreeMap::new(),
+            last_due: BTreeMap::new(),
+            effects: Vec::new(),
+            setup,
+        };
+        trace!(world, Events, "{:?}", world.setup);
+        for _ in 0..world.setup.nodes {
+            world.add_node(None);
+        }
+        for number in 1..=world.setup.gateways {
+            world.add_host(format!("g{number}"), Role::Gateway);
+        }
+        world.hosts[0].media.file = paddock_group::genesis(world.setup.settings.clone(), NodeId::of("n1"));
+        world.all().try_for_each(|host| world.start(host))?;
+        Ok(world)
+    }
+
+    /// A new machine, not yet started. Without a zone given, it gets the next in turn.
+    pub(crate) fn add_node(&mut self, zone: Option<String>) -> HostId {
+        let count = self.nodes().count();
+        let name = format!("n{}", count + 1);
+        let zone = zone.or(count.checked_rem(self.setup.zones).map(|zone| format!("z{}", zone + 1)));
+        self.add_host(name.clone(), Role::Node { zone: zone.unwrap_or_default(), weight: 100, address: name })
+    }
+
+    fn add_host(&mut self, name: String, role: Role) -> HostId {
+        let (id, host) = (HostId(self.hosts.len()), Host::new(name, role, Media::blank(&mut self.dice)));
+        self.by_peer.insert(host.peer, id);
+        self.hosts.push(host);
+        id
+    }
+
+    pub(crate) fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub(crate) fn lease(&self) -> Duration {
+        self.setup.settings.lease
+    }
+
+    pub(crate) fn head(&self) -> &Arc<View> {
+        self.order.head()
+    }
+
+    pub(crate) fn host(&self, host: HostId) -> &Host {
+        &self.hosts[host.0]
+    }
+
+    pub(crate) fn host_of(&self, node: NodeId) -> HostId {
+        self.by_peer[&Peer::Node(node)]
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.hosts.len()).map(HostId)
+    }
+
+    pub(crate) fn running(&self) -> impl Iterator<Item = HostId> {
+        self.all().filter(|&host| self.host(host).is_running())
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = (HostId, NodeId)> {
+        self.all().filter_map(|host| Some((host, self.host(host).node()?)))
+    }
+
+    /// Lets the next thing happen. Says whether anything was due by `limit`.
+    pub(crate) fn step(&mut self, limit: Time) -> Result<bool, Violation> {
+        match self.agenda.next(limit) {
+            None => return Ok(false),
+            Some(Happening::Arrival { from, to, packet }) => self.arrive(from, to, packet)?,
+            Some(Happening::Turn(host, thread)) => self.turn_if_due(host, thread)?,
+            Some(Happening::Persisted { host, life }) => {
+                if self.host(host).life() == life && self.host(host).is_running() {
+                    self.hosts[host.0].media.finish_writing();
+                    self.hand(host, Input::Control(ToControl::Persisted));
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// Proposes an operator's command through a node. Like a real one, it may be lost with that node.
+    pub(crate) fn command(&mut self, through: HostId, command: Command) {
+        trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
+        self.hand(through, Input::Control(ToControl::Propose(Event::Command(command))));
+    }
+
+    /// Whether the host has a gateway that a guest can reach.
+    pub(crate) fn takes_guests(&self, host: HostId) -> bool {
+        self.host(host).process.as_ref().is_some_and(|process| process.gateway.is_some())
+    }
+
+    pub(crate) fn open(&mut self, host: HostId, disk: DiskId, name: &str) -> ClientId {
+        let client = self.guests.open(host, disk);
+        trace!(self, Events, "client {} opens {name} on {}", client.0, self.host(host).name);
+        self.hand(host, Input::Gateway(ToGateway::Open(client, name.into())));
+        client
+    }
+
+    pub(crate) fn submit(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> u64 {
+        let (tag, io) = self.guests.begin(client, kind, sectors.clone());
+        trace!(self, Guests, "client {} begins {tag}: sectors {sectors:?}, {io:?}", client.0);
+        self.hand(self.guests.clients[&client].host, Input::Gateway(ToGateway::Submit(client, tag, io)));
+        tag
+    }
+
+    pub(crate) fn close(&mut self, client: ClientId) {
+        if let Some(Client { host, .. }) = self.guests.clients.remove(&client) {
+            trace!(self, Events, "client {} closes", client.0);
+            self.hand(host, Input::Gateway(ToGateway::Close(client)));
+        }
+    }
+
+    /// Puts an input in its thread's inbox, and wakes the thread soon. A stopped host drops it.
+    pub(crate) fn hand(&mut self, host: HostId, input: Input) {
+        let Some(process) = &mut self.hosts[host.0].process else { return };
+        let thread = input.thread();
+        process.schedule(thread).inbox.push_back(input);
+        let soon = self.now() + self.dice.up_to(self.setup.hop);
+        self.wake(host, thread, soon);
+    }
+
+    /// Keeps threads from running until then. Their inboxes fill, and their clocks go on.
+    pub(crate) fn hold(&mut self, host: HostId, threads: &[Thread], until: Time) {
+        for &thread in threads {
+            let Some(process) = &mut self.hosts[host.0].process else { return };
+            let schedule = process.schedule(thread);
+            (schedule.held_until, schedule.wakes_at) = (until, Time::NEVER);
+            self.wake(host, thread, until);
+        }
+    }
+
+    pub(crate) fn hang_disk(&mut self, host: HostId, until: Time) {
+        if let Some(process) = &mut self.hosts[host.0].process {
+            process.disk_hung_until = until;
+            self.wake(host, Thread::Data, self.now());
+        }
+    }
+
+    pub(crate) fn set_pace(&mut self, host: HostId, pace: u64) {
+        let now = self.now();
+        if let Some(process) = &mut self.hosts[host.0].process {
+            process.clock.set_pace(now, pace);
+            self.order.clocks_skewed |= pace != crate::clock::TRUE_PACE;
+            Thread::ALL.iter().for_each(|&thread| self.wake(host, thread, now));
+        }
+    }
+
+    /// Makes sure that a thread has a turn by `at`, or as soon after as it is not held.
+    fn wake(&mut self, host: HostId, thread: Thread, at: Time) {
+        let Some(process) = &mut self.hosts[host.0].process else { return };
+        let schedule = process.schedule(thread);
+        let at = at.max(schedule.held_until).max(self.agenda.now());
+        if at < schedule.wakes_at {
+            schedule.wakes_at = at;
+            self.agenda.at(at, Happening::Turn(host, thread));
+        }
+    }
+
+    fn turn_if_due(&mut self, host: HostId, thread: Thread) -> Result<(), Violation> {
+        let now = self.now();
+        let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
+        // A turn that an earlier one has replaced is still on the agenda.
+        if process.schedule(thread).wakes_at != now {
+            return Ok(());
+        }
+        process.schedule(thread).wakes_at = Time::NEVER;
+        self.turn(host, thread)
+    }
+
+    fn turn(&mut self, id: HostId, thread: Thread) -> Result<(), Violation> {
+        let (now, mut effects) = (self.now(), std::mem::take(&mut self.effects));
+        let Host { process: Some(process), media, .. } = &mut self.hosts[id.0] else { return Ok(()) };
+        let next = process.turn(thread, now, &mut media.device, &mut effects);
+        self.wake(id, thread, next);
+        for effect in effects.drain(..) {
+            if self.host(id).is_running() {
+                self.carry_out(id, effect)?;
+            }
+        }
+        self.effects = effects;
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! Carries packets between hosts, as links would: or loses them, or finds nobody there.
+
+use paddock_replica::Caller;
+use paddock_types::Peer;
+
+use super::{Happening, World};
+use crate::check::Violation;
+use crate::host::{HostId, Input, Packet, ToControl, ToData, ToGateway, ToPulse};
+use crate::network::{Fate, Lane};
+use crate::totals::{Fault, Work};
+use crate::trace::trace;
+
+impl World {
+    /// Sends to a peer if there is an open link to it, or an address to dial.
+    pub(super) fn send(&mut self, from: HostId, peer: Peer, packet: Packet) {
+        let Some(process) = &mut self.hosts[from.0].process else { return };
+        let lane = packet.lane();
+        let address = match lane {
+            Lane::Control => process.control.address_of(peer),
+            Lane::Pulse => process.pulse.address_of(peer),
+            Lane::Guest | Lane::Merge => return self.post(from, self.by_peer[&peer], packet),
+        };
+        if address.is_some() || process.linked.contains(&(peer, lane)) {
+            self.post(from, self.by_peer[&peer], packet);
+        }
+    }
+
+    pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
+        let packet = if self.setup.encode { packet.through_encoding() } else { packet };
+        let fate = self.network.fate(from, to, packet.lane(), &mut self.dice);
+        self.totals.did(Work::Messages, 1);
+        let delay = match (fate, &packet) {
+            (Fate::Blocked, _) => return self.trace_packet(from, "-x", to, &packet),
+            // The end of a connection is not lost, and never comes late enough to be taken for another's.
+            (_, Packet::Closed(_)) => self.network.weather.latency,
+            (Fate::Lost, _) => {
+                self.totals.suffered(Fault::MessageLost);
+                return self.trace_packet(from, "-x", to, &packet);
+            }
+            (Fate::Arrives(delay), _) => delay,
+            (Fate::Straggles(delay), _) => {
+                self.totals.suffered(Fault::MessageDelayed);
+                delay
+            }
+            (Fate::ArrivesTwice(delay, again), _) => {
+                self.totals.suffered(Fault::MessageDuplicated);
+                self.agenda.after(again, Happening::Arrival { from, to, packet: packet.clone() });
+                delay
+            }
+        };
+        let due = self.now() + delay;
+        if self.last_due.insert((from, to), due).is_some_and(|last| due < last) {
+            self.totals.suffered(Fault::MessageReordered);
+        }
+        self.agenda.at(due, Happening::Arrival { from, to, packet });
+    }
+
+    pub(super) fn arrive(&mut self, from: HostId, to: HostId, packet: Packet) -> Result<(), Violation> {
+        let (peer, lane, life) = (self.host(from).peer, packet.lane(), self.host(to).life());
+        if !self.host(to).is_running() {
+            if self.host(to).powered && !matches!(packet, Packet::Closed(_) | Packet::Reply(..)) {
+                self.post(to, from, Packet::Closed(lane));
+            }
+            return Ok(());
+        }
+        self.trace_packet(from, "->", to, &packet);
+        let input = match (packet, peer) {
+            (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
+            (Packet::Beat(beat), _) => Input::Pulse(ToPulse::Beat(peer, beat)),
+            (Packet::Request(link, request), _) => {
+                Input::Data(ToData::Request(Caller { link: link.number(), peer }, request))
+            }
+            (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
+                Lane::Merge => Input::Data(ToData::Reply(node, reply)),
+                _ => Input::Gateway(ToGateway::Reply(node, reply)),
+            },
+            (Packet::Reply(..), _) => return Ok(()),
+            (Packet::Closed(_), _) => {
+                self.disconnect(to, peer, lane);
+                return Ok(());
+            }
+        };
+        self.receive(to, peer, lane, input)
+    }
+
+    /// A thread that sleeps on its sockets runs as soon as something arrives.
+    fn receive(&mut self, host: HostId, from: Peer, lane: Lane, input: Input) -> Result<(), Violation> {
+        let (now, thread) = (self.now(), input.thread());
+        let busy = self.dice.one_in(8);
+        let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
+        if matches!(lane, Lane::Control | Lane::Pulse) {
+            process.linked.insert((from, lane));
+        }
+        if busy || process.schedule(thread).held_until > now {
+            self.hand(host, input);
+            return Ok(());
+        }
+        process.schedule(thread).inbox.push_back(input);
+        self.turn(host, thread)
+    }
+
+    /// Tells a process that its link to a peer has ended.
+    pub(crate) fn disconnect(&mut self, host: HostId, peer: Peer, lane: Lane) {
+        let Some(process) = &mut self.hosts[host.0].process else { return };
+        process.linked.remove(&(peer, lane));
+        let input = match (lane, peer) {
+            (Lane::Control, _) => Input::Control(ToControl::Disconnected(peer)),
+            (Lane::Pulse, _) => Input::Pulse(ToPulse::Closed(peer)),
+            (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node)),
+            (Lane::Merge, Peer::Node(node)) => Input::Data(ToData::Disconnected(node)),
+            (Lane::Guest | Lane::Merge, Peer::Gateway(_)) => return,
+        };
+        self.hand(host, input);
+    }
+
+    fn trace_packet(&mut self, from: HostId, arrow: &str, to: HostId, packet: &Packet) {
+        let names = |world: &Self| format!("{} {arrow} {}", world.host(from).name, world.host(to).name);
+        match packet {
+            Packet::Request(link, request) => {
+                trace!(self, Data, "{} {:?} {request:?}", names(self), link.lane)
+            }
+            Packet::Reply(link, reply) => trace!(self, Data, "{} {:?} {reply:?}", names(self), link.lane),
+            _ => trace!(self, Everything, "{} {packet:?}", names(self)),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Starts and stops processes.
+
+use paddock_group::Config;
+use paddock_membership::Session;
+use paddock_store::{OpenError, Owner, Settings, Store};
+use paddock_types::{NodeId, StoreId, Time};
+
+use super::{Sighting, World};
+use crate::check::Violation;
+use crate::clock::Clock;
+use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl};
+use crate::network::Lane;
+use crate::trace::trace;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The process is asked to stop, and does so in its own time.
+    Goodbye,
+    /// The process dies. Its connections close, and what it wrote stays, synced or not.
+    Kill,
+    /// The machine falls silent, and unsynced writes are kept, dropped or torn.
+    PowerLoss,
+}
+
+impl World {
+    pub(crate) fn start(&mut self, id: HostId) -> Result<(), Violation> {
+        if self.host(id).is_running() || self.retired.contains(&id) {
+            return Ok(());
+        }
+        trace!(self, Events, "{} starts", self.host(id).name);
+        let store = self.host(id).node().map(|node| self.open_store(id, node)).transpose()?;
+        let config = Config {
+            name: self.host(id).name.clone(),
+            role: self.host(id).role.clone(),
+            session: Session(self.dice.bits()),
+            contacts: self.nodes().map(|(host, _)| self.host(host).name.clone()).collect(),
+            tuning: self.setup.tunings.group,
+        };
+        let now = self.now();
+        let clock = Clock::new(now, Time::from_micros(self.dice.pick(&[0, 1 << 36])));
+        let host = &mut self.hosts[id.0];
+        host.sessions.push(config.session);
+        host.powered = true;
+        let (me, tunings) = ((id, host.life()), self.setup.tunings.clone());
+        host.process = Some(Box::new(Process::new(me, config, tunings, clock, now, &host.media.file, store)));
+        self.hold(id, Thread::ALL, now);
+        Ok(())
+    }
+
+    pub(crate) fn stop(&mut self, id: HostId, ending: Ending) {
+        if ending == Ending::PowerLoss {
+            self.hosts[id.0].powered = false;
+            self.hosts[id.0].media.device.lose_power();
+        }
+        if !self.host(id).is_running() {
+            return;
+        }
+        trace!(self, Events, "{} stops: {ending:?}", self.host(id).name);
+        if ending == Ending::Goodbye {
+            return self.hand(id, Input::Control(ToControl::Goodbye));
+        }
+        let host = &mut self.hosts[id.0];
+        host.process = None;
+        host.media.device.kill();
+        host.media.interrupt_writing(&mut self.dice);
+        self.positions.remove(&id);
+        if self.host(id).node().is_some_and(|node| self.head().is_seat(node)) {
+            self.seats_forgot_at = self.now();
+        }
+        if ending == Ending::Kill {
+            self.close_links(id);
+        }
+        let dropped = self.guests.lose_host(id).into_iter().map(|(_, client)| Sighting::Dropped(client));
+        self.sightings.extend(dropped.chain([Sighting::Stopped(id)]));
+    }
+
+    /// Recovers a copy of the host's store, as a loss of power would leave it.
+    pub(crate) fn inspect(&self, host: HostId) -> Result<Inspection, OpenError> {
+        self.inspect_device(host, &self.host(host).media.device)
+    }
+
+    pub(crate) fn inspect_device(
+        &self,
+        host: HostId,
+        device: &paddock_store::MemoryDevice,
+    ) -> Result<Inspection, OpenError> {
+        let node = self.host(host).node().expect("only nodes have stores");
+        Inspection::of(device, self.store_settings(node, StoreId::default()))
+    }
+
+    fn close_links(&mut self, ended: HostId) {
+        let peer = self.host(ended).peer;
+        for other in self.all() {
+            for &lane in Lane::ALL {
+                let Some(process) = &self.host(other).process else { continue };
+                if matches!(lane, Lane::Guest | Lane::Merge) || process.linked.contains(&(peer, lane)) {
+                    self.post(ended, other, Packet::Closed(lane));
+                }
+            }
+        }
+    }
+
+    fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, Violation> {
+        let fresh_id = StoreId(self.dice.bits());
+        let settings = self.store_settings(node, fresh_id);
+        let (name, device) = (self.host(host).name.clone(), &mut self.hosts[host.0].media.device);
+        device.set_delay(self.setup.disk_delay);
+        let opened = Store::open(device, settings).or_else(|error| match error {
+            // A sync that was set to fail has failed now, and the process is started once more.
+            OpenError::Device(_) => Store::open(device, settings),
+            _ => Err(error),
+        });
+        opened.map_err(|error| Violation::StoreRefused { host: name, cause: error.to_string() })
+    }
+
+    fn store_settings(&self, node: NodeId, fresh_id: StoreId) -> Settings {
+        let settings = Settings::new(Owner { cluster: 1, node }, fresh_id, self.setup.capacity_bytes);
+        if self.setup.tiny_stores { settings.tiny() } else { settings }
+    }
+}
