@@ -1,0 +1,104 @@
+//! R1: every process gets every entry, soon, and at a bounded cost.
+
+use paddock_group::Tuning;
+use paddock_membership::{Command, Event};
+
+use crate::cluster::{Cluster, creation};
+use crate::{millis, seconds};
+
+#[test]
+fn a_join_storm_is_a_few_epochs() {
+    let mut cluster = Cluster::of(20, 5);
+    let epoch = cluster.newest.epoch();
+    for joiner in 0..60 {
+        let host = cluster.add_node(joiner % 5);
+        cluster.start([host]);
+        cluster.run_for(millis(16));
+    }
+    cluster.settle(seconds(1));
+    assert!(cluster.newest.epoch().0 - epoch.0 <= 4);
+    assert!(
+        cluster
+            .all()
+            .all(|host| cluster.process(host).control.epochs() == cluster.process(0).control.epochs())
+    );
+}
+
+#[test]
+fn many_proposals_share_few_entries_and_one_alone_takes_milliseconds() {
+    let mut cluster = Cluster::of(9, 3);
+    let position = cluster.newest.position();
+    cluster.tell(8, |process, now| {
+        (0..5000).for_each(|disk| _ = process.control.propose(now, creation(&format!("d{disk}"))))
+    });
+    cluster.wait(millis(100), "all are ordered", |cluster| cluster.process(8).outcomes.len() == 5000);
+    assert!(cluster.process(8).outcomes.values().all(Result::is_ok));
+    assert!(cluster.newest.position().0 - position.0 < 20);
+    cluster.all().for_each(|host| cluster.order(host, Event::Barrier, millis(8)).unwrap());
+}
+
+#[test]
+fn a_node_that_is_behind_does_not_wait_for_paused_seats() {
+    let mut cluster = Cluster::of(30, 5);
+    // Until then the founder, which was everybody's first source, still pushes to them.
+    cluster.run_for(seconds(6));
+    let leader = cluster.leader();
+    cluster.pause(cluster.seats().into_iter().filter(|&seat| seat != leader).take(2));
+    cluster.order(leader, Event::Barrier, millis(10)).unwrap();
+    cluster.pause([leader]);
+    cluster.run_for(millis(2));
+    let position = cluster.newest.position();
+    let behind: Vec<_> =
+        cluster.all().filter(|&host| cluster.runs(host) && cluster.position(host) < position).collect();
+    assert!(!behind.is_empty());
+    behind
+        .iter()
+        .for_each(|&host| cluster.tell(host, |process, now| process.control.behind(now, position, None)));
+    cluster.wait(millis(10), "all have it", |cluster| {
+        behind.iter().all(|&host| cluster.position(host) >= position)
+    });
+}
+
+#[test]
+fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_returns() {
+    let tuning =
+        Tuning { log_entries: 8, log_bytes: 1000, batch_bytes: 200, history_epochs: 20, ..Tuning::default() };
+    let mut cluster = Cluster::new(1, 3, 3, tuning);
+    cluster.kill([2]);
+    for weight in 2..500 {
+        cluster.order(0, Event::Barrier, seconds(2)).unwrap();
+        if weight % 10 == 0 {
+            cluster
+                .order(0, Event::Command(Command::SetWeight { node: cluster.id(0), weight }), seconds(1))
+                .unwrap();
+        }
+        assert!(cluster.hosts[0].file.len() < 5000);
+    }
+    cluster.start([2]);
+    cluster.settle(seconds(2));
+    cluster.kill([2]);
+    cluster.start([2]);
+    cluster.settle(seconds(2));
+    let epochs = cluster.process(2).control.epochs();
+    assert!(epochs.len() == 20 && epochs.windows(2).all(|pair| pair[0].epoch.next() == pair[1].epoch));
+    assert_eq!(epochs, cluster.process(0).control.epochs());
+}
+
+#[test]
+fn six_hundred_nodes_agree_and_only_the_seats_traffic_grows() {
+    let idle_traffic = |cluster: &mut Cluster| {
+        cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
+        cluster.run_for(seconds(5));
+        let most = |seats| {
+            let hosts = cluster.all().filter(|host| cluster.seats().contains(host) == seats);
+            hosts.map(|host| cluster.hosts[host].sent_bytes).max().unwrap()
+        };
+        (most(false), most(true))
+    };
+    let (mut small, mut large) = (Cluster::of(60, 20), Cluster::of(600, 20));
+    let (small_traffic, large_traffic) = (idle_traffic(&mut small), idle_traffic(&mut large));
+    assert!(large_traffic.0 < small_traffic.0 * 3 / 2 && large_traffic.1 < small_traffic.1 * 10);
+    large.power_off(large.all());
+    large.start(large.all());
+    large.settle(seconds(3));
+}

@@ -1,0 +1,117 @@
+//! R2, and the marks that heartbeats carry (R10).
+
+use paddock_membership::{Report, StoreReport};
+use paddock_types::{GatewayId, Mark, Peer};
+
+use crate::cluster::Cluster;
+use crate::{LEASE, millis, seconds};
+
+#[test]
+fn a_cut_off_node_loses_its_lease_before_it_is_reported_gone() {
+    for victim in 0..9 {
+        let mut cluster = Cluster::of(9, 3);
+        cluster.cut_off(&[victim]);
+        cluster
+            .wait(LEASE + seconds(2), "it is gone", |cluster| !cluster.newest.is_present(cluster.id(victim)));
+        assert!(cluster.process(victim).lease < cluster.now);
+        cluster.cuts.clear();
+        cluster.settle(seconds(2));
+    }
+}
+
+#[test]
+fn a_node_that_a_majority_hears_is_never_reported_gone() {
+    let mut cluster = Cluster::of(9, 3);
+    let (leader, epoch) = (cluster.leader(), cluster.newest.epoch());
+    let victim = cluster.all().find(|host| !cluster.seats().contains(host)).unwrap();
+    let deaf = cluster.seats().into_iter().filter(|&seat| seat != leader).take(2).chain([leader]);
+    cluster.cuts.extend(deaf.map(|seat| (victim, seat)));
+    cluster.run_for(LEASE * 4);
+    assert!(cluster.newest.epoch() == epoch && cluster.process(victim).lease > cluster.now);
+}
+
+#[test]
+fn an_election_disturbs_no_lease() {
+    let mut cluster = Cluster::of(9, 3);
+    let leader = cluster.leader();
+    cluster.pause([leader]);
+    for _ in 0..100 {
+        cluster.run_for(millis(100));
+        let ample = cluster.now + LEASE / 2;
+        assert!(cluster.all().all(|host| host == leader || cluster.process(host).lease > ample));
+    }
+}
+
+#[test]
+fn seats_that_were_paused_blame_nobody_for_the_silence() {
+    let mut cluster = Cluster::of(9, 3);
+    let epoch = cluster.newest.epoch();
+    cluster.pause(cluster.all());
+    cluster.run_for(LEASE * 3);
+    cluster.resume(cluster.seats());
+    cluster.run_for(LEASE / 2);
+    cluster.resume(cluster.all());
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_node_whose_store_is_stuck_is_gone_until_it_works_again() {
+    let mut cluster = Cluster::of(3, 3);
+    let (leader, epoch) = (cluster.leader(), cluster.newest.epoch());
+    cluster.tell(leader, |process, _| process.pulse.set_store_stuck(true));
+    cluster.run_for(LEASE * 4);
+    assert!(cluster.newest.epoch() == epoch.next() && !cluster.newest.is_present(cluster.id(leader)));
+    cluster.tell(leader, |process, _| process.pulse.set_store_stuck(false));
+    cluster.settle(seconds(2));
+}
+
+#[test]
+fn gateways_come_and_go_without_an_epoch() {
+    let mut cluster = Cluster::of(3, 3);
+    let (gateway, epoch) = (cluster.add_gateway(), cluster.newest.epoch());
+    let is_gone = |cluster: &Cluster| !cluster.newest.gateway(GatewayId::of("g3")).unwrap().live;
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    assert!(cluster.stop([gateway]) < millis(50) && is_gone(&cluster));
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    cluster.power_off([gateway]);
+    assert!(cluster.wait(LEASE + seconds(2), "it is gone", is_gone) > LEASE * 7 / 8);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
+    for (commits, cause) in [(100, "n4 returned"), (99, "n4 returned with data missing")] {
+        let mut cluster = Cluster::of(9, 3);
+        let mark = Mark { boot: cluster.process(4).returned.unwrap(), commits: 100, ..Mark::default() };
+        let report =
+            Report { store: Some(StoreReport { mark, ..StoreReport::default() }), ..Report::default() };
+        cluster.tell(4, |process, _| process.pulse.set_report(report));
+        cluster.run_for(LEASE / 8 + millis(1));
+        assert_ne!(cluster.newest.member(cluster.id(4)).unwrap().mark, mark, "only the seats know it");
+        cluster.kill([4]);
+        cluster.hosts[4].mark = Mark { commits, ..mark };
+        cluster.start([4]);
+        cluster.settle(seconds(1));
+        assert_eq!(cluster.newest.epoch_record().cause, cause);
+    }
+}
+
+#[test]
+fn any_process_can_tell_who_was_heard_since_it_began_to_wait() {
+    let mut cluster = Cluster::of(9, 3);
+    let asker = cluster.add_gateway();
+    cluster.start([asker]);
+    cluster.settle(seconds(1));
+    let silent = (cluster.leader() + 1) % 9;
+    cluster.pause([silent]);
+    cluster.run_for(millis(1));
+    let began = cluster.now;
+    cluster.run_for(LEASE / 3);
+    let census = cluster.census(asker);
+    let unheard: Vec<_> =
+        census.heard.iter().filter(|heard| heard.at < began).map(|heard| heard.peer).collect();
+    assert_eq!((census.heard.len(), unheard), (10, vec![Peer::Node(cluster.id(silent))]));
+}

@@ -1,0 +1,21 @@
+//! Whole clusters of the group layer, on a simulated clock, network and disk.
+
+mod cluster;
+mod following;
+mod leases;
+mod process;
+mod random;
+mod restarts;
+mod seats;
+
+use std::time::Duration;
+
+const LEASE: Duration = Duration::from_secs(5);
+
+fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

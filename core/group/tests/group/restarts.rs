@@ -1,0 +1,144 @@
+//! R3: what heals by itself after restarts, and what must wait.
+
+use paddock_group::SeatState;
+
+use crate::cluster::Cluster;
+use crate::{LEASE, millis, seconds};
+
+const SIZES: [(usize, usize); 5] = [(1, 1), (3, 3), (6, 3), (9, 3), (30, 5)];
+
+fn assert_stalls(cluster: &mut Cluster, asked: usize) {
+    cluster.run_for(seconds(3));
+    let position = cluster.newest.position();
+    cluster.run_for(seconds(20));
+    let census = cluster.census(asked);
+    assert_eq!((census.leader, cluster.newest.position()), (None, position));
+    assert!(census.seats.iter().any(|&(_, state)| state == SeatState::Waiting));
+}
+
+#[test]
+fn a_cold_start_needs_no_operator_however_the_cluster_went_down() {
+    let ways: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.kill(cluster.all()),
+        |cluster| cluster.power_off(cluster.all()),
+        |cluster| _ = cluster.stop(cluster.all()),
+        |cluster| cluster.all().for_each(|host| _ = cluster.stop([host])),
+    ];
+    for (nodes, zones) in SIZES {
+        let mut cluster = Cluster::of(nodes, zones);
+        for go_down in ways {
+            go_down(&mut cluster);
+            cluster.run_for(seconds(10));
+            cluster.start(cluster.all());
+            cluster.settle(seconds(3));
+        }
+    }
+}
+
+#[test]
+fn a_zone_may_be_killed_paused_or_wiped() {
+    for nodes in [3, 6, 9] {
+        let mut cluster = Cluster::of(nodes, 3);
+        for zone in (0..3).map(|zone| zone * nodes / 3..(zone + 1) * nodes / 3) {
+            cluster.pause(zone.clone());
+            cluster.run_for(LEASE * 2);
+            cluster.settle(seconds(1));
+            cluster.resume(zone.clone());
+            cluster.settle(seconds(2));
+
+            cluster.kill(zone.clone());
+            zone.clone().for_each(|host| cluster.hosts[host].file.clear());
+            cluster.start(zone);
+            cluster.settle(seconds(2));
+        }
+    }
+}
+
+#[test]
+fn a_cold_start_survives_a_wiped_founder_or_zone() {
+    for (nodes, wiped) in [(3, 1), (6, 2), (9, 1), (9, 3)] {
+        let mut cluster = Cluster::of(nodes, 3);
+        cluster.create_disk(0, "kept");
+        cluster.kill(cluster.all());
+        (0..wiped).for_each(|host| cluster.hosts[host].file.clear());
+        cluster.start(cluster.all());
+        cluster.settle(seconds(3));
+        assert!(cluster.newest.disk_named("kept").is_some());
+    }
+}
+
+#[test]
+fn a_rotten_or_torn_file_counts_as_an_old_disk() {
+    let mut cluster = Cluster::of(3, 3);
+    for percent in (0..100).step_by(3) {
+        cluster.create_disk(0, &format!("disk-{percent}"));
+        cluster.kill(cluster.all());
+        let file = &mut cluster.hosts[percent % 2].file;
+        let at = file.len() * percent / 100;
+        file[at] ^= 0x10;
+        cluster.start(cluster.all());
+        cluster.settle(seconds(3));
+    }
+    assert_eq!(cluster.newest.disks().count(), 34);
+}
+
+#[test]
+fn a_seat_that_saw_two_zones_stop_vouches_for_the_one_that_returns() {
+    for (nodes, first) in [(3, 0), (3, 1), (6, 0), (9, 0), (9, 1)] {
+        for between in [millis(0), LEASE * 2] {
+            let mut cluster = Cluster::of(nodes, 3);
+            let zone = |zone: usize| zone * nodes / 3..(zone + 1) * nodes / 3;
+            cluster.kill(zone(0));
+            cluster.run_for(between);
+            cluster.kill(zone(1));
+            cluster.run_for(LEASE * 3);
+            cluster.start(zone(first));
+            cluster.wait(seconds(3), "it is back", |cluster| {
+                zone(first).all(|host| cluster.process(host).returned.is_some())
+            });
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_never_helps_a_stale_seat_to_undo_what_was_committed() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(2));
+    let old_disk = cluster.hosts[1].file.clone();
+    cluster.cut_off(&[2]);
+    cluster.create_disk(0, "committed");
+    cluster.kill([0, 1]);
+    cluster.hosts[1].file = old_disk;
+    cluster.run_for(LEASE);
+    cluster.cuts.clear();
+    cluster.start([1]);
+    assert_stalls(&mut cluster, 2);
+
+    cluster.start([0]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+#[test]
+fn nobody_vouches_for_a_disk_that_is_behind_its_mark() {
+    let mut cluster = Cluster::of(3, 3);
+    let old_disk = cluster.hosts[1].file.clone();
+    cluster.create_disk(0, "later");
+    cluster.run_for(seconds(1));
+    cluster.kill([0, 1]);
+    cluster.hosts[1].file = old_disk;
+    cluster.start([1]);
+    assert_stalls(&mut cluster, 2);
+}
+
+#[test]
+fn a_bare_majority_waits_for_the_operator_to_vouch() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.kill(0..3);
+    cluster.run_for(seconds(1));
+    cluster.start(0..2);
+    assert_stalls(&mut cluster, 0);
+
+    cluster.tell(0, |process, now| process.control.vouch(now));
+    cluster.settle(seconds(2));
+}

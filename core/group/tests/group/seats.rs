@@ -1,0 +1,99 @@
+//! Seats fill, move and heal by themselves.
+
+use paddock_group::Exit;
+use paddock_membership::{Command, Event, Intent, Refusal};
+
+use crate::cluster::Cluster;
+use crate::{LEASE, millis, seconds};
+
+/// How many seats each zone that has any holds, most first.
+fn spread(cluster: &Cluster) -> Vec<usize> {
+    let mut zones: Vec<_> =
+        cluster.newest.seats().map(|seat| &cluster.newest.member(seat).unwrap().zone).collect();
+    zones.sort();
+    let mut counts: Vec<_> = zones.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+    counts.sort_by(|a, b| b.cmp(a));
+    counts
+}
+
+#[test]
+fn seats_are_odd_in_number_and_spread_over_the_zones() {
+    for (nodes, zones, expected) in [
+        (1, 1, &[1][..]),
+        (2, 2, &[1]),
+        (3, 3, &[1, 1, 1]),
+        (4, 1, &[3]),
+        (6, 3, &[2, 2, 1]),
+        (9, 3, &[3, 2, 2]),
+        (40, 20, &[1; 7]),
+    ] {
+        assert_eq!(spread(&Cluster::of(nodes, zones)), expected, "{nodes} nodes in {zones} zones");
+    }
+}
+
+#[test]
+fn no_zone_of_three_holds_a_majority_however_large_it_is() {
+    let mut cluster = Cluster::of(7, 1);
+    let small_zones = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(small_zones);
+    cluster.settle(seconds(3));
+    assert_eq!(spread(&cluster), [1, 1, 1]);
+}
+
+#[test]
+fn a_leader_that_stops_hands_over_its_lead_and_its_seat_first() {
+    let mut cluster = Cluster::of(12, 3);
+    let leader = cluster.leader();
+    assert!(cluster.stop([leader]) < millis(200));
+    assert!(!cluster.seats().contains(&leader) && !cluster.newest.is_present(cluster.id(leader)));
+    assert_eq!(cluster.order((leader + 1) % 12, Event::Barrier, millis(50)), Ok(()));
+    cluster.settle(seconds(1));
+    assert_eq!(spread(&cluster), [3, 2, 2]);
+}
+
+#[test]
+fn a_zone_says_goodbye_in_one_epoch() {
+    for zone in [0..3, 3..6, 6..9] {
+        let mut cluster = Cluster::of(9, 3);
+        let epoch = cluster.newest.epoch();
+        assert!(cluster.stop(zone.clone()) < millis(200));
+        assert_eq!(cluster.newest.epoch(), epoch.next());
+        assert!(zone.into_iter().all(|host| !cluster.newest.is_present(cluster.id(host))));
+    }
+}
+
+#[test]
+fn lost_seats_are_replaced_so_that_all_seven_can_be_lost_in_turn() {
+    let mut cluster = Cluster::of(20, 20);
+    for seats in cluster.seats().chunks(3) {
+        cluster.power_off(seats.iter().copied());
+        cluster.wait(LEASE + seconds(2), "they are replaced", |cluster| {
+            cluster.seats().iter().all(|&seat| cluster.runs(seat))
+        });
+        cluster.settle(seconds(1));
+        assert_eq!(cluster.seats().len(), 7);
+    }
+}
+
+#[test]
+fn a_reservation_moves_seats_away_before_the_nodes_stop() {
+    let mut cluster = Cluster::of(20, 10);
+    let leader = cluster.leader();
+    let command =
+        Command::BeginMaintenance { nodes: vec![cluster.id(leader)], lasts: seconds(60), grace: None };
+    cluster.order(leader, Event::Command(command), seconds(1)).unwrap();
+    cluster.wait(millis(200), "the seat has moved", |cluster| !cluster.seats().contains(&leader));
+    assert_eq!(spread(&cluster), [1; 7]);
+}
+
+#[test]
+fn a_removed_node_gives_up_its_seat_and_learns_that_it_is_removed() {
+    let mut cluster = Cluster::of(4, 4);
+    let leader = cluster.leader();
+    let command = Command::SetIntent { node: cluster.id(leader), intent: Intent::Remove };
+    cluster.order((leader + 1) % 4, Event::Command(command), seconds(1)).unwrap();
+    cluster.wait(seconds(30), "it exits", |cluster| !cluster.runs(leader));
+    assert!(matches!(cluster.hosts[leader].exit, Some(Exit::Refused(Refusal::Removed { .. }))));
+    cluster.settle(seconds(1));
+    assert!(cluster.seats().len() == 3 && !cluster.seats().contains(&leader));
+}
