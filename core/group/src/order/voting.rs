@@ -146,6 +146,10 @@ impl Order {
         if !self.votes() {
             return;
         }
+        if self.leads() {
+            // Otherwise a leader that hands over would at once stand against its successor.
+            self.election.leader_heard(now);
+        }
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.raft.tick();
