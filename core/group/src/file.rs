@@ -155,8 +155,9 @@ fn push_frame(file: &mut Vec<u8>, value: &impl Serialize) {
 fn take_frame<T: DeserializeOwned>(file: &mut &[u8]) -> Result<T, Flaw> {
     let (head, rest) = file.split_at_checked(FRAME_HEAD_BYTES).ok_or(Flaw::Torn)?;
     let (words, _) = head.as_chunks::<8>();
-    if xxh3_64(&words[0]).to_le_bytes() != words[1] {
-        return Err(Flaw::Torn);
+    let begins_frame = |head: &[u8]| xxh3_64(&head[..8]).to_le_bytes() == head[8..16];
+    if !begins_frame(head) {
+        return Err(if rest.windows(FRAME_HEAD_BYTES).any(begins_frame) { Flaw::Rotten } else { Flaw::Torn });
     }
     let length = usize::try_from(u64::from_le_bytes(words[0])).map_err(|_| Flaw::Rotten)?;
     let (body, rest) = rest.split_at_checked(length).ok_or(Flaw::Torn)?;

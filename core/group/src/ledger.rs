@@ -43,7 +43,7 @@ impl Ledger {
         Self { view: Arc::new(View::new(state)), term, history, history_epochs }
     }
 
-    /// Starts from the snapshot, and applies the log up to `committed`.
+    /// Starts from the snapshot, and applies the log as far as it is known to be committed.
     pub(crate) fn replaying(
         snapshot: Snapshot,
         log: &Log,
@@ -51,7 +51,11 @@ impl Ledger {
         history_epochs: usize,
     ) -> Self {
         let mut ledger = Self::new(snapshot, history_epochs);
-        for entry in log.slice(log.base(), committed, usize::MAX) {
+        for entry in log.slice(log.base(), log.tip().position, usize::MAX) {
+            // What a sole seat has written is committed. If that seats another, it must not act alone again.
+            if entry.position > committed && ledger.state().seats().len() > 1 {
+                break;
+            }
             ledger.apply(entry.clone());
         }
         ledger

@@ -9,7 +9,7 @@
 //!    forgotten acknowledgement can add to their logs. It then votes only above the fence, and only for
 //!    a log as new as their newest, the **floor**.
 //! 3. A seat saw it stop, and its disk covers the mark that the seat heard last.
-//! 4. An operator vouches for it, or it is the only seat.
+//! 4. An operator vouches for it, or it is the only seat and its file is sound.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -184,8 +184,9 @@ impl Restart {
 
     fn is_vouched_for(&self, now: Time) -> bool {
         let saw_stop = |testimony: &Testimony| testimony.sighting.is_some_and(|sighting| sighting.stopped);
-        let witnessed = self.whole && !self.refuted && self.testimonies().any(saw_stop);
-        now >= self.objections_until && (witnessed || self.seats.len() == 1)
+        let witnessed = !self.refuted && self.testimonies().any(saw_stop);
+        // Rot can cut a founder's file back to when it was the only seat, so that too needs a whole disk.
+        self.whole && now >= self.objections_until && (witnessed || self.seats.len() == 1)
     }
 
     fn testimonies(&self) -> impl Iterator<Item = &Testimony> {

@@ -83,6 +83,19 @@ fn a_rotten_or_torn_file_counts_as_an_old_disk() {
 }
 
 #[test]
+fn rot_never_takes_the_founder_back_to_being_the_only_seat() {
+    for at in (0..600).step_by(7) {
+        let mut cluster = Cluster::of(3, 3);
+        cluster.kill([0]);
+        cluster.cut_off(&[0]);
+        cluster.hosts[0].file[at] ^= 1;
+        cluster.start([0]);
+        cluster.run_for(seconds(1));
+        assert_eq!(cluster.process(0).control.leader(), None);
+    }
+}
+
+#[test]
 fn a_seat_that_saw_two_zones_stop_vouches_for_the_one_that_returns() {
     for (nodes, first) in [(3, 0), (3, 1), (6, 0), (9, 0), (9, 1)] {
         for between in [millis(0), LEASE * 2] {
