@@ -167,3 +167,50 @@ fn take_frame<T: DeserializeOwned>(file: &mut &[u8]) -> Result<T, Flaw> {
     *file = rest;
     postcard::from_bytes(body).map_err(|_| Flaw::Rotten)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A founder's file with five appends of one entry each, and where each append begins.
+    fn sample() -> (Vec<u8>, Vec<usize>) {
+        let mut file = genesis(Settings::default(), NodeId(1));
+        let mut starts = Vec::new();
+        for position in (2..7).map(Position) {
+            let entries = vec![Arc::new(Entry { position, term: 1, proposals: Vec::new() })];
+            let change =
+                Change { ballot: Ballot { term: 1, vote: 0 }, whole: true, entries, committed: position };
+            starts.push(file.len());
+            file.extend(Write { snapshot: None, change }.to_bytes());
+        }
+        (file, starts)
+    }
+
+    #[test]
+    fn a_torn_append_costs_only_itself() {
+        let (file, starts) = sample();
+        for end in starts[0]..file.len() {
+            let recovered = recover(&file[..end]).unwrap();
+            let begun = starts.iter().filter(|&&start| start <= end).count();
+            assert!(recovered.last.whole && recovered.log.tip().position == Position(begun as u64));
+            assert_eq!(recovered.appended_bytes.is_some(), starts.contains(&end));
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_is_noticed_and_before_the_last_append_is_known_to_be_rot() {
+        let (file, starts) = sample();
+        for bit in 0..file.len() * 8 {
+            let mut file = file.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            let recovered = recover(&file).unwrap();
+            assert!(recovered.appended_bytes.is_none() && recovered.log.tip().position < Position(6));
+            assert_eq!(recovered.last.whole, bit / 8 >= starts[4]);
+        }
+    }
+
+    #[test]
+    fn a_file_of_a_newer_format_is_refused() {
+        assert_eq!(recover(&header(VERSION + 1)).err(), Some(FormatError::Version(VERSION + 1)));
+    }
+}

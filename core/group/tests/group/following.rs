@@ -39,24 +39,27 @@ fn many_proposals_share_few_entries_and_one_alone_takes_milliseconds() {
 
 #[test]
 fn a_node_that_is_behind_does_not_wait_for_paused_seats() {
-    let mut cluster = Cluster::of(30, 5);
-    // Until then the founder, which was everybody's first source, still pushes to them.
-    cluster.run_for(seconds(6));
-    let leader = cluster.leader();
-    cluster.pause(cluster.seats().into_iter().filter(|&seat| seat != leader).take(2));
-    cluster.order(leader, Event::Barrier, millis(10)).unwrap();
-    cluster.pause([leader]);
-    cluster.run_for(millis(2));
-    let position = cluster.newest.position();
-    let behind: Vec<_> =
-        cluster.all().filter(|&host| cluster.runs(host) && cluster.position(host) < position).collect();
-    assert!(!behind.is_empty());
-    behind
-        .iter()
-        .for_each(|&host| cluster.tell(host, |process, now| process.control.behind(now, position, None)));
-    cluster.wait(millis(10), "all have it", |cluster| {
-        behind.iter().all(|&host| cluster.position(host) >= position)
-    });
+    let mut caught_up = 0;
+    for pair in 0..3 {
+        let mut cluster = Cluster::of(30, 5);
+        // Until then the founder, which was everybody's first source, still pushes to them.
+        cluster.run_for(seconds(6));
+        let leader = cluster.leader();
+        cluster.pause(cluster.seats().into_iter().filter(|&seat| seat != leader).skip(pair * 2).take(2));
+        cluster.order(leader, Event::Barrier, millis(10)).unwrap();
+        cluster.pause([leader]);
+        cluster.run_for(millis(2));
+
+        let position = cluster.newest.position();
+        let is_behind = |cluster: &Cluster, host| cluster.runs(host) && cluster.position(host) < position;
+        for host in cluster.all().filter(|&host| is_behind(&cluster, host)).collect::<Vec<_>>() {
+            cluster.tell(host, |process, now| process.control.behind(now, position, None));
+            caught_up += 1;
+        }
+        cluster
+            .wait(millis(10), "all have it", |cluster| !cluster.all().any(|host| is_behind(cluster, host)));
+    }
+    assert!(caught_up >= 10);
 }
 
 #[test]
