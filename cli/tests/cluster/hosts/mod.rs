@@ -1,0 +1,159 @@
+//! Clusters that are set up the way an operator does it: `init`, tokens and `join`, one host at a time.
+
+mod daemon;
+mod rogue;
+mod security;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::thread;
+
+use paddock_api::types::Status;
+use paddock_load::{Client, Uri};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::rig::{PADDOCK, PATIENCE, Scratch, succeed, until};
+
+/// Each host is a folder, named after its process. `n1` has founded the cluster.
+struct Site {
+    running: Vec<(String, Child)>,
+    founder: SocketAddr,
+    scratch: Scratch,
+}
+
+impl Site {
+    /// `n1` is set up, and not yet started.
+    fn founded() -> Self {
+        let site = Self { scratch: Scratch::new(), running: Vec::new(), founder: free_address() };
+        site.run(&format!("init --lease 3s {}", node_arguments("n1", site.founder)));
+        site
+    }
+
+    fn with_nodes(count: u32) -> Self {
+        let mut site = Self::founded();
+        site.start("node", "n1");
+        let token = site.run("token create");
+        for name in (2..=count).map(|number| format!("n{number}")) {
+            site.run_with(&token, &format!("join node {}", node_arguments(&name, free_address())));
+            site.start("node", &name);
+        }
+        until("every node is up", || site.status().nodes.up == count);
+        site.run("wait --timeout 120s");
+        site
+    }
+
+    fn add_gateway(&mut self, name: &str) {
+        self.run_with(&self.run("token create --role gateway"), &join_gateway(name));
+        self.start("gateway", name);
+    }
+
+    fn path(&self, relative: &str) -> PathBuf {
+        self.scratch.path().join(relative)
+    }
+
+    /// A `paddock` command, typed in the site's folder by the admin that `init` made.
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(PADDOCK);
+        command.args(line.split_whitespace()).current_dir(self.scratch.path());
+        command.env("PADDOCK_CONFIG", "n1/admin.toml").env("PADDOCK_LOG", "debug").env_remove("NOTIFY_SOCKET");
+        command
+    }
+
+    #[track_caller]
+    fn run(&self, line: &str) -> String {
+        succeed(&mut self.command(line))
+    }
+
+    #[track_caller]
+    fn run_with(&self, token: &str, line: &str) {
+        let output = self.feed(token, line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+
+    /// Runs a command that must fail, and returns what it said.
+    #[track_caller]
+    fn refusal(&self, input: &str, line: &str) -> String {
+        let output = self.feed(input, line);
+        assert!(!output.status.success(), "{line} was not refused");
+        String::from_utf8_lossy(&output.stderr).into_owned()
+    }
+
+    fn feed(&self, input: &str, line: &str) -> Output {
+        let mut command = self.command(line);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        // The command may be refused before it reads.
+        _ = child.stdin.take().unwrap().write_all(input.as_bytes());
+        child.wait_with_output().unwrap()
+    }
+
+    fn status(&self) -> Status {
+        serde_json::from_str(&self.run("status --json")).unwrap()
+    }
+
+    fn start(&mut self, role: &str, name: &str) {
+        self.start_with(name, self.command(&format!("{role} run {name}/{role}.toml")));
+    }
+
+    fn start_with(&mut self, name: &str, mut command: Command) {
+        let log = File::options().create(true).append(true).open(self.path(&format!("{name}/log"))).unwrap();
+        self.running.push((name.to_owned(), command.stderr(log).spawn().unwrap()));
+    }
+
+    fn pid(&self, name: &str) -> Pid {
+        Pid::from_child(&self.running.iter().find(|(running, _)| running == name).unwrap().1)
+    }
+
+    fn stop(&mut self, name: &str) -> ExitStatus {
+        kill_process(self.pid(name), Signal::TERM).unwrap();
+        self.await_exit(name)
+    }
+
+    fn await_exit(&mut self, name: &str) -> ExitStatus {
+        let place = self.running.iter().position(|(running, _)| running == name).unwrap();
+        until("the process has ended", || self.running[place].1.try_wait().unwrap().is_some());
+        self.running.remove(place).1.wait().unwrap()
+    }
+
+    fn log(&self, name: &str) -> String {
+        fs::read_to_string(self.path(&format!("{name}/log"))).unwrap_or_default()
+    }
+
+    fn uri(&self, gateway: &str, disk: &str) -> Uri {
+        let socket = self.path(&format!("{gateway}/nbd.sock"));
+        until("the gateway listens", || socket.exists());
+        Uri::unix(socket, disk)
+    }
+
+    fn client(&self, gateway: &str, disk: &str) -> Client {
+        Client::open(&self.uri(gateway, disk), PATIENCE).unwrap()
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        for (name, mut child) in std::mem::take(&mut self.running) {
+            _ = child.kill();
+            _ = child.wait();
+            if thread::panicking() {
+                eprintln!("--- {name}\n{}", self.log(&name));
+            }
+        }
+    }
+}
+
+fn node_arguments(name: &str, address: SocketAddr) -> String {
+    format!("--name {name} --dir {name} --socket {name}/nbd.sock --data {name}/data --address {address} --capacity 1G")
+}
+
+fn join_gateway(name: &str) -> String {
+    format!("join gateway --name {name} --dir {name} --socket {name}/nbd.sock")
+}
+
+/// On a loopback address of its own, so that nobody takes the port before the node does.
+fn free_address() -> SocketAddr {
+    let host = Ipv4Addr::new(127, 0, rand::random_range(1..=255), rand::random_range(1..255));
+    TcpListener::bind((host, 0)).unwrap().local_addr().unwrap()
+}

@@ -1,0 +1,144 @@
+//! A stolen credential, in the hands of a program that keeps none of the rules.
+//!
+//! Each story is told twice: it works with a node's credential, and does not with a gateway's.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::{Events, Poll};
+use paddock_api::types::Location;
+use paddock_credentials::{Authority, Identity, Role};
+use paddock_group::{Config, Control, Message, Output, Tuning};
+use paddock_membership::{Command, Event, Session};
+use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links};
+use paddock_types::{Epoch, NodeId, ObjectId, Peer, Position, SlotId, Time};
+use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId};
+
+use super::Site;
+use crate::rig::PATIENCE;
+
+#[test]
+fn a_gateway_cannot_have_an_operator_s_command_ordered() {
+    let site = Site::with_nodes(3);
+
+    for role in [Role::Gateway, Role::Node] {
+        let command = Command::CreateDisk { name: format!("by-{role}"), size: 1 << 20 };
+        Rogue::new(&site, role, Lane::Control).propose(Event::Command(command));
+    }
+
+    let disks = site.run("disk list");
+    assert!(disks.contains("by-node") && !disks.contains("by-gateway"), "{disks}");
+}
+
+#[test]
+fn a_gateway_cannot_read_by_way_of_a_merge() {
+    let site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    site.client("n1", "web-1").write(0, b"private").unwrap();
+    let location: Location = serde_json::from_str(&site.run("disk locate web-1 0 --json")).unwrap();
+    let object = ObjectId { slot: SlotId(location.slot), ..ObjectId::default() };
+    let ask = Ask::Merge(Query::Runs { object });
+    let request = Request { id: RequestId(1), epoch: Epoch(location.epoch), position: Position(0), ask };
+
+    assert!(matches!(Rogue::new(&site, Role::Node, Lane::Data).ask(&request), Answer::Runs(_)));
+    assert_eq!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
+    let site = Site::with_nodes(3);
+    let epoch = site.status().epoch;
+
+    for lane in [Lane::Control, Lane::Pulse, Lane::Data] {
+        let mut rogue = Rogue::new(&site, Role::Gateway, lane);
+        rogue.links.tell(Peer::Node(NodeId::of("n1")), Some(site.founder), |_| vec![0xff; 100].into());
+        while !rogue.turn().iter().any(|event| matches!(event, LinkEvent::Lost { hung_up: true, .. })) {}
+    }
+
+    site.run("wait --timeout 120s");
+    assert_eq!(site.status().epoch, epoch);
+}
+
+struct Rogue {
+    links: Links,
+    poll: Poll,
+    contact: SocketAddr,
+    began: Instant,
+}
+
+struct Ignorant;
+
+impl Directory for Ignorant {
+    fn address(&self, _: NodeId) -> Option<SocketAddr> {
+        None
+    }
+
+    fn is_revoked(&self, _: &Identity) -> bool {
+        false
+    }
+}
+
+impl Rogue {
+    fn new(site: &Site, role: Role, lane: Lane) -> Self {
+        let credential = Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, "rogue").unwrap();
+        let poll = Poll::new().unwrap();
+        let links = Links::new(Endpoint::new(&credential, None, Arc::new(Ignorant)), lane, poll.registry()).unwrap();
+        Self { links, poll, contact: site.founder, began: Instant::now() }
+    }
+
+    fn turn(&mut self) -> Vec<LinkEvent> {
+        assert!(self.began.elapsed() < PATIENCE, "the cluster never answered");
+        self.links.flush();
+        let mut events = Events::with_capacity(16);
+        self.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
+        events.iter().for_each(|event| _ = self.links.ready(event));
+        std::iter::from_fn(|| self.links.poll()).collect()
+    }
+
+    fn ask(mut self, request: &Request) -> Answer {
+        self.links.contact(self.contact, |head| request.encode(head));
+        loop {
+            if let Some(LinkEvent::Reply { frame, .. }) = self.turn().pop() {
+                return Reply::decode(frame).unwrap().answer;
+            }
+        }
+    }
+
+    /// Speaks as a node would, whatever its credential, until barriers sent with and after the event are ordered.
+    fn propose(mut self, event: Event) {
+        let role = paddock_group::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
+        let contacts = vec![self.contact.to_string()];
+        let session = Session(rand::random());
+        let config = Config { name: "rogue".into(), role, session, contacts, tuning: Tuning::default() };
+        let mut control = Control::new(config, &[], Time::ZERO).unwrap();
+        control.propose(Time::ZERO, event);
+        for _ in 0..3 {
+            let barrier = control.propose(Time::ZERO + self.began.elapsed(), Event::Barrier);
+            while !self.drive(&mut control).iter().any(|output| matches!(output, Output::Ordered { id, .. } if *id == barrier)) {}
+        }
+    }
+
+    fn drive(&mut self, control: &mut Control) -> Vec<Output> {
+        let now = Time::ZERO + self.began.elapsed();
+        for event in self.turn() {
+            if let LinkEvent::Reply { from, frame } = event {
+                control.receive(now, Peer::Node(from), Message::decode(&frame).unwrap());
+            }
+        }
+        let outputs: Vec<Output> = std::iter::from_fn(|| control.poll(now)).collect();
+        for output in &outputs {
+            let (address, message) = match output {
+                Output::Send { to, message } => (control.address_of(*to).unwrap_or_default(), message),
+                Output::Contact { address, message } => (address.as_str(), message),
+                _ => continue,
+            };
+            self.links.contact(address.parse().unwrap_or(self.contact), |frame| {
+                message.encode(frame);
+                Bytes::new()
+            });
+        }
+        outputs
+    }
+}

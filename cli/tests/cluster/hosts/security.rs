@@ -1,0 +1,120 @@
+//! Who gets into a cluster, and how they are shut out again.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use paddock_credentials::Credential;
+use paddock_load::{Area, Client, Disks};
+
+use super::{Site, free_address, join_gateway, node_arguments};
+use crate::rig::{keeps_writing, steady, until};
+
+#[test]
+fn hosts_that_joined_with_tokens_serve_a_disk_and_leave_no_secret_in_the_open() {
+    let mut site = Site::with_nodes(3);
+    let token = site.run("token create --role gateway");
+    site.run_with(&token, &join_gateway("g1"));
+    site.start("gateway", "g1");
+    site.run_with(&site.run("token create --role admin"), "join admin --name alice --dir alice");
+
+    site.run("--config alice/admin.toml disk create web-1 1G");
+    site.client("g1", "web-1").write(0, b"monday").unwrap();
+    assert_eq!(site.client("n2", "web-1").read(0, 6).unwrap(), b"monday");
+
+    let mut secrets = vec![token.trim().to_owned()];
+    for file in ["n1/authority", "n1/admin", "n1/node", "n2/node", "g1/gateway", "alice/admin"] {
+        let path = site.path(&format!("{file}.pem"));
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600, "{file}");
+        secrets.push(fs::read_to_string(path).unwrap().lines().nth(2).unwrap().to_owned());
+    }
+    for (name, role) in [("n1", "node"), ("n2", "node"), ("g1", "gateway")] {
+        let open = site.log(name) + &fs::read_to_string(site.path(&format!("{name}/{role}.toml"))).unwrap();
+        assert!(!secrets.iter().any(|secret| open.contains(secret)), "{name} shows a secret");
+    }
+}
+
+#[test]
+fn a_token_allows_only_what_it_was_made_for() {
+    let site = Site::with_nodes(1);
+    let any_gateway = site.run("token create --role gateway");
+    let only_g1 = site.run("token create --role gateway --name g1");
+    let expired = site.run("token create --role gateway --expires 0s");
+    let join_node = format!("join node {}", node_arguments("n2", free_address()));
+
+    assert!(site.refusal(&expired, &join_gateway("g1")).contains("the token has expired"));
+    assert!(site.refusal(&only_g1[..40], &join_gateway("g1")).contains("not a Paddock token"));
+    assert!(site.refusal(&only_g1, &join_gateway("g2")).contains("the token is for g1 only"));
+    assert!(site.refusal(&any_gateway, &join_gateway("n1")).contains("the name n1 is taken"));
+    assert!(site.refusal(&any_gateway, &join_node).contains("the token is for the role gateway"));
+
+    site.run("credential revoke gateway g1 --yes");
+    assert!(site.refusal(&only_g1, &join_gateway("g1")).contains("revoked after the token was made"));
+    assert!(!site.path("g1/gateway.pem").exists());
+    site.run_with(&site.run("token create --role gateway --name g1"), &join_gateway("g1"));
+}
+
+#[test]
+fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
+    let mut site = Site::with_nodes(3);
+    site.add_gateway("g1");
+    site.run("disk create web-1 1G");
+    let mut thief = Client::open(&site.uri("g1", "web-1"), Duration::from_secs(8)).unwrap();
+    thief.write(0, b"monday").unwrap();
+    site.run(&format!("credential renew g1/gateway.pem --issuer {}", site.founder));
+    until("the thief uses a renewal", || site.log("g1").contains("took up a renewed credential"));
+
+    site.run("credential revoke gateway g1 --yes");
+    until("the nodes have cut it off", || ["n1", "n2", "n3"].iter().all(|node| site.log(node).contains("is revoked")));
+
+    assert!(thief.write(0, b"stolen").is_err());
+    assert!(site.refusal("", &format!("credential renew g1/gateway.pem --issuer {}", site.founder)).contains("Revoked"));
+    assert_eq!(site.client("n2", "web-1").read(0, 6).unwrap(), b"monday");
+    assert!(site.run("credential revoked").starts_with("gateway g1"));
+}
+
+#[test]
+fn a_revoked_node_is_reported_gone_and_returns_with_a_new_credential() {
+    let site = Site::with_nodes(4);
+
+    site.run("credential revoke node n4 --yes");
+    until("n4 is Away", || site.status().nodes.away == 1);
+
+    site.run_with(&site.run("token create --name n4"), "credential replace n4/node.pem");
+    until("n4 is Up", || site.status().nodes.up == 4);
+}
+
+#[test]
+fn a_revoked_admin_is_refused_and_the_authority_s_file_lets_an_admin_back_in() {
+    let site = Site::with_nodes(1);
+
+    site.run("credential revoke admin admin --yes");
+    assert!(site.refusal("", "disk list").contains("evoked"));
+
+    site.run("credential issue admin admin n1/admin.pem --authority n1/authority.pem");
+    site.run("disk list");
+}
+
+#[test]
+fn every_key_is_changed_and_the_old_ones_are_revoked_under_load_without_an_error() {
+    let mut site = Site::with_nodes(3);
+    site.add_gateway("g1");
+    site.run("disk create web-1 64M");
+    let mut disks = Disks::blank([site.uri("g1", "web-1")]);
+    disks.options.area = Area::WHOLE.thinned_to(256 << 10);
+    let load = disks.start(&steady()).unwrap();
+    let epoch = site.status().epoch;
+
+    for (role, name) in [("node", "n1"), ("node", "n2"), ("node", "n3"), ("gateway", "g1")] {
+        let file = format!("{name}/{role}.pem");
+        let old = Credential::load(&site.path(&file)).unwrap().identity().serial;
+        site.run_with(&site.run(&format!("token create --role {role} --name {name}")), &format!("credential replace {file}"));
+        until("the new credential is in use", || site.log(name).contains("took up a renewed credential"));
+        site.run(&format!("credential revoke {role} {name} --through {} --yes", old.0));
+        keeps_writing(&load);
+    }
+
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+    assert_eq!(site.status().epoch, epoch, "no node was missed");
+}

@@ -1,0 +1,61 @@
+//! The configuration file, as it is written by hand, by a program, and by accident.
+
+use std::fs;
+use std::path::Path;
+
+use paddock_daemon::{Config, DaemonError};
+
+fn load(folder: &Path, text: impl AsRef<[u8]>) -> Result<Config, DaemonError> {
+    fs::write(folder.join("node.toml"), text).unwrap();
+    Config::load(&folder.join("node.toml"))
+}
+
+#[test]
+fn the_example_loads_with_every_option_turned_on_and_is_saved_unchanged() {
+    let folder = tempfile::tempdir().unwrap();
+    let uncomment = |line: &'static str| match line.strip_prefix("# ") {
+        Some(option) if option.contains(" = ") || option.starts_with('[') => option,
+        _ => line,
+    };
+    let everything: Vec<&str> = Config::EXAMPLE.lines().map(uncomment).collect();
+    let mut config = load(folder.path(), everything.join("\n")).unwrap();
+
+    let node = config.node.as_mut().unwrap();
+    assert_eq!(node.authority, Some(folder.path().join("authority.pem")));
+    assert_eq!(node.data, Path::new("/var/lib/paddock"));
+    assert_eq!(node.capacity.as_u64(), 10 << 40);
+
+    node.capacity.0 += 1;
+    config.save(&folder.path().join("saved.toml")).unwrap();
+    assert_eq!(Config::load(&folder.path().join("saved.toml")).unwrap(), config);
+}
+
+#[test]
+fn a_misspelt_option_is_refused_by_name_and_line() {
+    let folder = tempfile::tempdir().unwrap();
+
+    let refusal = load(folder.path(), "credential = 'a'\ncontact = []").unwrap_err().to_string();
+
+    assert!(refusal.contains("line 2") && refusal.contains("unknown field `contact`"), "{refusal}");
+}
+
+#[test]
+fn a_garbled_file_loads_or_is_refused_by_its_path() {
+    let folder = tempfile::tempdir().unwrap();
+    let options: Vec<&str> = Config::EXAMPLE.lines().filter(|line| !line.starts_with('#')).collect();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut refused = 0;
+    for _ in 0..3000 {
+        let mut text = options.join("\n").into_bytes();
+        for _ in 0..random.usize(1..4) {
+            let place = random.usize(..text.len());
+            let noise = vec![random.choice(*b"09-e.:\"[]{=\n\0\xff").unwrap(); random.usize(..30)];
+            text.splice(place..=place, noise);
+        }
+        if let Err(error) = load(folder.path(), text) {
+            assert!(error.to_string().contains("node.toml"), "{error}");
+            refused += 1;
+        }
+    }
+    assert!(refused > 1500);
+}
