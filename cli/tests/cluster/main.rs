@@ -4,6 +4,7 @@ mod admin;
 mod bench;
 mod dev;
 mod faults;
+mod hosts;
 mod lifecycle;
 mod nbd;
 mod operations;

@@ -81,7 +81,7 @@ fn block_on(process: impl Future<Output = Result<(), DaemonError>>) -> Result<()
 
 struct Process<'a> {
     config: &'a Config,
-    credential: Credential,
+    credential: Arc<Credential>,
     clock: Clock,
     ending: Ending,
 }
@@ -97,7 +97,7 @@ struct NodeParts<'a> {
 impl<'a> Process<'a> {
     fn new(config: &'a Config, needed: Role) -> Result<Self, DaemonError> {
         let ending = Ending::new()?;
-        let credential = Credential::load(&config.credential)?;
+        let credential = Arc::new(Credential::load(&config.credential)?);
         if credential.identity().role != needed {
             return Err(DaemonError::WrongRole { needed, found: credential.identity().clone() });
         }
@@ -144,8 +144,8 @@ impl<'a> Process<'a> {
         self.ending.spawn("control", || control.run())?;
         let pulse = PulseThread::new(shared.clone(), Pulse::new(&group, self.clock.now()), pulse_turns)?;
         self.ending.spawn("pulse", || pulse.run())?;
-        let credential = self.config.credential.clone();
-        tokio::spawn(renewal::follow(credential, self.credential.authority(), shared.endpoint.clone()));
+        let file = self.config.credential.clone();
+        tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }

@@ -1,36 +1,39 @@
 //! Takes up a renewed credential while the process runs.
 
+use std::mem;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_credentials::{Credential, Fingerprint};
+use paddock_credentials::Credential;
 use paddock_net::Endpoint;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-pub(crate) async fn follow(path: PathBuf, authority: Fingerprint, endpoint: Arc<Endpoint>) {
+pub(crate) async fn follow(path: PathBuf, mut current: Arc<Credential>, endpoint: Arc<Endpoint>) {
     let mut seen = None;
     loop {
-        let modified = path.metadata().and_then(|file| file.modified()).ok();
-        if modified != seen {
-            seen = modified;
-            let old = endpoint.identity();
-            match Credential::load(&path) {
-                Ok(new) if new.authority() != authority || new.identity().holder() != old.holder() => {
-                    warn!("keeping the old credential: the new one is not for {old} of this cluster");
-                }
-                Ok(new) => {
-                    endpoint.renew(&new);
-                    if *new.identity() != old {
-                        info!("took up a renewed credential");
-                    }
-                }
-                Err(error) => warn!("keeping the old credential: {error}"),
-            }
-        }
         sleep(CHECK_EVERY).await;
+        // Unlike the time of the last write, this one also moves when a wrong mode is put right.
+        let changed = path.metadata().map(|file| (file.ino(), file.ctime(), file.ctime_nsec())).ok();
+        if changed == mem::replace(&mut seen, changed) {
+            continue;
+        }
+        let old = current.identity();
+        match Credential::load(&path) {
+            Ok(new) if new == *current => {}
+            Ok(new) if new.authority() != current.authority() || new.identity().holder() != old.holder() => {
+                warn!("keeping the old credential: the new one is not for {old} of this cluster");
+            }
+            Ok(new) => {
+                endpoint.renew(&new);
+                info!(serial = new.identity().serial.0, "took up a renewed credential");
+                current = Arc::new(new);
+            }
+            Err(error) => warn!("keeping the old credential: {error}"),
+        }
     }
 }

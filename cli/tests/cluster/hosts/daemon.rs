@@ -2,12 +2,11 @@
 
 use std::fs;
 use std::os::unix::net::UnixDatagram;
-use std::process::Command;
 
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::{PADDOCK, PATIENCE, until};
+use crate::rig::{PATIENCE, until};
 
 #[test]
 fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
@@ -16,11 +15,13 @@ fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
     systemd.set_read_timeout(Some(PATIENCE)).unwrap();
     let await_word = |word: &str| {
         let mut message = [0; 256];
-        while !systemd.recv(&mut message).map(|length| message[..length].starts_with(word.as_bytes())).unwrap() {}
+        while !systemd
+            .recv(&mut message)
+            .map(|length| message[..length].starts_with(word.as_bytes()))
+            .unwrap()
+        {}
     };
-    let mut command = site.command("node run n1/node.toml");
-    command.env("NOTIFY_SOCKET", site.path("notify")).env("WATCHDOG_USEC", "1000000").env_remove("WATCHDOG_PID");
-    site.start_with("n1", command);
+    site.start_after("n1", "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=1000000 WATCHDOG_PID=$$");
 
     ["READY=1", "WATCHDOG=1", "WATCHDOG=1"].into_iter().for_each(await_word);
     assert!(site.stop("n1").success());
@@ -31,22 +32,28 @@ fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
 fn a_data_folder_that_is_in_use_or_another_s_is_refused_untouched() {
     let mut site = Site::with_nodes(1);
     site.run_with(&site.run("token create"), &format!("join node {}", node_arguments("n2", free_address())));
-    site.run(&format!("init {} --name n1", node_arguments("other", free_address()).replace("--name other", "")));
+    site.run(&format!(
+        "init {} --name n1",
+        node_arguments("other", free_address()).replace("--name other", "")
+    ));
     for name in ["n2", "other"] {
         let config = site.path(&format!("{name}/node.toml"));
-        fs::write(&config, fs::read_to_string(&config).unwrap().replace(&format!("{name}/data"), "n1/data")).unwrap();
+        fs::write(&config, fs::read_to_string(&config).unwrap().replace(&format!("{name}/data"), "n1/data"))
+            .unwrap();
     }
     assert!(site.refusal("", "node run n2/node.toml").contains("in use by another process"));
 
     site.stop("n1");
     let fingerprint = || {
-        let file = |name| fs::metadata(site.path(name)).map(|file| (file.len(), file.modified().unwrap())).unwrap();
+        let file =
+            |name| fs::metadata(site.path(name)).map(|file| (file.len(), file.modified().unwrap())).unwrap();
         ["n1/data/events", "n1/data/store"].map(file)
     };
     let before = fingerprint();
     assert!(site.refusal("", "node run n2/node.toml").contains("cannot use the store"));
     assert!(site.refusal("", "node run other/node.toml").contains("cannot use the store"));
-    let found_again = format!("init {}", node_arguments("n1", site.founder).replace("--dir n1", "--dir again"));
+    let found_again =
+        format!("init {}", node_arguments("n1", site.founder).replace("--dir n1", "--dir again"));
     assert!(site.refusal("", &found_again).contains("already holds a node's data"));
     assert_eq!(fingerprint(), before);
 }
@@ -65,9 +72,7 @@ fn a_node_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
     site.run("disk create web-1 1G");
     site.stop("n3");
     // With that signal ignored, a write beyond the limit on file sizes fails as on a broken disk.
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"trap '' XFSZ; exec "$0" node run "$1""#, PADDOCK]).arg(site.path("n3/node.toml"));
-    site.start_with("n3", command);
+    site.start_after("n3", "trap '' XFSZ");
     until("n3 is back", || site.status().nodes.up == 3);
     let mut guest = site.client("n1", "web-1");
 

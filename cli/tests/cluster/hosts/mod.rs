@@ -32,7 +32,7 @@ impl Site {
         site
     }
 
-    fn with_nodes(count: u32) -> Self {
+    fn with_nodes(count: usize) -> Self {
         let mut site = Self::founded();
         site.start("node", "n1");
         let token = site.run("token create");
@@ -58,7 +58,10 @@ impl Site {
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(PADDOCK);
         command.args(line.split_whitespace()).current_dir(self.scratch.path());
-        command.env("PADDOCK_CONFIG", "n1/admin.toml").env("PADDOCK_LOG", "debug").env_remove("NOTIFY_SOCKET");
+        command
+            .env("PADDOCK_CONFIG", "n1/admin.toml")
+            .env("PADDOCK_LOG", "debug")
+            .env_remove("NOTIFY_SOCKET");
         command
     }
 
@@ -83,7 +86,8 @@ impl Site {
 
     fn feed(&self, input: &str, line: &str) -> Output {
         let mut command = self.command(line);
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut child =
+            command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         // The command may be refused before it reads.
         _ = child.stdin.take().unwrap().write_all(input.as_bytes());
         child.wait_with_output().unwrap()
@@ -95,6 +99,14 @@ impl Site {
 
     fn start(&mut self, role: &str, name: &str) {
         self.start_with(name, self.command(&format!("{role} run {name}/{role}.toml")));
+    }
+
+    /// Starts a node in place of a shell that has run `preamble`.
+    fn start_after(&mut self, name: &str, preamble: &str) {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{preamble}; exec \"$0\" node run {name}/node.toml"), PADDOCK]);
+        command.current_dir(self.scratch.path());
+        self.start_with(name, command);
     }
 
     fn start_with(&mut self, name: &str, mut command: Command) {
@@ -145,7 +157,9 @@ impl Drop for Site {
 }
 
 fn node_arguments(name: &str, address: SocketAddr) -> String {
-    format!("--name {name} --dir {name} --socket {name}/nbd.sock --data {name}/data --address {address} --capacity 1G")
+    format!(
+        "--name {name} --dir {name} --socket {name}/nbd.sock --data {name}/data --address {address} --capacity 1G"
+    )
 }
 
 fn join_gateway(name: &str) -> String {

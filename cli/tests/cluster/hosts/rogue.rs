@@ -82,9 +82,11 @@ impl Directory for Ignorant {
 
 impl Rogue {
     fn new(site: &Site, role: Role, lane: Lane) -> Self {
-        let credential = Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, "rogue").unwrap();
+        let credential =
+            Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, "rogue").unwrap();
         let poll = Poll::new().unwrap();
-        let links = Links::new(Endpoint::new(&credential, None, Arc::new(Ignorant)), lane, poll.registry()).unwrap();
+        let links =
+            Links::new(Endpoint::new(&credential, None, Arc::new(Ignorant)), lane, poll.registry()).unwrap();
         Self { links, poll, contact: site.founder, began: Instant::now() }
     }
 
@@ -108,7 +110,8 @@ impl Rogue {
 
     /// Speaks as a node would, whatever its credential, until barriers sent with and after the event are ordered.
     fn propose(mut self, event: Event) {
-        let role = paddock_group::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
+        let role =
+            paddock_group::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
         let contacts = vec![self.contact.to_string()];
         let session = Session(rand::random());
         let config = Config { name: "rogue".into(), role, session, contacts, tuning: Tuning::default() };
@@ -116,7 +119,11 @@ impl Rogue {
         control.propose(Time::ZERO, event);
         for _ in 0..3 {
             let barrier = control.propose(Time::ZERO + self.began.elapsed(), Event::Barrier);
-            while !self.drive(&mut control).iter().any(|output| matches!(output, Output::Ordered { id, .. } if *id == barrier)) {}
+            while !self
+                .drive(&mut control)
+                .iter()
+                .any(|output| matches!(output, Output::Ordered { id, .. } if *id == barrier))
+            {}
         }
     }
 

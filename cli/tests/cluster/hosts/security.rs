@@ -65,10 +65,15 @@ fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
     until("the thief uses a renewal", || site.log("g1").contains("took up a renewed credential"));
 
     site.run("credential revoke gateway g1 --yes");
-    until("the nodes have cut it off", || ["n1", "n2", "n3"].iter().all(|node| site.log(node).contains("is revoked")));
+    until("the nodes have cut it off", || {
+        ["n1", "n2", "n3"].iter().all(|node| site.log(node).contains("is revoked"))
+    });
 
     assert!(thief.write(0, b"stolen").is_err());
-    assert!(site.refusal("", &format!("credential renew g1/gateway.pem --issuer {}", site.founder)).contains("Revoked"));
+    assert!(
+        site.refusal("", &format!("credential renew g1/gateway.pem --issuer {}", site.founder))
+            .contains("Revoked")
+    );
     assert_eq!(site.client("n2", "web-1").read(0, 6).unwrap(), b"monday");
     assert!(site.run("credential revoked").starts_with("gateway g1"));
 }
@@ -108,7 +113,10 @@ fn every_key_is_changed_and_the_old_ones_are_revoked_under_load_without_an_error
     for (role, name) in [("node", "n1"), ("node", "n2"), ("node", "n3"), ("gateway", "g1")] {
         let file = format!("{name}/{role}.pem");
         let old = Credential::load(&site.path(&file)).unwrap().identity().serial;
-        site.run_with(&site.run(&format!("token create --role {role} --name {name}")), &format!("credential replace {file}"));
+        site.run_with(
+            &site.run(&format!("token create --role {role} --name {name}")),
+            &format!("credential replace {file}"),
+        );
         until("the new credential is in use", || site.log(name).contains("took up a renewed credential"));
         site.run(&format!("credential revoke {role} {name} --through {} --yes", old.0));
         keeps_writing(&load);

@@ -18,7 +18,7 @@ use crate::{LinkError, socket};
 const FIRST_BACKOFF: Duration = Duration::from_millis(2);
 /// A refused dial costs microseconds, and every millisecond here is added to a reboot.
 const MAX_BACKOFF: Duration = Duration::from_millis(50);
-/// A refused credential costs both sides a handshake, and will be refused again.
+/// A refused credential costs both sides a handshake. One refusal may be a renewal under way; many need an operator.
 const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
 /// A node that has not failed for this long starts with a clean record.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(5);
@@ -103,11 +103,8 @@ impl Links {
         let route = self.routes.entry(target).or_default();
         let before = route.last_failure.filter(|failure| now - failure.at < FORGIVEN_AFTER);
         let before = before.map(|failure| failure.backoff);
-        let backoff = match before {
-            _ if error.needs_an_operator() => REFUSED_BACKOFF,
-            Some(before) => (2 * before).min(MAX_BACKOFF),
-            None => FIRST_BACKOFF,
-        };
+        let limit = if error.needs_an_operator() { REFUSED_BACKOFF } else { MAX_BACKOFF };
+        let backoff = before.map_or(FIRST_BACKOFF, |before| 2 * before).min(limit);
         route.last_failure = Some(Failure { at: now, backoff });
         let address = self.address_of(target).map(tracing::field::display);
         if backoff == REFUSED_BACKOFF && before != Some(REFUSED_BACKOFF) {
