@@ -84,7 +84,7 @@ fn a_rotten_or_torn_file_counts_as_an_old_disk() {
 
 #[test]
 fn rot_never_takes_the_founder_back_to_being_the_only_seat() {
-    for at in (0..600).step_by(7) {
+    for at in (0..Cluster::of(3, 3).hosts[0].file.len()).step_by(3) {
         let mut cluster = Cluster::of(3, 3);
         cluster.kill([0]);
         cluster.cut_off(&[0]);
