@@ -65,8 +65,8 @@ impl World {
                 let within = usize::try_from(sector % in_a_block).expect("a block has few sectors");
                 // A holder that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
                 let keeps = |(host, values): &&(HostId, Option<Vec<Value>>)| {
-                    self.is_hurt(*host)
-                        || values.as_ref().is_some_and(|values| history.is_kept_by(values[within]))
+                    let has_it = |values: &Vec<Value>| history.is_kept_by(values[within]);
+                    self.is_hurt(*host) || values.as_ref().map_or(self.may_stay_damaged(), has_it)
                 };
                 if copies.iter().filter(keeps).count() < 2 {
                     let holders =

@@ -6,7 +6,7 @@ use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
 use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
 
-use super::{Ending, Happening, Harm, Sighting, World};
+use super::{Ending, Happening, Sighting, World};
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
@@ -164,7 +164,7 @@ impl World {
             {
                 Some(Work::FailedAsFull)
             }
-            IoError::Damaged if self.losses.iter().any(|loss| loss.harm == Harm::Rot) => {
+            IoError::Damaged if self.may_stay_damaged() => {
                 Some(Work::FailedAsDamaged)
             }
             _ => None,

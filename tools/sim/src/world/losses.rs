@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use paddock_membership::{State, View};
+use paddock_membership::{Member, MemberState, State, View};
 use paddock_store::Losses;
 use paddock_types::{BLOCK_BYTES, BlockRange, Content, Mark, NodeId, ObjectId, ObjectIndex, SlotId, Time};
 
@@ -17,7 +17,7 @@ use crate::trace::trace;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Loss {
     host: HostId,
-    pub(super) harm: Harm,
+    harm: Harm,
     /// The process that had the disk before it came to harm.
     life: usize,
     /// Whether the group layer's file is affected.
@@ -26,10 +26,12 @@ pub(super) struct Loss {
     returned: bool,
     judged: bool,
     made_good: bool,
+    /// Whether another copy was lost or given up before that.
+    compounded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Harm {
+enum Harm {
     /// The store is behind a mark in the log, or is another store.
     Erasure,
     /// The store is behind a mark that a majority of seats had heard by then, but not logged.
@@ -47,6 +49,11 @@ impl World {
 
     pub(crate) fn has_losses(&self) -> bool {
         self.open_losses().next().is_some()
+    }
+
+    /// Whether rot has met another loss, or a holder that was given up, so that a block may be damaged for good.
+    pub(crate) fn may_stay_damaged(&self) -> bool {
+        self.losses.iter().any(|loss| loss.harm == Harm::Rot && loss.compounded)
     }
 
     pub(crate) fn has_lost_a_log(&self) -> bool {
@@ -144,6 +151,7 @@ impl World {
                 }
             };
         }
+        self.note_compounding();
         self.forgive_accepted_losses(earlier, head);
         Ok(())
     }
@@ -211,15 +219,17 @@ impl World {
             self.totals.suffered(Fault::OldSeatDisk);
         }
         let life = self.host(host).life();
-        self.losses.push(Loss {
-            host,
-            harm,
-            life,
-            takes_log,
-            returned: false,
-            judged: false,
-            made_good: false,
-        });
+        let (returned, judged, made_good, compounded) = Default::default();
+        self.losses.push(Loss { host, harm, life, takes_log, returned, judged, made_good, compounded });
+        self.note_compounding();
+    }
+
+    fn note_compounding(&mut self) {
+        let head = self.order.head();
+        let is_given_up = |(node, member): (NodeId, &Member)| member.state == MemberState::Out && head.slots_of(node).next().is_some();
+        let mut hurt: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
+        hurt.extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
+        self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);
     }
 
     /// How it will show that the node's store has gone back to `found`, if it will.

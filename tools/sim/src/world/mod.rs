@@ -18,7 +18,6 @@ use paddock_group::{Census, Role};
 use paddock_membership::{Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, Time};
 
-pub(crate) use self::losses::Harm;
 use self::losses::Loss;
 pub use self::power::Ending;
 use crate::agenda::Agenda;
@@ -189,7 +188,7 @@ impl World {
 
     /// Whether the host has a gateway that a guest can reach.
     pub(crate) fn takes_guests(&self, host: HostId) -> bool {
-        self.host(host).process.as_ref().is_some_and(|process| process.gateway.is_some())
+        self.host(host).process.as_ref().is_some_and(|process| process.gateway.is_some() && process.threads[Thread::Gateway as usize].held_until != Time::NEVER)
     }
 
     pub(crate) fn open(&mut self, host: HostId, disk: DiskId, name: &str) -> ClientId {
