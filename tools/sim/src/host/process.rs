@@ -172,7 +172,7 @@ impl Process {
         let is_news = |&mark: &Mark| self.marks_sent.back().is_none_or(|&(.., last)| last != mark);
         self.marks_sent
             .extend(store.map(|store| store.mark).filter(is_news).map(|mark| (reading, now, mark)));
-        self.pulse.set_report(Report { store, gateway });
+        self.pulse.set_report(Report { store, gateway, ..Report::default() });
         self.pulse.set_store_stuck(now < self.disk_hung_until);
         if reading >= self.lease {
             self.unleased_at = now;

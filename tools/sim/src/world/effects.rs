@@ -164,9 +164,7 @@ impl World {
             {
                 Some(Work::FailedAsFull)
             }
-            IoError::Damaged if self.may_stay_damaged() => {
-                Some(Work::FailedAsDamaged)
-            }
+            IoError::Damaged if self.may_stay_damaged() => Some(Work::FailedAsDamaged),
             _ => None,
         }
     }
@@ -181,7 +179,10 @@ impl World {
                 self.retired.push(host);
             }
             _ => {
-                return Err(Violation::Exited { host: self.host(host).name.clone(), cause: exit.to_string() });
+                return Err(Violation::Exited {
+                    host: self.host(host).name.clone(),
+                    cause: exit.to_string(),
+                });
             }
         }
         self.stop(host, Ending::Kill);

@@ -226,7 +226,9 @@ impl World {
 
     fn note_compounding(&mut self) {
         let head = self.order.head();
-        let is_given_up = |(node, member): (NodeId, &Member)| member.state == MemberState::Out && head.slots_of(node).next().is_some();
+        let is_given_up = |(node, member): (NodeId, &Member)| {
+            member.state == MemberState::Out && head.slots_of(node).next().is_some()
+        };
         let mut hurt: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
         hurt.extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
         self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);

@@ -188,7 +188,9 @@ impl World {
 
     /// Whether the host has a gateway that a guest can reach.
     pub(crate) fn takes_guests(&self, host: HostId) -> bool {
-        self.host(host).process.as_ref().is_some_and(|process| process.gateway.is_some() && process.threads[Thread::Gateway as usize].held_until != Time::NEVER)
+        self.host(host).process.as_ref().is_some_and(|process| {
+            process.gateway.is_some() && process.threads[Thread::Gateway as usize].held_until != Time::NEVER
+        })
     }
 
     pub(crate) fn open(&mut self, host: HostId, disk: DiskId, name: &str) -> ClientId {
