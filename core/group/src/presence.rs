@@ -138,6 +138,8 @@ impl Presence {
                 let is_done = is_written && (goodbye.given_up || (is_gone && !has_duties()));
                 (is_done || now >= goodbye.began + EXIT_WITHIN).then_some(Exit::Goodbye)
             }
+            // It may take this seat's vote to hand the seat over.
+            (None, Some(Refusal::Removed { .. })) if state.is_seat(NodeId::of(&self.config.name)) => None,
             (None, refusal) => refusal.clone().map(Exit::Refused),
         };
         self.exited = exit.is_some();

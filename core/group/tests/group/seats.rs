@@ -88,12 +88,14 @@ fn a_reservation_moves_seats_away_before_the_nodes_stop() {
 
 #[test]
 fn a_removed_node_gives_up_its_seat_and_learns_that_it_is_removed() {
-    let mut cluster = Cluster::of(4, 4);
-    let leader = cluster.leader();
-    let command = Command::SetIntent { node: cluster.id(leader), intent: Intent::Remove };
-    cluster.order((leader + 1) % 4, Event::Command(command), seconds(1)).unwrap();
-    cluster.wait(seconds(30), "it exits", |cluster| !cluster.runs(leader));
-    assert!(matches!(cluster.hosts[leader].exit, Some(Exit::Refused(Refusal::Removed { .. }))));
-    cluster.settle(seconds(1));
-    assert!(cluster.seats().len() == 3 && !cluster.seats().contains(&leader));
+    for (nodes, seats_left) in [(2, 1), (3, 1), (4, 3)] {
+        let mut cluster = Cluster::of(nodes, nodes);
+        let leader = cluster.leader();
+        let command = Command::SetIntent { node: cluster.id(leader), intent: Intent::Remove };
+        cluster.order((leader + 1) % nodes, Event::Command(command), seconds(1)).unwrap();
+        cluster.wait(seconds(30), "it exits", |cluster| !cluster.runs(leader));
+        assert!(matches!(cluster.hosts[leader].exit, Some(Exit::Refused(Refusal::Removed { .. }))));
+        cluster.settle(seconds(1));
+        assert!(cluster.seats().len() == seats_left && !cluster.seats().contains(&leader));
+    }
 }
