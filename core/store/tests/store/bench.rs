@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store::{Done, MemoryDevice, Op, OpError, Owner, Settings, Store};
+use paddock_store::{Done, Inspection, MemoryDevice, Op, OpError, Owner, Settings, Store};
 use paddock_types::{
     BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, SlotId, Stamp, StoreId, Time, Version,
 };
@@ -10,6 +10,7 @@ use paddock_types::{
 use crate::model::{SlotModel, build, object};
 
 pub(crate) const MIB: u64 = 1 << 20;
+pub(crate) const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
 pub(crate) const OWNER: Owner = Owner { cluster: 7, node: NodeId(1) };
 
 pub(crate) struct Bench {
@@ -96,6 +97,17 @@ impl Bench {
         }
         assert_eq!(self.digests(slot), model.digests());
         Ok(model)
+    }
+
+    /// Where the data of an object's first block lies.
+    pub(crate) fn offset_of(&self, object: ObjectId) -> u64 {
+        let mut inspection = Inspection::open(self.device.clone()).unwrap();
+        inspection.blocks(object, FIRST).unwrap().unwrap()[0].offset.unwrap()
+    }
+
+    /// The first object to be written gets the extent after that of its table.
+    pub(crate) fn first_table_offset(&self) -> u64 {
+        self.offset_of(object(0, 0, 0)) - 4 * MIB
     }
 
     pub(crate) fn device_bytes(&self) -> u64 {

@@ -4,11 +4,12 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use paddock_store::{Action, Device, Done, Losses, MemoryDevice, Op, OpError, Outcome, Store};
-use paddock_types::{Digest, ObjectId, SlotId};
+use paddock_store::{Action, Device, Done, Inspection, Losses, MemoryDevice, Op, OpError, Outcome, Store};
+use paddock_types::{BlockRange, Content, Digest, ObjectId, SlotId};
 
 use crate::for_each_seed;
 use crate::model::{SlotModel, slot_of};
+use crate::rot::ruin;
 use crate::workload::{SLOTS, Workload};
 
 type History = [(Op, Option<Result<Done, OpError>>)];
@@ -41,6 +42,57 @@ fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
             history.clear();
         }
     });
+}
+
+/// One page is bad as well. If it is the last commit's, that looks torn, and the mark shows it (R10).
+#[test]
+fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
+    for_each_seed(300, |seed| {
+        let mut workload = Workload::new(seed);
+        for _ in 0..8 {
+            workload.run(12).unwrap();
+            let (mark, settings) = (workload.bench.store.mark(), workload.bench.settings);
+            let Workload { bench, random, history, .. } = &mut workload;
+            let mut device = bench.device.clone();
+            device.lose_power();
+            let (pages, is_early) = (device.pages(), random.bool());
+            if is_early {
+                let changes_left = random.usize(..20);
+                let _ = Store::open(&mut Dying { device: &mut device, changes_left }, settings);
+                device.lose_power();
+            }
+            let among = random.choice([6, 40, pages.len()]).unwrap().min(pages.len());
+            ruin(&mut device, pages[random.usize(..among)], random);
+
+            let mut inspection = Inspection::open(device).expect("one page never ruins a store");
+            for slot in SLOTS {
+                let Some(found) = stamps(&mut inspection, slot) else { continue };
+                let answered =
+                    if inspection.mark().covers(mark) { history.clone() } else { unanswered(history) };
+                assert!(is_explained(slot, SlotModel::default(), &answered, &found, &BTreeMap::new()));
+            }
+        }
+    });
+}
+
+/// What a slot's tables say, unless they are known to be lost.
+fn stamps(inspection: &mut Inspection<MemoryDevice>, slot: SlotId) -> Option<SlotModel> {
+    assert_ne!(*inspection.lost(), Losses::All);
+    let tenure = inspection.slots().find_map(|(its, tenure)| (its == slot).then_some(tenure));
+    let mut found = SlotModel { tenure, blocks: BTreeMap::new() };
+    let digests: BTreeMap<_, _> = inspection.objects().filter(|(object, _)| object.slot == slot).collect();
+    for &object in digests.keys() {
+        let blocks = inspection.blocks(object, BlockRange::OBJECT).unwrap()?.into_iter();
+        let written = blocks.filter(|block| block.version.content != Content::Unwritten);
+        found.blocks.extend(written.map(|block| ((object, block.block), block.version)));
+    }
+    assert_eq!(found.digests(), digests);
+    (!inspection.lost().contains(slot)).then_some(found)
+}
+
+/// The same history as if nothing but refusals had been answered.
+fn unanswered(history: &History) -> Vec<(Op, Option<Result<Done, OpError>>)> {
+    history.iter().map(|(op, result)| (op.clone(), result.clone().filter(Result::is_err))).collect()
 }
 
 fn run_until_crash(workload: &mut Workload) -> bool {

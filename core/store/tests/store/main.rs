@@ -3,6 +3,7 @@
 mod bench;
 mod crashes;
 mod model;
+mod races;
 mod rot;
 mod stories;
 mod workload;

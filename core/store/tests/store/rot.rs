@@ -104,7 +104,7 @@ fn stopped_store(seed: u64, stop: fn(&mut MemoryDevice)) -> (Rng, MemoryDevice, 
 }
 
 /// Replaces a page with noise, with zeroes, or with another page.
-fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
+pub(crate) fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
     let other = random.choice(device.pages()).unwrap();
     let mut read = |offset| match device.perform(&Action::Read { offset, length: 4096 }).unwrap() {
         Outcome::Read(bytes) => bytes.to_vec(),

@@ -1,21 +1,14 @@
 //! One promise at a time.
 
 use paddock_store::{
-    Action, Device, Done, Inspection, Losses, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store,
+    Action, Device, Done, Losses, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store,
 };
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectId, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, LayerId, NodeId, SlotId, Time};
 
-use crate::bench::{Bench, MIB, OWNER, read, settings, version, write};
+use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
 use crate::crashes::Dying;
 use crate::model::{build, object};
-
-const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
-
-fn offset_of(bench: &Bench, object: ObjectId) -> u64 {
-    let mut inspection = Inspection::open(bench.device.clone()).unwrap();
-    inspection.blocks(object, FIRST).unwrap().unwrap()[0].offset.unwrap()
-}
 
 #[test]
 fn what_is_submitted_together_shares_one_commit() {
@@ -135,7 +128,7 @@ fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it() {
     bench.apply(write(object, 0..2, version(1, Data)));
     let sound = bench.digests(SlotId(0));
     bench.reopen();
-    bench.device.damage(offset_of(&bench, object), &[1]);
+    bench.device.damage(bench.offset_of(object), &[1]);
 
     let expected =
         build(BlockRange::new(0, 2), true, |block| version(1, if block == 0 { Damaged } else { Data }));
@@ -154,8 +147,7 @@ fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() 
     bench.apply(write(object, 0..1, version(1, Data)));
     bench.apply(write(neighbour, 0..1, version(1, Data)));
     bench.reopen();
-    // The first table lies in the extent before the first data.
-    let offset = offset_of(&bench, object) - 4 * MIB;
+    let offset = bench.first_table_offset();
     let stale = bench.device.perform(&Action::Read { offset, length: 4096 }).unwrap();
     bench.apply(write(object, 0..1, version(2, Data)));
     bench.reopen();
