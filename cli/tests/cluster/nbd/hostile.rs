@@ -1,10 +1,12 @@
 //! Clients that stall, flood or lie share one worker with a healthy disk.
 
-use std::io::Write;
+use std::fs;
+use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
-use std::{fs, thread};
+
+use paddock_api::types::NewDisk;
 
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
@@ -75,11 +77,8 @@ fn two_thousand_disks_are_attached_at_once() {
     rustix::process::setrlimit(rustix::process::Resource::Nofile, all_files()).unwrap();
     let rig = small_cluster(1);
     let names: Vec<String> = (0..2000).map(|number| format!("vm-{number}")).collect();
-    thread::scope(|scope| {
-        for share in names.chunks(125) {
-            scope.spawn(|| share.iter().for_each(|name| drop(rig.run(&format!("disk create {name} 4M")))));
-        }
-    });
+    let disks: Vec<_> = names.iter().map(|name| NewDisk { name: name.clone(), size: 4 << 20 }).collect();
+    paddock_api::Client::open(&rig.admin_config()).unwrap().create_disks(&disks).unwrap();
 
     let mut clients: Vec<UnixStream> = names.iter().map(|name| raw::ask_for(&rig, name)).collect();
     clients.iter_mut().for_each(raw::await_export);
@@ -88,7 +87,7 @@ fn two_thousand_disks_are_attached_at_once() {
     }
     for client in &mut clients {
         let mut reply = [0xff; 16];
-        std::io::Read::read_exact(client, &mut reply).unwrap();
+        client.read_exact(&mut reply).unwrap();
         assert_eq!(reply[4..8], [0; 4], "the write failed");
     }
 }

@@ -1,6 +1,7 @@
 //! qemu-img, qemu-io, nbdinfo, nbdcopy and fio against a real cluster.
 
 use std::fs::{self, File};
+use std::iter;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::{complaint_of, small_cluster, tool};
-use crate::rig::{Rig, succeed};
+use crate::rig::{Rig, succeed, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -44,7 +45,7 @@ fn an_image_goes_in_and_comes_out_the_same_with_its_holes() {
         succeed(tool(&format!("qemu-img compare -f raw -F raw {uri}")).arg(&image));
         succeed(tool(&format!("nbdcopy {uri}")).arg(&copy));
         assert!(fs::read(&copy).unwrap() == fs::read(&image).unwrap(), "{copier} changed the image");
-        assert_eq!(data_extents(&rig, &format!("vm-{number}")), [(0, 9 * MIB), (40 * MIB, 34 * MIB)]);
+        assert_data_extents(&rig, &format!("vm-{number}"), &[(0, 9 * MIB), (40 * MIB, 34 * MIB)]);
     }
 }
 
@@ -80,10 +81,10 @@ fn trimmed_and_zeroed_ranges_read_as_zeroes_and_are_holes_unless_told_otherwise(
         &rig,
         &["read -P 0 1M 6M", "read -P 7 7M 1M", "read -P 0 8M 1M", "read -P 0 12M 9M", "read -P 7 21M 3M"],
     );
-    assert_eq!(data_extents(&rig, "vm"), [(0, MIB), (7 * MIB, MIB), (9 * MIB, 15 * MIB)]);
+    assert_data_extents(&rig, "vm", &[(0, MIB), (7 * MIB, MIB), (9 * MIB, 15 * MIB)]);
 
     qemu_io(&rig, &["discard 0 1G"]);
-    assert_eq!(data_extents(&rig, "vm"), []);
+    assert_data_extents(&rig, "vm", &[]);
 }
 
 #[test]
@@ -128,20 +129,30 @@ fn nbdinfo(arguments: &str) -> Value {
     serde_json::from_str(&succeed(&mut tool(&format!("nbdinfo --json {arguments}")))).unwrap()
 }
 
-/// The offset and length of everything that is not a hole, on which libnbd and QEMU must agree.
+/// Checks the offset and length of everything that is not a hole, as libnbd and QEMU each see it.
+///
+/// A hole may pass for data until its third holder has the zeroing too. Data may never pass for a hole.
 #[track_caller]
-fn data_extents(rig: &Rig, disk: &str) -> Vec<(u64, u64)> {
+fn assert_data_extents(rig: &Rig, disk: &str, expected: &[(u64, u64)]) {
     let extents = |map: Value, start: &str, is_data: fn(&Value) -> bool| -> Vec<_> {
         let data = map.as_array().unwrap().iter().filter(|extent| is_data(extent));
         data.map(|extent| (extent[start].as_u64().unwrap(), extent["length"].as_u64().unwrap())).collect()
     };
-    let by_qemu = succeed(&mut tool(&format!("qemu-img map --output=json -f raw {}", rig.uri(disk))));
-    let by_qemu = extents(serde_json::from_str(&by_qemu).unwrap(), "start", |extent| extent["data"] == true);
-    assert_eq!(
-        by_qemu,
-        extents(nbdinfo(&format!("--map {}", rig.uri(disk))), "offset", |extent| extent["type"] == 0)
-    );
-    by_qemu
+    until("exactly the holes are reported", || {
+        let by_qemu = succeed(&mut tool(&format!("qemu-img map --output=json -f raw {}", rig.uri(disk))));
+        let by_qemu =
+            extents(serde_json::from_str(&by_qemu).unwrap(), "start", |extent| extent["data"] == true);
+        let by_libnbd =
+            extents(nbdinfo(&format!("--map {}", rig.uri(disk))), "offset", |extent| extent["type"] == 0);
+        for (map, &(offset, length)) in
+            [&by_qemu, &by_libnbd].iter().flat_map(|map| iter::repeat(map).zip(expected))
+        {
+            let covered =
+                map.iter().any(|&(start, bytes)| start <= offset && offset + length <= start + bytes);
+            assert!(covered, "{offset}+{length} holds data, but the map is {map:?}");
+        }
+        by_qemu == expected && by_libnbd == expected
+    });
 }
 
 fn sparse_image(folder: &Path) -> PathBuf {
