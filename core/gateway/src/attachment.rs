@@ -5,25 +5,35 @@
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event};
+use paddock_membership::{Attachment, Disk, Event, State};
 use paddock_types::{Generation, Time};
+use paddock_wire::Fence;
 
 use crate::context::Context;
-use crate::sweep::Sweep;
+use crate::operation::Piece;
+use crate::operations::Owner;
+use crate::subject::Subject;
+use crate::upkeep::Upkeep;
 use crate::{ClientId, Export, OpenError, Output};
 
 #[derive(Debug, Default)]
 pub(crate) struct Attached {
     pub name: String,
     stage: Stage,
+    /// What the clients' I/O is about. Without one, there are no clients.
+    pub subject: Option<Subject>,
     /// Clients that wait for their open to be answered.
     pub openers: Vec<Opener>,
     pub clients: Vec<ClientId>,
-    /// Operations under way. With none, the attachment has drained.
-    pub operations: usize,
+    /// I/O that waits for a drain to end, or for the disk to arrive.
+    pub deferred: Vec<(Piece, Owner)>,
+    /// This is the disk's caretaker, and it has not adopted the disk yet.
+    pub adopting: bool,
     /// A write must fail, which takes a new generation (R5).
     pub must_renew: bool,
-    pub sweep: Option<Sweep>,
+    /// Something is to be proposed as soon as the last operation has ended.
+    pub awaits_drain: bool,
+    pub upkeep: Upkeep,
     /// The last event proposed, and when to propose it again if it has had no effect.
     proposed: Option<(Event, Time)>,
     /// The knocks to answer, and when.
@@ -45,16 +55,9 @@ enum Stage {
     /// Proposed to replace this generation. Until the view is past it, the event may still be ordered.
     Attaching(Generation),
     Serving(Generation),
+    /// Said that this generation has drained, and so must write nothing more in it.
+    Sealing(Generation),
     Detaching(Generation),
-}
-
-/// What the operations under way must be told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
-    /// The disk is still ours, under a new generation.
-    Renewed(Generation),
-    /// The disk is lost. A fenced gateway fails its clients, and never takes the disk back by itself.
-    Fenced,
 }
 
 impl Attached {
@@ -62,38 +65,81 @@ impl Attached {
         Self { name, ..Self::default() }
     }
 
-    pub(crate) fn generation(&self) -> Option<Generation> {
-        match self.stage {
-            Stage::Serving(generation) => Some(generation),
-            _ => None,
-        }
+    pub(crate) fn is_serving(&self) -> bool {
+        matches!(self.stage, Stage::Serving(_))
     }
 
     pub(crate) fn is_unused(&self) -> bool {
-        self.stage == Stage::Detached && self.openers.is_empty() && self.operations == 0
+        self.stage == Stage::Detached
+            && self.openers.is_empty()
+            && self.clients.is_empty()
+            && self.deferred.is_empty()
     }
 
-    /// Takes in what the view says of the disk.
-    pub(crate) fn observe(&mut self, me: Attachment, disk: Option<&Disk>) -> Option<Change> {
+    /// Whether the gateway can stop without a word: upkeep may be given up at any point, and an attempt
+    /// that nobody waits for may never be ordered.
+    pub(crate) fn is_dispensable(&self, state: &State) -> bool {
+        let caretaken = state.disk_named(&self.name).is_some_and(|disk| disk.caretaken);
+        self.openers.is_empty() && self.clients.is_empty() && (caretaken || self.subject.is_none())
+    }
+
+    /// Whether a piece of guest I/O may start now, if none is deferred before it.
+    pub(crate) fn admits(&self, disk: &Disk, piece: &Piece) -> bool {
+        match self.subject {
+            Some(Subject::Visit(_)) => !piece.purpose.writes(),
+            _ => self.is_serving() && !is_claimed(disk) && !may_seal(disk),
+        }
+    }
+
+    /// Whether background work may start now.
+    pub(crate) fn has_leisure(&self, disk: &Disk) -> bool {
+        self.is_serving()
+            && !is_claimed(disk)
+            && (disk.caretaken || !self.clients.is_empty() || !self.openers.is_empty())
+    }
+
+    /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
+    /// under way must be told. If there is none now, the gateway is fenced: it fails its clients, and
+    /// never takes the disk back by itself (R5).
+    pub(crate) fn observe(&mut self, me: Attachment, disk: Option<&Disk>) -> bool {
         let latest = disk.map(|disk| disk.generation);
         let mine = latest.filter(|_| disk.is_some_and(|disk| disk.attachment == Some(me)));
-        let stage = match self.stage {
-            Stage::Detached => return None,
-            Stage::Attaching(replaces) if latest == Some(replaces) => return None,
-            Stage::Serving(generation) | Stage::Detaching(generation) if mine == Some(generation) => {
-                return None;
+        let unchanged = match self.stage {
+            Stage::Detached => true,
+            Stage::Attaching(replaces) => latest == Some(replaces),
+            Stage::Serving(generation) | Stage::Sealing(generation) | Stage::Detaching(generation) => {
+                mine == Some(generation)
             }
-            _ => mine.map_or(Stage::Detached, Stage::Serving),
         };
-        (self.must_renew, self.knocked) = (false, None);
-        let was_serving = matches!(mem::replace(&mut self.stage, stage), Stage::Serving(_));
-        was_serving.then(|| mine.map_or(Change::Fenced, Change::Renewed))
+        if !unchanged {
+            self.stage = mine.map_or(Stage::Detached, Stage::Serving);
+            (self.adopting, self.must_renew, self.knocked) = (false, false, None);
+        }
+        let subject = disk.and_then(|disk| {
+            let fence = Fence { disk: disk.id, generation: disk.generation };
+            let was_holder = matches!(self.subject, Some(Subject::Disk(_)));
+            let expected = disk.migration.is_some_and(|migration| migration.to == me.gateway);
+            match self.stage {
+                Stage::Detached | Stage::Attaching(_) => {
+                    (expected && !was_holder).then_some(Subject::Visit(fence))
+                }
+                _ => Some(Subject::Disk(fence)),
+            }
+        });
+        mem::replace(&mut self.subject, subject) != subject
     }
 
     /// Answers openers and proposes what comes next. Returns when to act again, short of any other news.
-    pub(crate) fn act(&mut self, cx: &mut Context, me: Attachment, disk: &Disk) -> Option<Time> {
+    pub(crate) fn act(
+        &mut self,
+        cx: &mut Context,
+        me: Attachment,
+        disk: &Disk,
+        drained: bool,
+    ) -> Option<Time> {
         let event = match self.stage {
-            Stage::Serving(generation) => self.serve(cx, me, disk, generation),
+            Stage::Serving(generation) => self.serve(cx, me, disk, generation, drained),
+            Stage::Sealing(generation) => Some(Event::Drained { disk: disk.id, generation }),
             Stage::Detaching(generation) => Some(Event::Detach { disk: disk.id, generation }),
             Stage::Detached | Stage::Attaching(_) => self.acquire(cx, me, disk),
         };
@@ -110,11 +156,24 @@ impl Attached {
     }
 
     fn acquire(&mut self, cx: &mut Context, me: Attachment, disk: &Disk) -> Option<Event> {
-        if cx.view.may_attach(disk, me) {
-            let wanted = !self.openers.is_empty() || self.stage != Stage::Detached;
-            self.stage = if wanted { Stage::Attaching(disk.generation) } else { Stage::Detached };
-            return wanted.then_some(Event::Attach { disk: disk.id, to: me, replaces: disk.generation });
-        }
+        let (to, replaces) = (me, disk.generation);
+        let for_guest = !self.openers.is_empty() || !self.clients.is_empty() || !self.deferred.is_empty();
+        let event = if self.adopting && !for_guest && cx.view.may_adopt(disk) {
+            Event::Adopt { disk: disk.id, to, replaces }
+        } else if for_guest && cx.view.may_attach(disk, me) {
+            Event::Attach { disk: disk.id, to, replaces }
+        } else if self.subject.is_some() {
+            self.let_in(cx, disk);
+            let must_claim = !self.deferred.is_empty() && !is_claimed(disk);
+            return must_claim.then_some(Event::Claim { disk: disk.id, by: me.gateway });
+        } else {
+            return self.knock(cx, disk);
+        };
+        self.stage = Stage::Attaching(replaces);
+        Some(event)
+    }
+
+    fn knock(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
         // A dead holder answers no knock, and is reported gone within about a lease. One that answers
         // heartbeats but no knock is hung, and only an operator may take its disk.
         let patience = cx.view.settings().lease * 3 + cx.tuning.patience;
@@ -122,9 +181,14 @@ impl Attached {
         for opener in mem::take(&mut self.openers) {
             let knocked = opener.knocked.filter(|&(generation, _)| generation == disk.generation);
             if knocked.is_some_and(|(_, before)| disk.kept > before) || cx.now - opener.since > patience {
-                let holder = disk.attachment.and_then(|holder| cx.view.gateway(holder.gateway));
-                let holder = holder.map(|holder| holder.name.clone()).unwrap_or_default();
-                let result = Err(OpenError::InUse { name: disk.name.clone(), holder });
+                let holder = disk
+                    .attachment
+                    .map(|holder| holder.gateway)
+                    .or(disk.migration.map(|migration| migration.to));
+                let holder =
+                    holder.and_then(|holder| cx.view.gateway(holder)).map(|holder| holder.name.clone());
+                let result =
+                    Err(OpenError::InUse { name: disk.name.clone(), holder: holder.unwrap_or_default() });
                 cx.out.push_back(Output::Opened { client: opener.client, result });
             } else {
                 new_knock |= knocked.is_none();
@@ -142,7 +206,37 @@ impl Attached {
         me: Attachment,
         disk: &Disk,
         generation: Generation,
+        drained: bool,
     ) -> Option<Event> {
+        // A caretaker's attachment gives way to any gateway, so a guest needs one of its own.
+        if self.must_renew || disk.caretaken && !self.openers.is_empty() {
+            return Some(Event::Attach { disk: disk.id, to: me, replaces: generation });
+        }
+        self.let_in(cx, disk);
+        let needed = !self.clients.is_empty()
+            || !self.deferred.is_empty()
+            || disk.caretaken && disk.history.needs_upkeep();
+        self.awaits_drain = !needed || is_claimed(disk) || may_seal(disk);
+        if drained && (!needed || is_claimed(disk)) {
+            self.stage = Stage::Detaching(generation);
+            return Some(Event::Detach { disk: disk.id, generation });
+        }
+        if drained && may_seal(disk) {
+            self.stage = Stage::Sealing(generation);
+            return Some(Event::Drained { disk: disk.id, generation });
+        }
+        // The answer waits a little: a client that moves to another gateway opens there as it closes here.
+        self.knocked.take_if(|&mut (knocks, _)| knocks <= disk.kept || self.clients.is_empty());
+        if disk.knocks > disk.kept && !self.clients.is_empty() {
+            self.knocked.get_or_insert((disk.knocks, cx.now + cx.tuning.patience));
+        }
+        match self.knocked {
+            Some((knocks, at)) if at <= cx.now => Some(Event::Keep { disk: disk.id, generation, knocks }),
+            _ => self.upkeep.notice(disk),
+        }
+    }
+
+    fn let_in(&mut self, cx: &mut Context, disk: &Disk) {
         for Opener { client, .. } in self.openers.drain(..) {
             self.clients.push(client);
             cx.out.push_back(Output::Opened {
@@ -150,24 +244,14 @@ impl Attached {
                 result: Ok(Export { size: disk.size, read_only: false }),
             });
         }
-        if self.must_renew {
-            return Some(Event::Attach { disk: disk.id, to: me, replaces: generation });
-        }
-        if self.clients.is_empty() {
-            if self.operations == 0 {
-                self.stage = Stage::Detaching(generation);
-            }
-            return (self.operations == 0).then_some(Event::Detach { disk: disk.id, generation });
-        }
-        // The answer waits a little: a client that moves to another gateway opens there as it closes here.
-        self.knocked.take_if(|&mut (knocks, _)| knocks <= disk.kept);
-        if disk.knocks > disk.kept {
-            self.knocked.get_or_insert((disk.knocks, cx.now + cx.tuning.patience));
-        }
-        match self.knocked {
-            Some((knocks, at)) if at <= cx.now => Some(Event::Keep { disk: disk.id, generation, knocks }),
-            _ => (disk.unswept && self.sweep.as_ref().is_some_and(Sweep::is_done))
-                .then_some(Event::Swept { disk: disk.id, generation }),
-        }
     }
+}
+
+fn is_claimed(disk: &Disk) -> bool {
+    disk.migration.is_some_and(|migration| migration.claimed)
+}
+
+/// The guest is paused for the drain only, and not for the sweep, which may take long.
+fn may_seal(disk: &Disk) -> bool {
+    disk.history.needs_seal() && !disk.unswept
 }

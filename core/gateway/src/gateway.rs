@@ -2,17 +2,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use paddock_membership::{Attachment, Disk, Entry, Event, GatewayReport, View};
+use paddock_membership::{Attachment, Entry, Event, GatewayReport, SnapshotId, View};
 use paddock_types::{DiskId, NodeId, Position, Time};
-use paddock_wire::{Answer, Fence, Refusal, Reply, Request, Target};
+use paddock_wire::{Answer, Refusal, Reply, Request};
 
-use crate::attachment::{Attached, Change, Opener};
+use crate::attachment::{Attached, Opener};
 use crate::context::Context;
 use crate::guest::GuestRequest;
 use crate::links::Links;
-use crate::operation::{OperationId, Yield};
+use crate::operation::Yield;
 use crate::operations::{News, Operations, Owner};
-use crate::sweep::{Sweep, SweepProgress};
+use crate::subject::Subject;
 use crate::{ClientId, Export, Io, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
@@ -26,12 +26,11 @@ pub struct Gateway {
     links: Links,
     operations: Operations,
     disks: BTreeMap<DiskId, Attached>,
-    /// Each client's disk. A fenced client is no longer here.
-    clients: BTreeMap<ClientId, DiskId>,
+    /// Each client's disk, or snapshot of it. A fenced client is no longer here.
+    clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
     /// Clients that named a disk which this gateway has not heard of yet.
     strangers: Vec<(String, Opener)>,
     requests: BTreeMap<u64, GuestRequest>,
-    sweeps: BTreeMap<OperationId, DiskId>,
     /// When each disk next needs [`Gateway::tend`].
     timers: BTreeSet<(Time, DiskId)>,
     submitted: u64,
@@ -75,14 +74,23 @@ impl Gateway {
             clients: BTreeMap::new(),
             strangers: Vec::new(),
             requests: BTreeMap::new(),
-            sweeps: BTreeMap::new(),
             timers: BTreeSet::new(),
             submitted: 0,
             heard_of: Position(0),
         }
     }
 
-    /// Attaches the disk, if need be, and answers with [`Output::Opened`].
+    /// Takes a disk for its upkeep, if it still needs that and nobody else has it. Call this for each of
+    /// the node's [`wards`](paddock_membership::State::wards_of), after every install.
+    pub fn adopt(&mut self, now: Time, name: &str) {
+        self.cx.now = now;
+        if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
+            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned())).adopting = true;
+            self.tend(disk);
+        }
+    }
+
+    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`. Attaches the disk, if need be, and answers with [`Output::Opened`].
     pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
         self.cx.now = now;
         self.strangers.push((name.to_owned(), Opener { client, since: now, knocked: None }));
@@ -101,7 +109,7 @@ impl Gateway {
     pub fn close(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;
         self.strangers.retain(|(_, opener)| opener.client != client);
-        if let Some(disk) = self.clients.remove(&client)
+        if let Some((disk, None)) = self.clients.remove(&client)
             && let Some(attached) = self.disks.get_mut(&disk)
         {
             attached.clients.retain(|&other| other != client);
@@ -119,11 +127,11 @@ impl Gateway {
             self.links.install(&self.cx);
             self.disks
                 .values_mut()
-                .flat_map(|disk| &mut disk.sweep)
+                .flat_map(|disk| &mut disk.upkeep.sweep)
                 .for_each(|sweep| sweep.end_round(&mut self.links));
         }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
-            let steady = attached.generation().is_some() && !(new_epoch && attached.sweep.is_some());
+            let steady = attached.is_serving() && !(new_epoch && attached.upkeep.sweep.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
         };
         for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
@@ -147,9 +155,11 @@ impl Gateway {
             }
         }
         let Some(id) = self.links.receive(&self.cx, from, &reply) else { return };
-        match self.sweeps.get(&id).copied() {
+        match self.operations.swept_by(id) {
             Some(disk) => {
-                if let Some(sweep) = self.disks.get_mut(&disk).and_then(|attached| attached.sweep.as_mut()) {
+                if let Some(sweep) =
+                    self.disks.get_mut(&disk).and_then(|attached| attached.upkeep.sweep.as_mut())
+                {
                     sweep.accept(&self.cx, from, reply);
                 }
                 self.tend(disk);
@@ -176,9 +186,9 @@ impl Gateway {
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
-    /// Whether stopping now would leave nothing attached, and no replica uninformed that could be told.
+    /// Whether stopping now would leave no guest's disk attached, and no replica uninformed that could be told.
     pub fn is_idle(&self) -> bool {
-        self.disks.is_empty() && self.links.is_quiet()
+        self.disks.values().all(|attached| attached.is_dispensable(&self.cx.view)) && self.links.is_quiet()
     }
 
     pub fn report(&self) -> GatewayReport {
@@ -191,8 +201,8 @@ impl Gateway {
         if let Some(news) = self.operations.news.pop_front() {
             self.hear(news);
         } else if let Some(id) = self.links.woken.pop() {
-            match self.sweeps.get(&id) {
-                Some(&disk) => self.tend(disk),
+            match self.operations.swept_by(id) {
+                Some(disk) => self.tend(disk),
                 None => self.operations.wake(&mut self.cx, &mut self.links, id),
             }
         } else if !self.operations.run_one(&mut self.cx, &mut self.links) {
@@ -216,21 +226,35 @@ impl Gateway {
     }
 
     fn start(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
-        let disk =
-            self.clients.get(&client).and_then(|&disk| self.cx.view.disk(disk)).ok_or(IoError::Fenced)?;
-        let attached = self.disks.get_mut(&disk.id).ok_or(IoError::Fenced)?;
-        let target =
-            Target::Disk(Fence { disk: disk.id, generation: attached.generation().ok_or(IoError::Fenced)? });
-        let (request, pieces) = GuestRequest::split(client, tag, io, disk.size)?;
+        let &(disk, snapshot) = self.clients.get(&client).ok_or(IoError::Fenced)?;
+        let mut attached = self.disks.get_mut(&disk).filter(|_| snapshot.is_none());
+        let subject = match snapshot {
+            Some(_) if matches!(io, Io::Write { .. } | Io::Zero { .. }) => return Err(IoError::ReadOnly),
+            Some(id) => Subject::Snapshot { disk, id },
+            None => attached.as_ref().and_then(|attached| attached.subject).ok_or(IoError::Fenced)?,
+        };
+        let (request, pieces) =
+            GuestRequest::split(client, tag, io, subject.size(&self.cx.view).ok_or(IoError::Fenced)?)?;
         self.submitted += 1;
-        attached.operations += pieces.len();
+        let state = self.cx.view.disk(disk).ok_or(IoError::Fenced)?;
+        let mut deferred = false;
         for (part, piece) in pieces.into_iter().enumerate() {
-            self.operations.start(&self.cx, target, piece, Owner::Guest { request: self.submitted, part });
+            let owner = Owner::Guest { request: self.submitted, part };
+            match attached.as_deref_mut() {
+                Some(attached) if !attached.deferred.is_empty() || !attached.admits(state, &piece) => {
+                    attached.deferred.push((piece, owner));
+                    deferred = true;
+                }
+                _ => self.operations.start(&self.cx, subject, piece, owner),
+            }
         }
         if request.is_complete() {
             self.finish(request);
         } else {
             self.requests.insert(self.submitted, request);
+        }
+        if deferred {
+            self.tend(disk);
         }
         Ok(())
     }
@@ -247,17 +271,20 @@ impl Gateway {
         match news {
             News::OutOfSpace(fence) => {
                 if let Some(attached) = self.disks.get_mut(&fence.disk) {
-                    attached.must_renew |= attached.generation() == Some(fence.generation);
+                    attached.must_renew |= attached.subject == Some(Subject::Disk(fence));
                     self.tend(fence.disk);
                 }
             }
-            News::Ended { owner, target, result } => {
-                let succeeded = result.is_ok();
-                if let Owner::Guest { request, part } = owner {
-                    self.record(request, part, result);
+            News::Ended { owner: Owner::Guest { request, part }, subject, result } => {
+                self.record(request, part, result);
+                if self.disks.get(&subject.disk()).is_some_and(|attached| attached.awaits_drain) {
+                    self.tend(subject.disk());
                 }
-                if let Target::Disk(fence) = target {
-                    self.operation_ended(fence, owner, succeeded);
+            }
+            News::Ended { owner, subject, result } => {
+                if let Some(attached) = self.disks.get_mut(&subject.disk()) {
+                    attached.upkeep.ended(&self.cx, owner, subject, &result);
+                    self.tend(subject.disk());
                 }
             }
         }
@@ -273,94 +300,65 @@ impl Gateway {
         }
     }
 
-    fn operation_ended(&mut self, fence: Fence, owner: Owner, succeeded: bool) {
-        let attached =
-            self.disks.get_mut(&fence.disk).expect("a disk is kept until its operations have ended");
-        attached.operations -= 1;
-        if let (Owner::Sweep, Some(sweep)) = (owner, &mut attached.sweep)
-            && sweep.fence == fence
-        {
-            sweep.rewritten(&self.cx, succeeded);
-        }
-        if matches!(owner, Owner::Sweep) || attached.clients.is_empty() {
-            self.tend(fence.disk);
-        }
-    }
-
     fn greet_strangers(&mut self) {
-        for (name, opener) in mem::take(&mut self.strangers) {
+        for (name, opener @ Opener { client, .. }) in mem::take(&mut self.strangers) {
             if let Some(disk) = self.cx.view.disk_named(&name).map(|disk| disk.id) {
-                self.clients.insert(opener.client, disk);
+                self.clients.insert(client, (disk, None));
                 self.disks.entry(disk).or_insert_with(|| Attached::new(name)).openers.push(opener);
                 self.tend(disk);
+            } else if let Some((disk, snapshot)) = self.cx.view.snapshot_named(&name) {
+                self.clients.insert(client, (disk.id, Some(snapshot.id)));
+                let result = Ok(Export { size: snapshot.size, read_only: true });
+                self.cx.out.push_back(Output::Opened { client, result });
             } else if self.cx.now - opener.since >= self.cx.tuning.patience {
-                let result = Err(OpenError::NotFound { name });
-                self.cx.out.push_back(Output::Opened { client: opener.client, result });
+                self.cx.out.push_back(Output::Opened { client, result: Err(OpenError::NotFound { name }) });
             } else {
                 self.strangers.push((name, opener));
             }
         }
     }
 
-    /// Brings one disk's attachment, operations and sweep into line with the view.
+    /// Brings one disk's attachment, operations and upkeep into line with the view.
     fn tend(&mut self, id: DiskId) {
         let Some(mut attached) = self.disks.remove(&id) else { return };
-        let view = Arc::clone(&self.cx.view);
-        if let Some(change) = attached.observe(self.me, view.disk(id)) {
-            self.end_sweep(&mut attached);
-            let next = match change {
-                Change::Renewed(generation) => Some(Fence { disk: id, generation }),
-                Change::Fenced => None,
-            };
-            for client in attached.clients.extract_if(.., |_| next.is_none()) {
-                self.clients.remove(&client);
-            }
-            self.operations.leave_generation(&self.cx, &mut self.links, id, next);
-        }
-        match view.disk(id) {
-            Some(disk) => {
-                let wakes = [self.sweep(&mut attached, disk), attached.act(&mut self.cx, self.me, disk)];
-                self.timers.extend(wakes.into_iter().flatten().map(|at| (at, id)));
-            }
-            None => {
-                for opener in attached.openers.drain(..) {
-                    self.clients.remove(&opener.client);
-                    self.strangers.push((attached.name.clone(), opener));
-                }
+        let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject);
+        if attached.observe(self.me, view.disk(id)) {
+            attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
+            self.operations.leave_generation(&self.cx, &mut self.links, id, attached.subject);
+            if let (Some(earlier), None) = (earlier, attached.subject) {
+                self.fence_clients(&mut attached, earlier);
             }
         }
-        if attached.is_unused() {
-            self.end_sweep(&mut attached);
+        if let Some(disk) = view.disk(id) {
+            let admitted =
+                attached.deferred.iter().take_while(|(piece, _)| attached.admits(disk, piece)).count();
+            for ((piece, owner), subject) in
+                attached.deferred.drain(..admitted).zip(attached.subject.into_iter().cycle())
+            {
+                self.operations.start(&self.cx, subject, piece, owner);
+            }
+            let leisure = attached.has_leisure(disk);
+            let upkeep = leisure
+                .then(|| attached.upkeep.advance(&mut self.cx, &mut self.links, &mut self.operations, disk));
+            let act = attached.act(&mut self.cx, self.me, disk, self.operations.has_drained(id));
+            self.timers.extend(upkeep.flatten().into_iter().chain(act).map(|at| (at, id)));
         } else {
+            for opener in attached.openers.drain(..) {
+                self.clients.remove(&opener.client);
+                self.strangers.push((attached.name.clone(), opener));
+            }
+        }
+        if !attached.is_unused() {
             self.disks.insert(id, attached);
         }
     }
 
-    fn sweep(&mut self, attached: &mut Attached, disk: &Disk) -> Option<Time> {
-        let in_use = !attached.clients.is_empty() || !attached.openers.is_empty();
-        if !disk.unswept || attached.generation().is_none() {
-            self.end_sweep(attached);
-            return None;
+    fn fence_clients(&mut self, attached: &mut Attached, lost: Subject) {
+        for client in attached.clients.drain(..) {
+            self.clients.remove(&client);
         }
-        let sweep = attached.sweep.get_or_insert_with(|| {
-            let id = self.operations.new_id();
-            self.sweeps.insert(id, disk.id);
-            Sweep::new(id, disk)
-        });
-        match in_use.then(|| sweep.advance(&mut self.cx, &mut self.links))? {
-            SweepProgress::Pending(wake_at) => wake_at,
-            SweepProgress::Rewrite(piece) => {
-                attached.operations += 1;
-                self.operations.start(&self.cx, Target::Disk(sweep.fence), piece, Owner::Sweep);
-                None
-            }
-        }
-    }
-
-    fn end_sweep(&mut self, attached: &mut Attached) {
-        if let Some(mut sweep) = attached.sweep.take() {
-            sweep.end_round(&mut self.links);
-            self.sweeps.remove(&sweep.id);
+        for (_, owner) in attached.deferred.drain(..) {
+            self.operations.fail(owner, lost, IoError::Fenced);
         }
     }
 }

@@ -41,11 +41,13 @@ impl GuestRequest {
             Io::Read { offset, length } => (offset, length.into(), Outcome::Data(SmallVec::new())),
             Io::Write { offset, ref data } => (offset, data.len() as u64, Outcome::Done),
             Io::Zero { offset, length } => (offset, length.into(), Outcome::Done),
-            Io::Status { offset, length } => (offset, length.into(), Outcome::Extents(Vec::new())),
+            Io::Status { offset, length } | Io::Changes { offset, length, .. } => {
+                (offset, length.into(), Outcome::Extents(Vec::new()))
+            }
         };
         let mut end =
             offset.checked_add(length).filter(|&end| end <= disk_size).ok_or(IoError::OutOfRange)?;
-        if let Io::Status { .. } = io {
+        if let Io::Status { .. } | Io::Changes { .. } = io {
             end = end.min(offset + MAX_STATUS_BYTES);
         }
         let (mut pieces, mut parts, mut at) = (SmallVec::new(), SmallVec::<[Part; 1]>::new(), offset);
@@ -90,7 +92,7 @@ fn piece_end(io: &Io, start: u64, end: u64) -> u64 {
         Io::Read { .. } => (false, true),
         Io::Write { .. } => (true, true),
         Io::Zero { .. } => (true, false),
-        Io::Status { .. } => (false, false),
+        Io::Status { .. } | Io::Changes { .. } => (false, false),
     };
     let block_start = start - start % BLOCK;
     let mut limit = ObjectIndex::containing(start).offset() + OBJECT_BYTES;
@@ -115,7 +117,8 @@ fn piece(io: &Io, request_offset: u64, bytes: Range<u64>) -> (Piece, Range<usize
     let whole = length == range.bytes();
     let purpose = match io {
         Io::Read { .. } => Purpose::Read,
-        Io::Status { .. } => Purpose::Status,
+        Io::Status { .. } => Purpose::Status { since: None },
+        Io::Changes { since, .. } => Purpose::Status { since: Some(*since) },
         Io::Zero { .. } if whole => Purpose::Zero,
         Io::Zero { .. } => Purpose::Patch { at, data: Bytes::from_static(&ZEROES[..length]) },
         Io::Write { data, .. } => {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use paddock_membership::State;
+use paddock_types::Generation;
 use smallvec::SmallVec;
 
 /// One opening of a disk. The front end picks these, and never reuses one.
@@ -17,7 +18,9 @@ pub struct Export {
 impl Export {
     /// What opening `name` would give, without attaching it.
     pub fn of(state: &State, name: &str) -> Option<Self> {
-        state.disk_named(name).map(|disk| Self { size: disk.size, read_only: false })
+        let snapshot =
+            || state.snapshot_named(name).map(|(_, snapshot)| Self { size: snapshot.size, read_only: true });
+        state.disk_named(name).map(|disk| Self { size: disk.size, read_only: false }).or_else(snapshot)
     }
 }
 
@@ -41,6 +44,13 @@ pub enum Io {
         offset: u64,
         length: u32,
     },
+    /// Which parts are unchanged since the snapshot with this [`sealed`](paddock_membership::Snapshot::sealed)
+    /// generation, which must be one that the export descends from. Answered like a status.
+    Changes {
+        offset: u64,
+        length: u32,
+        since: Generation,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,7 +65,7 @@ pub enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
     pub length: u32,
-    /// A read would return zeroes. Otherwise it may or may not.
+    /// A read would return zeroes or, for changes, the difference is zero. Otherwise it may or may not be.
     pub zero: bool,
 }
 

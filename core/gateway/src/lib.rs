@@ -6,11 +6,12 @@
 //! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`), each of which becomes
 //! an `operation`. That takes its block `locks`, draws a stamp, and asks every holder in one `round`,
 //! over the `links`. A read also weighs its answers in a `tally`. Around them, `attachment` takes and
-//! gives back disks, and `sweep` cleans up after an attachment that ended without draining.
+//! gives back disks, and `upkeep` runs a disk's `sweep` and `transfer`s in the background.
 //!
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
 
 mod attachment;
+mod compose;
 mod context;
 mod gateway;
 mod guest;
@@ -21,9 +22,12 @@ mod operation;
 mod operations;
 mod reading;
 mod round;
+mod subject;
 mod sweep;
 mod tally;
+mod transfer;
 mod tuning;
+mod upkeep;
 
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Export, Extent, Io, IoError, OpenError, Outcome};

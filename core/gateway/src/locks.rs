@@ -80,6 +80,11 @@ impl Locks {
         }
     }
 
+    /// Whether nothing holds or awaits a lock on the disk, which means that it has drained.
+    pub(crate) fn is_idle(&self, disk: DiskId) -> bool {
+        self.queues.range((disk, ObjectIndex(0))..=(disk, ObjectIndex(u32::MAX))).next().is_none()
+    }
+
     pub(crate) fn clear(&mut self, disk: DiskId) {
         self.queues.retain(|&(locked, _), _| locked != disk);
     }

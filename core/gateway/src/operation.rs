@@ -3,22 +3,21 @@
 //! A write is never abandoned within a generation (R5). It goes on, with the same stamp, through
 //! any number of epochs. Even a full cluster fails it only once the next generation has begun.
 
-use std::iter;
-
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
-use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version,
-};
-use paddock_wire::{Answer, Ask, Fence, Reply, Target};
+use paddock_types::{BlockRange, Blocks, Content, Generation, LayerId, NodeId, ObjectIndex, Stamp, Version};
+use paddock_wire::{Answer, Ask, Fence, Reply, Target, WriteKind};
 
 use crate::IoError;
+use crate::compose::{overlay, patch, remedy, sure_zeroes};
 use crate::context::Context;
 use crate::links::Links;
 use crate::locks::Access;
 use crate::reading::{Caution, Question, Reading};
 use crate::round::Round;
-use crate::tally::{Finding, Remedy};
+use crate::subject::Subject;
+use crate::tally::Finding;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OperationId(pub u64);
@@ -26,7 +25,7 @@ pub(crate) struct OperationId(pub u64);
 #[derive(Debug)]
 pub(crate) struct Operation {
     id: OperationId,
-    pub target: Target,
+    pub subject: Subject,
     pub piece: Piece,
     /// Decided together with the kind of lock, and kept although the sweep may end meanwhile.
     caution: Caution,
@@ -43,7 +42,10 @@ pub(crate) struct Piece {
 #[derive(Clone, Debug)]
 pub(crate) enum Purpose {
     Read,
-    Status,
+    /// Which blocks are zeroes or, with `since`, were not written in that generation or later.
+    Status {
+        since: Option<Generation>,
+    },
     Write(Bytes),
     Zero,
     /// Changes part of one block: a read, then a write.
@@ -53,6 +55,17 @@ pub(crate) enum Purpose {
     },
     /// Gives a fresh stamp to each block that lacks one of this generation, for the sweep.
     Rewrite,
+    /// Finds the versions of a transfer's blocks, or with `copy` copies them.
+    Transfer {
+        transfer: Transfer,
+        copy: bool,
+    },
+}
+
+impl Purpose {
+    pub(crate) fn writes(&self) -> bool {
+        !matches!(self, Self::Read | Self::Status { .. })
+    }
 }
 
 #[derive(Debug)]
@@ -94,20 +107,24 @@ pub(crate) enum Progress {
 }
 
 impl Operation {
-    pub(crate) fn new(cx: &Context, id: OperationId, target: Target, piece: Piece) -> Self {
+    pub(crate) fn new(cx: &Context, id: OperationId, subject: Subject, piece: Piece) -> Self {
         let unswept = |fence: Fence| cx.view.disk(fence.disk).is_none_or(|disk| disk.unswept);
-        let caution = match (&piece.purpose, target) {
+        let caution = match (&piece.purpose, subject) {
             (Purpose::Rewrite, _) => Caution::Rewrite,
-            (Purpose::Read | Purpose::Status, Target::Disk(fence)) if unswept(fence) => Caution::HearAll,
+            (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unswept(fence) => {
+                Caution::HearAll
+            }
             _ => Caution::None,
         };
-        Self { id, target, piece, caution, phase: Phase::Locking }
+        Self { id, subject, piece, caution, phase: Phase::Locking }
     }
 
-    pub(crate) fn access(&self) -> Access {
-        match (&self.piece.purpose, self.caution) {
-            (Purpose::Read | Purpose::Status, Caution::None) => Access::Shared,
-            _ => Access::Exclusive,
+    /// The lock that the operation needs, if any.
+    pub(crate) fn access(&self) -> Option<Access> {
+        match (self.subject, &self.piece.purpose, self.caution) {
+            (Subject::Visit(_) | Subject::Snapshot { .. }, ..) | (_, Purpose::Transfer { .. }, _) => None,
+            (_, Purpose::Read | Purpose::Status { .. }, Caution::None) => Some(Access::Shared),
+            _ => Some(Access::Exclusive),
         }
     }
 
@@ -129,23 +146,24 @@ impl Operation {
         let (content, data) = match &self.piece.purpose {
             Purpose::Write(data) => (Content::Data, data.clone()),
             Purpose::Zero => (Content::Zero, Bytes::new()),
-            _ => return self.read(cx, self.target, self.top(cx)?, None),
+            _ => {
+                let (target, layer) = self.origin(cx)?;
+                return self.read(cx, target, layer, None);
+            }
         };
         let version = Version { stamp: self.draw_stamp(cx), content };
         self.write(cx, Blocks::uniform(self.piece.range, version, data), None)
     }
 
-    /// Starts counting again, because answers of different epochs do not add up.
-    pub(crate) fn enter_epoch(&mut self, cx: &Context, links: &mut Links) -> Result<(), IoError> {
+    /// Starts counting again, because answers of different epochs do not add up. A read starts from the
+    /// top, because the layers may have changed as well.
+    pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) -> Result<(), IoError> {
         self.round().inspect(|round| round.end(links));
         match &mut self.phase {
-            Phase::Reading { layer, above, .. } => {
-                let (layer, above) = (*layer, above.take());
-                self.read(cx, if above.is_some() { Target::Sealed(layer) } else { self.target }, layer, above)
-            }
-            Phase::Writing { round, .. } => {
-                *round = Round::new(cx, self.id, round.slot_id()).ok_or(IoError::Fenced)?;
-                Ok(())
+            Phase::Reading { .. } => self.begin(cx),
+            Phase::Writing { blocks, found, .. } => {
+                let (blocks, found) = (blocks.clone(), found.take());
+                self.write(cx, blocks, found)
             }
             Phase::Locking | Phase::OutOfSpace => Ok(()),
         }
@@ -173,7 +191,7 @@ impl Operation {
                 return Progress::Ended(result);
             }
         }
-        let (Phase::Writing { round, blocks, found }, Target::Disk(fence)) = (&mut self.phase, self.target)
+        let (Phase::Writing { round, blocks, found }, Subject::Disk(fence)) = (&mut self.phase, self.subject)
         else {
             return Progress::Pending;
         };
@@ -181,13 +199,19 @@ impl Operation {
             round.leave_stragglers(cx, links);
             return Progress::Ended(Ok(found.take().map_or(Yield::Done, Yield::Blocks)));
         }
+        let kind = match self.piece.purpose {
+            Purpose::Transfer { transfer, .. } => WriteKind::Transfer(transfer.into),
+            _ if found.is_some() => WriteKind::Remedy,
+            _ => WriteKind::Guest,
+        };
         if !round.slot.is_write_quorum(|node| !round.is_full(node)) {
             round.end(links);
             self.phase = Phase::OutOfSpace;
-            return Progress::OutOfSpace;
+            let may_abandon = matches!(kind, WriteKind::Transfer(_));
+            return if may_abandon { Progress::Ended(Err(IoError::NoSpace)) } else { Progress::OutOfSpace };
         }
-        let (index, for_read) = (self.piece.index, found.is_some());
-        round.ask_all(cx, links, || Ask::Write { fence, index, blocks: blocks.clone(), for_read });
+        let index = self.piece.index;
+        round.ask_all(cx, links, || Ask::Write { fence, index, blocks: blocks.clone(), kind });
         Progress::Pending
     }
 
@@ -203,20 +227,39 @@ impl Operation {
             Some(above) => Finding { blocks: overlay(&above.blocks, &finding.blocks), ..above },
             None => finding,
         };
-        let has_holes = finding.blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
-        if let Some(base) = has_holes.then(|| cx.view.base(layer)).flatten() {
+        if let Some(base) = self.base_showing_through(cx, layer, &finding.blocks) {
             return self.read(cx, Target::Sealed(base), base, Some(finding)).map(|()| None);
         }
-        let (blocks, found) = match &self.piece.purpose {
-            Purpose::Status => return Ok(Some(Yield::Zeroes(sure_zeroes(&finding, self.is_sealed())))),
-            Purpose::Patch { at, data } => (patch(&finding.blocks, *at, data, self.draw_stamp(cx)), None),
-            // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
-            _ if finding.remedies.is_empty() || self.is_sealed() => {
-                return Ok(Some(Yield::Blocks(finding.blocks)));
+        // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
+        // A visitor may not write, and leaves it to the holder to make its reads stable.
+        let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
+        let (blocks, found) = match self.piece.purpose {
+            Purpose::Status { since } => {
+                return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
             }
+            Purpose::Patch { at, ref data } => (patch(&finding.blocks, at, data, self.draw_stamp(cx)), None),
+            Purpose::Transfer { copy: true, .. } => (finding.blocks, None),
+            Purpose::Transfer { .. } => return Ok(Some(Yield::Blocks(finding.blocks))),
+            _ if remedies.is_empty() => return Ok(Some(Yield::Blocks(finding.blocks))),
             _ => (remedy(&finding, self.draw_stamp(cx)), Some(finding.blocks)),
         };
         self.write(cx, blocks, found).map(|()| None)
+    }
+
+    fn base_showing_through(&self, cx: &Context, layer: LayerId, blocks: &Blocks) -> Option<LayerId> {
+        let alone = matches!(
+            self.piece.purpose,
+            Purpose::Transfer { transfer: Transfer { from: Origin::Layer(_), .. }, .. }
+        );
+        if alone || blocks.spans.iter().all(|span| span.version != Version::UNWRITTEN) {
+            return None;
+        }
+        // A clone that has grown reaches beyond every slot of its base.
+        let reaches = |&base: &LayerId| {
+            let disk = cx.view.layer(base).and_then(|base| cx.view.disk_of(base.lineage));
+            disk.is_some_and(|disk| self.piece.index.offset() < disk.size)
+        };
+        cx.view.base(layer).filter(reaches)
     }
 
     fn read(
@@ -228,17 +271,38 @@ impl Operation {
     ) -> Result<(), IoError> {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
-        let (with_data, exclusive) =
-            (!matches!(purpose, Purpose::Status), above.is_none() && self.access() == Access::Exclusive);
+        let with_data = !matches!(purpose, Purpose::Status { .. } | Purpose::Transfer { copy: false, .. });
+        let exclusive = above.is_none() && self.access() == Some(Access::Exclusive);
         let question = Question { target, index, range, with_data, caution, exclusive };
-        self.phase =
-            Phase::Reading { reading: Reading::new(self.new_round(cx, layer)?, question), layer, above };
+        let reading = Reading::new(self.new_round(cx, layer)?, question);
+        self.phase = Phase::Reading { reading, layer, above };
         Ok(())
     }
 
     fn write(&mut self, cx: &Context, blocks: Blocks, found: Option<Blocks>) -> Result<(), IoError> {
-        self.phase = Phase::Writing { round: self.new_round(cx, self.top(cx)?)?, blocks, found };
+        if let Purpose::Transfer { .. } = self.piece.purpose {
+            self.origin(cx)?;
+        }
+        let (_, top) = self.subject.resolve(&cx.view)?;
+        self.phase = Phase::Writing { round: self.new_round(cx, top)?, blocks, found };
         Ok(())
+    }
+
+    /// Where a read begins. An error if that is gone, or the transfer is no longer wanted.
+    fn origin(&self, cx: &Context) -> Result<(Target, LayerId), IoError> {
+        let Purpose::Transfer { transfer, .. } = self.piece.purpose else {
+            return self.subject.resolve(&cx.view);
+        };
+        let disk = cx.view.disk(self.subject.disk());
+        match disk
+            .and_then(|disk| disk.history.transfer)
+            .filter(|&wanted| wanted == transfer)
+            .ok_or(IoError::Fenced)?
+            .from
+        {
+            Origin::Layer(layer) => Ok((Target::Layer(layer), layer)),
+            Origin::Base(base) => Ok((Target::Sealed(base), base)),
+        }
     }
 
     fn new_round(&self, cx: &Context, layer: LayerId) -> Result<Round, IoError> {
@@ -246,61 +310,10 @@ impl Operation {
         slot.and_then(|slot| Round::new(cx, self.id, slot)).ok_or(IoError::Fenced)
     }
 
-    fn top(&self, cx: &Context) -> Result<LayerId, IoError> {
-        match self.target {
-            Target::Disk(fence) => cx.view.disk(fence.disk).map(|disk| disk.top).ok_or(IoError::Fenced),
-            Target::Sealed(layer) => Ok(layer),
-        }
-    }
-
-    fn is_sealed(&self) -> bool {
-        matches!(self.target, Target::Sealed(_))
-    }
-
     fn draw_stamp(&self, cx: &mut Context) -> Stamp {
-        match self.target {
-            Target::Disk(fence) => cx.draw_stamp(fence.generation),
-            Target::Sealed(layer) => unreachable!("wrote to sealed layer {layer}"),
+        match self.subject {
+            Subject::Disk(fence) => cx.draw_stamp(fence.generation),
+            subject => unreachable!("wrote to {subject:?}"),
         }
     }
-}
-
-/// What shows of `below` through the unwritten blocks of `above`.
-fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
-    let mut seen = BlocksBuilder::new(above.start);
-    for (above, below) in iter::zip(above.iter(), below.iter()) {
-        let (_, version, data) = if above.1 == Version::UNWRITTEN { below } else { above };
-        seen.push(version, data);
-    }
-    seen.finish()
-}
-
-/// Status never writes: a block that would need a remedy is reported as one that may hold data.
-fn sure_zeroes(finding: &Finding, sealed: bool) -> Vec<bool> {
-    let remedies = finding.remedies.iter().copied().chain(iter::repeat(Remedy::None));
-    let zero = |version: Version| matches!(version.content, Content::Unwritten | Content::Zero);
-    let sure = |(version, remedy)| zero(version) && (sealed || remedy == Remedy::None);
-    finding.blocks.versions().zip(remedies).map(sure).collect()
-}
-
-/// A fresh stamp buries whatever any holder has, so a patch needs no other remedy.
-fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blocks {
-    let mut bytes = BytesMut::from(&block.data[..]);
-    bytes.resize(BLOCK_BYTES, 0);
-    bytes[at..at + data.len()].copy_from_slice(data);
-    Blocks::uniform(block.range(), Version { stamp, content: Content::Data }, bytes.freeze())
-}
-
-/// The write that applies a finding's remedies. Replicas skip its unwritten blocks.
-fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
-    let mut write = BlocksBuilder::new(finding.blocks.start);
-    for ((_, version, data), remedy) in finding.blocks.iter().zip(&finding.remedies) {
-        let content = if version.has_data() { Content::Data } else { Content::Zero };
-        match remedy {
-            Remedy::None => write.push(Version::UNWRITTEN, None),
-            Remedy::WriteBack => write.push(version, data),
-            Remedy::Rewrite => write.push(Version { stamp: fresh, content }, data),
-        }
-    }
-    write.finish()
 }

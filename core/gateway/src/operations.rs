@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paddock_types::{DiskId, NodeId, Time};
-use paddock_wire::{Fence, Reply, Target};
+use paddock_wire::{Fence, Reply};
 
 use crate::IoError;
 use crate::context::Context;
 use crate::links::Links;
 use crate::locks::Locks;
 use crate::operation::{Operation, OperationId, Piece, Progress, Yield};
+use crate::subject::Subject;
+use crate::transfer::Page;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {
@@ -19,6 +21,8 @@ pub(crate) struct Operations {
     /// Operations that have their lock and have not begun.
     granted: VecDeque<OperationId>,
     timers: BTreeSet<(Time, OperationId)>,
+    /// A sweep uses the links as an operation does, and so has an id like one.
+    sweeps: BTreeMap<OperationId, DiskId>,
     pub news: VecDeque<News>,
 }
 
@@ -27,30 +31,46 @@ pub(crate) struct Operations {
 pub(crate) enum Owner {
     Guest { request: u64, part: usize },
     Sweep,
+    Copier { copier: u64, page: Page },
 }
 
 #[derive(Debug)]
 pub(crate) enum News {
-    Ended { owner: Owner, target: Target, result: Result<Yield, IoError> },
+    Ended { owner: Owner, subject: Subject, result: Result<Yield, IoError> },
     OutOfSpace(Fence),
 }
 
 impl Operations {
-    pub(crate) fn new_id(&mut self) -> OperationId {
-        self.next_id.0 += 1;
-        self.next_id
+    pub(crate) fn start(&mut self, cx: &Context, subject: Subject, piece: Piece, owner: Owner) {
+        let id = self.new_id();
+        let operation = Operation::new(cx, id, subject, piece);
+        let Piece { index, range, .. } = operation.piece;
+        if operation
+            .access()
+            .is_none_or(|access| self.locks.claim((subject.disk(), index), id, range, access))
+        {
+            self.granted.push_back(id);
+        }
+        self.running.insert(id, Box::new((operation, owner)));
     }
 
-    pub(crate) fn start(&mut self, cx: &Context, target: Target, piece: Piece, owner: Owner) {
+    pub(crate) fn new_sweep(&mut self, disk: DiskId) -> OperationId {
         let id = self.new_id();
-        let operation = Operation::new(cx, id, target, piece);
-        let Piece { index, range, .. } = operation.piece;
-        let granted = match target {
-            Target::Disk(fence) => self.locks.claim((fence.disk, index), id, range, operation.access()),
-            Target::Sealed(_) => true,
-        };
-        self.granted.extend(granted.then_some(id));
-        self.running.insert(id, Box::new((operation, owner)));
+        self.sweeps.insert(id, disk);
+        id
+    }
+
+    pub(crate) fn end_sweep(&mut self, id: OperationId) {
+        self.sweeps.remove(&id);
+    }
+
+    pub(crate) fn swept_by(&self, id: OperationId) -> Option<DiskId> {
+        self.sweeps.get(&id).copied()
+    }
+
+    /// Whether every write, write-back and rewrite of the disk has been acknowledged (R8).
+    pub(crate) fn has_drained(&self, disk: DiskId) -> bool {
+        self.locks.is_idle(disk)
     }
 
     pub(crate) fn accept(
@@ -77,32 +97,34 @@ impl Operations {
         }
     }
 
-    /// Ends the generation of `disk`'s operations. They start again, in their order, under `next`; or fail, if
-    /// there is none. Starting again is safe because a generation that replaces a busy one is unswept.
+    /// Ends the generation of `disk`'s operations. A guest's start again, in their order, as `next`'s; or fail,
+    /// if there is none. Starting a write again is safe because a generation that replaces a busy one is unswept.
     pub(crate) fn leave_generation(
         &mut self,
         cx: &Context,
         links: &mut Links,
         disk: DiskId,
-        next: Option<Fence>,
+        next: Option<Subject>,
     ) {
         let of_disk =
-            |operation: &Operation| matches!(operation.target, Target::Disk(fence) if fence.disk == disk);
+            |operation: &Operation| operation.subject.fence().is_some_and(|fence| fence.disk == disk);
         let ended: Vec<_> =
             self.running.extract_if(.., |_, running| of_disk(&running.0)).map(|(_, ended)| *ended).collect();
         self.locks.clear(disk);
         for (operation, owner) in ended {
             operation.round().inspect(|round| round.end(links));
-            let error = match (next, owner) {
-                (Some(_), _) if operation.is_out_of_space() => IoError::NoSpace,
-                (Some(fence), Owner::Guest { .. }) => {
-                    self.start(cx, Target::Disk(fence), operation.piece, owner);
-                    continue;
+            match (next, owner) {
+                (Some(_), _) if operation.is_out_of_space() => {
+                    self.fail(owner, operation.subject, IoError::NoSpace)
                 }
-                _ => IoError::Fenced,
-            };
-            self.news.push_back(News::Ended { owner, target: operation.target, result: Err(error) });
+                (Some(next), Owner::Guest { .. }) => self.start(cx, next, operation.piece, owner),
+                _ => self.fail(owner, operation.subject, IoError::Fenced),
+            }
         }
+    }
+
+    pub(crate) fn fail(&mut self, owner: Owner, subject: Subject, error: IoError) {
+        self.news.push_back(News::Ended { owner, subject, result: Err(error) });
     }
 
     /// Begins one operation that has its lock, or wakes one whose time has come. Says whether there was one.
@@ -123,6 +145,11 @@ impl Operations {
         self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
+    fn new_id(&mut self) -> OperationId {
+        self.next_id.0 += 1;
+        self.next_id
+    }
+
     /// Applies `input` to an operation, if it still runs, and lets it go on from there.
     fn step(
         &mut self,
@@ -136,14 +163,12 @@ impl Operations {
             Ok(()) => operation.advance(cx, links),
             Err(error) => Progress::Ended(Err(error)),
         };
-        match (progress, operation.target) {
-            (Progress::OutOfSpace, Target::Disk(fence)) => self.news.push_back(News::OutOfSpace(fence)),
-            (Progress::Ended(result), target) => {
+        match (progress, operation.subject) {
+            (Progress::OutOfSpace, Subject::Disk(fence)) => self.news.push_back(News::OutOfSpace(fence)),
+            (Progress::Ended(result), subject) => {
                 operation.round().inspect(|round| round.end(links));
-                if let Target::Disk(fence) = target {
-                    self.locks.release((fence.disk, operation.piece.index), id, &mut self.granted);
-                }
-                self.news.push_back(News::Ended { owner: *owner, target, result });
+                self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
+                self.news.push_back(News::Ended { owner: *owner, subject, result });
                 self.running.remove(&id);
             }
             _ => self

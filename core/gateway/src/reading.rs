@@ -84,7 +84,7 @@ impl Reading {
     fn standard(&self) -> Standard {
         let heard_all = || self.round.slot.all_holders().all(|node| self.tally.has_heard(node));
         let rewrite_before = match (self.question.target, self.question.caution) {
-            (Target::Sealed(_), _) | (_, Caution::None) => None,
+            (Target::Sealed(_) | Target::Layer(_), _) | (_, Caution::None) => None,
             (_, Caution::HearAll) if heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };

@@ -2,9 +2,9 @@
 
 use std::iter;
 
-use paddock_types::LayerId;
+use paddock_types::{DiskId, LayerId, Lineage};
 
-use crate::State;
+use crate::{Disk, Snapshot, State};
 
 impl State {
     /// `top` and the layers of its lineage below it. They lie in the same slots, so one holder has them all.
@@ -17,5 +17,27 @@ impl State {
     /// The snapshot that shows through where all of `top`'s chain is unwritten, if this is a clone.
     pub fn base(&self, top: LayerId) -> Option<LayerId> {
         self.layer(self.chain(top).last()?)?.parent
+    }
+
+    /// The disks that lie directly on a snapshot's layer. This visits every layer.
+    pub fn clones_of(&self, layer: LayerId) -> impl Iterator<Item = &Disk> {
+        let lineage = self.layer(layer).map(|layer| layer.lineage);
+        let on_it = self
+            .layers
+            .values()
+            .filter(move |above| above.parent == Some(layer) && Some(above.lineage) != lineage);
+        on_it.filter_map(|above| self.disk_of(above.lineage))
+    }
+
+    /// The disk that began a lineage. The two are given one number.
+    pub fn disk_of(&self, lineage: Lineage) -> Option<&Disk> {
+        self.disk(DiskId(lineage.0))
+    }
+
+    /// Finds `DISK@SNAPSHOT`.
+    pub fn snapshot_named(&self, name: &str) -> Option<(&Disk, &Snapshot)> {
+        let (disk, snapshot) = name.split_once('@')?;
+        let disk = self.disk_named(disk)?;
+        Some((disk, disk.history.snapshot_named(snapshot)?))
     }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use paddock_types::{DiskId, NodeId, SlotId};
+use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::Intent;
@@ -60,5 +60,34 @@ pub enum Command {
     },
     EndMaintenance {
         nodes: Vec<NodeId>,
+    },
+    /// Taken at once if the disk is detached and swept. Otherwise it is pending until its gateway has drained.
+    Snapshot {
+        disk: DiskId,
+        name: String,
+    },
+    /// Also withdraws a pending snapshot. Refused while a clone lies on it.
+    RemoveSnapshot {
+        disk: DiskId,
+        name: String,
+    },
+    /// Discards what was written since. Later snapshots stay. Refused while a live gateway has the disk.
+    RollBack {
+        disk: DiskId,
+        snapshot: String,
+    },
+    Clone {
+        disk: DiskId,
+        snapshot: String,
+        name: String,
+    },
+    /// Copies into a clone what it shows of its base, in the background.
+    Flatten {
+        disk: DiskId,
+    },
+    /// Names the gateway that may open the disk beside its holder, or calls that off.
+    Migrate {
+        disk: DiskId,
+        to: Option<GatewayId>,
     },
 }

@@ -2,6 +2,8 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
+use crate::{History, Migration};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
     pub id: DiskId,
@@ -19,6 +21,10 @@ pub struct Disk {
     pub knocks: u64,
     /// How many of those knocks the holder has answered by keeping the disk.
     pub kept: u64,
+    /// The attachment is a node's, made for upkeep. It gives way to any guest.
+    pub caretaken: bool,
+    pub migration: Option<Migration>,
+    pub history: History,
 }
 
 impl Disk {

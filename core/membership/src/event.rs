@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, Epoch, GatewayId, Generation, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Command, Session};
+use crate::{Attachment, Command, Session, Transfer};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +117,27 @@ pub enum Event {
     /// The node takes part in ordering every later entry. Only the leading seat proposes this.
     Seat(NodeId),
     Unseat(NodeId),
+    /// Like `Attach`, but by a node's own gateway, for the upkeep of a disk that no guest has.
+    Adopt {
+        disk: DiskId,
+        to: Attachment,
+        replaces: Generation,
+    },
+    /// The holder has drained so that the top layer can be sealed, and keeps the disk.
+    Drained {
+        disk: DiskId,
+        generation: Generation,
+    },
+    /// Every block of a transfer was acknowledged.
+    Transferred {
+        disk: DiskId,
+        transfer: Transfer,
+    },
+    /// The destination of a migration has a write waiting.
+    Claim {
+        disk: DiskId,
+        by: GatewayId,
+    },
 }
 
 impl Event {
@@ -128,6 +149,8 @@ impl Event {
             Self::Attach { to, .. } => to.gateway == proposer,
             Self::GatewayHello { name, .. } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,
+            Self::Claim { by, .. } => *by == proposer,
+            Self::Drained { .. } | Self::Transferred { .. } => true,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,
         }

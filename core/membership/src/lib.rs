@@ -6,10 +6,12 @@
 mod apply;
 mod chain;
 mod command;
+mod custody;
 mod disk;
 mod epoch;
 mod event;
 mod health;
+mod history;
 mod member;
 mod refusal;
 mod report;
@@ -24,10 +26,12 @@ pub mod words;
 
 pub use apply::{Applied, Outcome};
 pub use command::Command;
+pub use custody::Migration;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Session};
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, Lost, Proposal, ProposalId, Rebalance, Step, Used};
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};
+pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};
 pub use member::{Absence, Intent, Member, MemberState, Reservation};
 pub use paddock_placement::slot_of;
 pub use refusal::{Refusal, Unsafe};

@@ -39,6 +39,22 @@ pub enum Refusal {
     NothingLost,
     #[error(transparent)]
     Unsafe(#[from] Unsafe),
+    #[error("no such snapshot\n  next:  paddock disk info {disk}")]
+    NoSuchSnapshot { disk: String },
+    #[error("{name} already exists\n  next:  choose another name")]
+    SnapshotExists { name: String },
+    #[error(
+        "{name} is still being taken\n  next:  wait for it, or withdraw it with paddock disk remove {name}"
+    )]
+    SnapshotPending { name: String },
+    #[error("{name} has {most} snapshots, which is the most\n  next:  remove one")]
+    TooManySnapshots { name: String, most: usize },
+    #[error("{clone} is a clone of {name}, and needs it\n  next:  paddock disk flatten {clone}")]
+    HasClones { name: String, clone: String },
+    #[error("{name} has snapshots\n  next:  paddock disk remove {name}@{snapshot}")]
+    HasSnapshots { name: String, snapshot: String },
+    #[error("no such gateway is running\n  next:  start it, and check its name")]
+    NoSuchGateway,
 }
 
 /// Why nodes may not stop now.

@@ -7,7 +7,7 @@ use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId}
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{Disks, Members, Outcomes, Slots};
-use crate::{Attachment, Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
+use crate::{Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct State {
     pub(crate) loss_accepted: OrdSet<SlotId>,
     pub(crate) disks: Disks,
     pub(crate) layers: OrdMap<LayerId, Layer>,
+    /// The disks whose history needs a gateway's work.
+    pub(crate) upkeep: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
     pub(crate) last_id: u64,
     pub(crate) revoked: OrdMap<String, u64>,
@@ -65,6 +67,7 @@ impl State {
             loss_accepted: OrdSet::new(),
             disks: Disks::default(),
             layers: OrdMap::new(),
+            upkeep: OrdSet::new(),
             last_id: 0,
             revoked: OrdMap::new(),
             outcomes: Outcomes::default(),
@@ -197,17 +200,6 @@ impl State {
     /// In order of name.
     pub fn disks(&self) -> impl Iterator<Item = &Disk> {
         self.disks.iter()
-    }
-
-    /// The gateway that has the disk, if the process that attached it is still thought to be running.
-    pub fn live_holder(&self, disk: &Disk) -> Option<&GatewayMember> {
-        let Attachment { gateway, session } = disk.attachment?;
-        self.gateway(gateway).filter(|holder| holder.live && holder.session == session)
-    }
-
-    /// Whether no other live gateway has the disk. A gateway may always replace its own attachments (R5).
-    pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
-        disk.attachment.is_some_and(|held| held.gateway == to.gateway) || self.live_holder(disk).is_none()
     }
 
     /// `None` for a layer that was deleted, or is not yet created.

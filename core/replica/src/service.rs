@@ -13,6 +13,7 @@ use paddock_store::{Done, Op, OpError};
 use paddock_types::{BlockRange, Epoch, LayerId, ObjectId, ObjectIndex, Peer, Position, SlotId, Time};
 use paddock_wire::{
     Answer, Ask, Fence, MAX_FRAME_BYTES, ObjectPage, Query, Refusal, Reply, Request, RequestId, Target,
+    WriteKind,
 };
 use smallvec::SmallVec;
 
@@ -183,19 +184,22 @@ fn admit(Parts { cx, standing, merge }: &mut Parts, caller: Caller, request: &Re
             reply(cx, to, request.epoch, Answer::Done);
             return Ok(());
         }
-        Ask::Write { fence, index, blocks, for_read } => {
-            let disk = check_generation(&cx.view, *fence)?;
+        &Ask::Write { fence, index, ref blocks, kind } => {
+            let disk = check_generation(&cx.view, fence)?;
             check_writer(&cx.view, disk, caller.peer)?;
-            if blocks.highest_stamp().generation > fence.generation {
-                return Err(INVALID);
-            }
-            if index.offset() >= disk.size {
-                // A disk can grow without an epoch.
-                return Err(if request.position > cx.view.position() { Halt::Behind } else { INVALID });
-            }
-            let object = ObjectId { slot: disk.slot_of(*index), layer: disk.top, index: *index };
-            let op = Op::Write { object, blocks: blocks.clone(), may_use_reserve: *for_read };
-            Plan { slot: object.slot, fence: Some(*fence), shape: Shape::Stored, op }
+            let layer = match kind {
+                WriteKind::Guest | WriteKind::Remedy => Some(disk.top),
+                WriteKind::Transfer(into) => {
+                    disk.history.transfer.map(|transfer| transfer.into).filter(|&wanted| wanted == into)
+                }
+            };
+            let sound = index.offset() < disk.size && blocks.highest_stamp().generation <= fence.generation;
+            // A disk can grow, and a transfer begin, without an epoch.
+            let unknown = if request.position > cx.view.position() { Halt::Behind } else { INVALID };
+            let object =
+                ObjectId { slot: disk.slot_of(index), layer: layer.filter(|_| sound).ok_or(unknown)?, index };
+            let op = Op::Write { object, blocks: blocks.clone(), may_use_reserve: kind != WriteKind::Guest };
+            Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
         }
         &Ask::Read { target, index, range, with_data } => {
             plan_read(cx, merge, request.position, target, (index, range, with_data))?
@@ -237,14 +241,15 @@ fn plan_read(
 ) -> Result<Plan, Halt> {
     let (top, fence) = match target {
         Target::Disk(fence) => (check_generation(&cx.view, fence)?.top, Some(fence)),
-        Target::Sealed(layer) => (layer, None),
+        Target::Sealed(layer) | Target::Layer(layer) => (layer, None),
     };
     let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
     let slot = slot_of(cx.view.layer(top).ok_or(unknown)?.lineage, index);
     if !may_vouch(cx, slot)? {
         return Err(NOT_READY);
     }
-    let layers: SmallVec<_> = cx.view.chain(top).collect();
+    let layers: SmallVec<_> =
+        cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
     if !merge.has_caught_up(cx, slot, &layers, index) {
         return Err(Halt::Wait);
     }

@@ -18,9 +18,8 @@ pub struct RequestId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask {
-    /// Store these versions in the disk's top layer, durably. A write made for a read may use the
-    /// space that the store keeps back, so that a full cluster can still be read.
-    Write { fence: Fence, index: ObjectIndex, blocks: Blocks, for_read: bool },
+    /// Store these versions, durably.
+    Write { fence: Fence, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
     /// The highest durable version of each block, among the layers of the target's lineage.
     Read { target: Target, index: ObjectIndex, range: BlockRange, with_data: bool },
     /// The digests of the top layer's objects in one slot, for the sweep (R8).
@@ -40,12 +39,25 @@ pub struct Fence {
     pub generation: Generation,
 }
 
+/// All but a guest's writes may use the space that a store keeps back, so that a full cluster can
+/// still be read, and can still fold a deleted snapshot away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteKind {
+    Guest,
+    /// A write-back or rewrite that a read waits for.
+    Remedy,
+    /// Goes to this layer, and not to the top one.
+    Transfer(LayerId),
+}
+
 /// What a read looks at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
     Disk(Fence),
     /// A sealed layer never changes, so anyone may read it, under no generation.
     Sealed(LayerId),
+    /// A sealed layer without those below it.
+    Layer(LayerId),
 }
 
 /// The steps of a merge, from coarse to fine.

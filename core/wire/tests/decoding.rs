@@ -5,7 +5,9 @@ use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, ObjectId,
     ObjectIndex, Position, SlotId, Stamp, Version,
 };
-use paddock_wire::{Answer, Ask, Fence, Query, RUNS, Reply, Request, RequestId, Target, WireError};
+use paddock_wire::{
+    Answer, Ask, Fence, Query, RUNS, Reply, Request, RequestId, Target, WireError, WriteKind,
+};
 
 const FENCE: Fence = Fence { disk: DiskId(7), generation: Generation(300) };
 
@@ -22,7 +24,7 @@ fn blocks() -> Blocks {
 fn requests() -> impl Iterator<Item = Request> {
     let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
     let asks = [
-        Ask::Write { fence: FENCE, index, blocks: blocks(), for_read: false },
+        Ask::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Guest },
         Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
         Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
         Ask::Merge(Query::Summary {

@@ -1,16 +1,16 @@
-//! Disks, gateways, and the attachments between them (R5, R8).
+//! Creating, growing and removing disks.
 
 use std::sync::Arc;
 
 use paddock_placement::slots_of;
-use paddock_types::{DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Position, SlotId};
+use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
-use super::{Change, Outcome, check_name, require};
-use crate::{Attachment, Disk, GatewayMember, Layer, Refusal, Session};
+use super::{Change, Outcome, check_name};
+use crate::{Disk, History, Layer, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
-    pub(super) fn create_disk(&mut self, name: &str, size: u64) -> Outcome {
+    pub(super) fn create_disk(&mut self, name: &str, size: u64, base: Option<LayerId>) -> Outcome {
         check_name(name)?;
         self.check_size(size)?;
         if self.state.disk_named(name).is_some() {
@@ -29,9 +29,12 @@ impl Change<'_> {
             unswept: false,
             knocks: 0,
             kept: 0,
+            caretaken: false,
+            migration: None,
+            history: History::default(),
         };
         self.acquire(disk.slots(), self.state.epoch());
-        self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: None });
+        self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: base });
         self.state.disks.insert(Arc::new(disk));
         Ok(())
     }
@@ -54,11 +57,18 @@ impl Change<'_> {
     }
 
     pub(super) fn remove_disk(&mut self, id: DiskId, force: bool) -> Outcome {
+        let disk = self.disk(id)?;
+        if let Some(snapshot) = disk.history.snapshots.first() {
+            return Err(Refusal::HasSnapshots { name: disk.name.clone(), snapshot: snapshot.name.clone() });
+        }
         if !force {
             self.check_free(self.disk(id)?)?;
         }
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
-        self.state.layers.remove(&disk.top);
+        self.state.upkeep.remove(&id);
+        for layer in disk.history.sealed.iter().chain([&disk.top]) {
+            self.state.layers.remove(layer);
+        }
         for slot in disk.slots() {
             for node in self.state.slots.release(slot).into_iter().flatten() {
                 self.state.distrusted.remove(&(node, slot));
@@ -84,79 +94,15 @@ impl Change<'_> {
         if zones < 3 { Err(Refusal::TooFewZones { zones }) } else { Ok(()) }
     }
 
-    pub(super) fn attach(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
-        let generation = self.generation();
-        let disk = self.disk(id)?;
-        require(disk.generation == replaces && replaces != generation)?;
-        if !self.state.may_attach(disk, to) {
-            return self.check_free(disk);
-        }
-        let disk = self.disk_mut(id);
-        disk.unswept |= disk.attachment.replace(to).is_some();
-        disk.generation = generation;
-        Ok(())
-    }
-
-    pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
-        if self.disk(id)?.attachment.is_some() {
-            self.fence(id);
-        }
-        Ok(())
-    }
-
-    /// Starts a generation that belongs to nobody.
-    pub(super) fn fence(&mut self, id: DiskId) {
-        let generation = self.generation();
-        let disk = self.disk_mut(id);
-        (disk.generation, disk.attachment, disk.unswept) = (generation, None, true);
-    }
-
-    /// Applies a gateway's notice, unless its generation has been fenced.
-    pub(super) fn notice(
-        &mut self,
-        id: DiskId,
-        generation: Generation,
-        change: impl FnOnce(&mut Disk),
-    ) -> Outcome {
-        require(self.disk(id)?.generation == generation)?;
-        change(self.disk_mut(id));
-        Ok(())
-    }
-
-    fn check_free(&self, disk: &Disk) -> Outcome {
-        match self.state.live_holder(disk) {
-            Some(holder) => Err(Refusal::InUse { name: disk.name.clone(), holder: holder.name.clone() }),
-            None => Ok(()),
-        }
-    }
-
-    pub(super) fn hello(&mut self, name: &str, session: Session) -> Outcome {
-        check_name(name)?;
-        self.set_live(name, session);
-        Ok(())
-    }
-
-    pub(super) fn set_live(&mut self, name: &str, session: Session) {
-        let gateway = GatewayMember { name: name.into(), live: true, session, since: self.state.position };
-        self.state.gateways.insert(GatewayId::of(name), gateway);
-    }
-
-    pub(super) fn gateway_gone(&mut self, id: GatewayId, since: Position) -> Outcome {
-        let gateway =
-            self.state.gateways.get_mut(&id).filter(|gateway| gateway.live && gateway.since == since);
-        gateway.ok_or(Refusal::Stale)?.live = false;
-        Ok(())
-    }
-
-    fn generation(&self) -> Generation {
+    pub(super) fn generation(&self) -> Generation {
         Generation(self.state.position.0)
     }
 
-    fn disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
+    pub(super) fn disk(&self, id: DiskId) -> Result<&Disk, Refusal> {
         self.state.disk(id).ok_or(Refusal::NoSuchDisk)
     }
 
-    fn disk_mut(&mut self, id: DiskId) -> &mut Disk {
+    pub(super) fn disk_mut(&mut self, id: DiskId) -> &mut Disk {
         self.state.disks.get_mut(id).expect("the event was checked to name a disk")
     }
 }

@@ -4,7 +4,9 @@
 //! an event that does not fit is refused and changes nothing. So no proposal, however late, repeated
 //! or mistaken, can break a rule.
 
+mod attachments;
 mod disks;
+mod layers;
 mod loss;
 mod maintenance;
 mod members;
@@ -85,14 +87,16 @@ impl Change<'_> {
             Event::GatewayHello { ref name, session } => self.hello(name, session),
             Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
-            Event::Detach { disk, generation } => {
-                self.notice(disk, generation, |disk| disk.attachment = None)
-            }
+            Event::Detach { disk, generation } => self.detach(disk, generation),
             Event::Swept { disk, generation } => self.notice(disk, generation, |disk| disk.unswept = false),
             Event::Knock { disk, generation } => self.notice(disk, generation, |disk| disk.knocks += 1),
             Event::Keep { disk, generation, knocks } => {
                 self.notice(disk, generation, |disk| disk.kept = disk.kept.max(knocks.min(disk.knocks)))
             }
+            Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
+            Event::Drained { disk, generation } => self.drained(disk, generation),
+            Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
+            Event::Claim { disk, by } => self.claim(disk, by),
             Event::Barrier => Ok(()),
             Event::Seat(node) => require(self.state.seats.insert(node).is_none()),
             Event::Unseat(node) => {
@@ -108,7 +112,13 @@ impl Change<'_> {
 
     fn command(&mut self, command: &Command) -> Outcome {
         match *command {
-            Command::CreateDisk { ref name, size } => self.create_disk(name, size)?,
+            Command::CreateDisk { ref name, size } => self.create_disk(name, size, None)?,
+            Command::Snapshot { disk, ref name } => self.snapshot(disk, name)?,
+            Command::RemoveSnapshot { disk, ref name } => self.remove_snapshot(disk, name)?,
+            Command::RollBack { disk, ref snapshot } => self.roll_back(disk, snapshot)?,
+            Command::Clone { disk, ref snapshot, ref name } => self.clone_snapshot(disk, snapshot, name)?,
+            Command::Flatten { disk } => self.flatten(disk)?,
+            Command::Migrate { disk, to } => self.migrate(disk, to)?,
             Command::RemoveDisk { disk, force } => self.remove_disk(disk, force)?,
             Command::GrowDisk { disk, size } => self.grow_disk(disk, size)?,
             Command::TakeOver { disk } => self.take_over(disk)?,

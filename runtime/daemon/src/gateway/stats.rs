@@ -57,7 +57,7 @@ impl Kind {
             Io::Read { length, .. } => (Self::Read, *length),
             Io::Write { data, .. } => (Self::Write, data.len().try_into().expect("payloads are bounded")),
             Io::Zero { .. } => (Self::Zero, 0),
-            Io::Status { .. } => (Self::Status, 0),
+            Io::Status { .. } | Io::Changes { .. } => (Self::Status, 0),
         }
     }
 }

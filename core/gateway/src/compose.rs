@@ -1,0 +1,50 @@
+//! What an operation makes of the blocks that it has read.
+
+use std::iter;
+
+use bytes::BytesMut;
+use paddock_types::{BLOCK_BYTES, Blocks, BlocksBuilder, Content, Generation, Stamp, Version};
+
+use crate::tally::{Finding, Remedy};
+
+/// What shows of `below` through the unwritten blocks of `above`.
+pub(crate) fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
+    let mut seen = BlocksBuilder::new(above.start);
+    for (above, below) in iter::zip(above.iter(), below.iter()) {
+        let (_, version, data) = if above.1 == Version::UNWRITTEN { below } else { above };
+        seen.push(version, data);
+    }
+    seen.finish()
+}
+
+/// Status never writes: a block that would need a remedy is reported as one that may hold data, or have changed.
+pub(crate) fn sure_zeroes(blocks: &Blocks, remedies: &[Remedy], since: Option<Generation>) -> Vec<bool> {
+    let zero = |version: Version| match since {
+        Some(since) => version.stamp.generation < since,
+        None => matches!(version.content, Content::Unwritten | Content::Zero),
+    };
+    let remedies = remedies.iter().copied().chain(iter::repeat(Remedy::None));
+    blocks.versions().zip(remedies).map(|(version, remedy)| zero(version) && remedy == Remedy::None).collect()
+}
+
+/// A fresh stamp buries whatever any holder has, so a patch needs no other remedy.
+pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blocks {
+    let mut bytes = BytesMut::from(&block.data[..]);
+    bytes.resize(BLOCK_BYTES, 0);
+    bytes[at..at + data.len()].copy_from_slice(data);
+    Blocks::uniform(block.range(), Version { stamp, content: Content::Data }, bytes.freeze())
+}
+
+/// The write that applies a finding's remedies. Replicas skip its unwritten blocks.
+pub(crate) fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
+    let mut write = BlocksBuilder::new(finding.blocks.start);
+    for ((_, version, data), remedy) in finding.blocks.iter().zip(&finding.remedies) {
+        let content = if version.has_data() { Content::Data } else { Content::Zero };
+        match remedy {
+            Remedy::None => write.push(Version::UNWRITTEN, None),
+            Remedy::WriteBack => write.push(version, data),
+            Remedy::Rewrite => write.push(Version { stamp: fresh, content }, data),
+        }
+    }
+    write.finish()
+}

@@ -1,0 +1,55 @@
+use paddock_membership::{SnapshotId, State};
+use paddock_types::{DiskId, LayerId};
+use paddock_wire::{Fence, Target};
+
+use crate::IoError;
+
+/// What an operation is about, and by what right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Subject {
+    /// A disk that is attached here.
+    Disk(Fence),
+    /// A disk that is on its way here. Until it arrives it is read under its holder's generation, and not written.
+    Visit(Fence),
+    Snapshot {
+        disk: DiskId,
+        id: SnapshotId,
+    },
+}
+
+impl Subject {
+    pub(crate) fn fence(self) -> Option<Fence> {
+        match self {
+            Self::Disk(fence) | Self::Visit(fence) => Some(fence),
+            Self::Snapshot { .. } => None,
+        }
+    }
+
+    pub(crate) fn disk(self) -> DiskId {
+        match self {
+            Self::Disk(Fence { disk, .. })
+            | Self::Visit(Fence { disk, .. })
+            | Self::Snapshot { disk, .. } => disk,
+        }
+    }
+
+    /// What to ask the holders for, and the layer that this means. Both can change with an epoch.
+    pub(crate) fn resolve(self, state: &State) -> Result<(Target, LayerId), IoError> {
+        let disk = state.disk(self.disk()).ok_or(IoError::Fenced)?;
+        match self {
+            Self::Disk(fence) | Self::Visit(fence) => Ok((Target::Disk(fence), disk.top)),
+            Self::Snapshot { id, .. } => {
+                let layer = disk.history.snapshot(id).ok_or(IoError::Fenced)?.layer;
+                Ok((Target::Sealed(layer), layer))
+            }
+        }
+    }
+
+    pub(crate) fn size(self, state: &State) -> Option<u64> {
+        let disk = state.disk(self.disk())?;
+        match self {
+            Self::Disk(_) | Self::Visit(_) => Some(disk.size),
+            Self::Snapshot { id, .. } => disk.history.snapshot(id).map(|snapshot| snapshot.size),
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! Snapshots, clones, and the folding of layers that no snapshot names any more.
+//!
+//! Whatever takes a layer away, or lets it change under a reader, makes an epoch: every read under
+//! way then starts again, and finds the layers as they are now.
+
+use paddock_types::{DiskId, Generation, LayerId};
+
+use super::{Change, Outcome, check_name, require};
+use crate::{Disk, Layer, Origin, Refusal, Snapshot, SnapshotId, Transfer};
+
+/// Bounds the layers that one read looks through.
+const MAX_SNAPSHOTS: usize = 256;
+
+impl Change<'_> {
+    pub(super) fn snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
+        check_name(name)?;
+        let disk = self.disk(id)?;
+        if disk.history.snapshot_named(name).is_some() {
+            return Err(Refusal::SnapshotExists { name: format!("{}@{name}", disk.name) });
+        }
+        if let Some(pending) = &disk.history.pending {
+            return Err(Refusal::SnapshotPending { name: format!("{}@{pending}", disk.name) });
+        }
+        if disk.history.snapshots.len() >= MAX_SNAPSHOTS {
+            return Err(Refusal::TooManySnapshots { name: disk.name.clone(), most: MAX_SNAPSHOTS });
+        }
+        self.disk_mut(id).history.pending = Some(name.into());
+        self.review_layers(id);
+        Ok(())
+    }
+
+    /// The holder has drained, and waits for a new generation whether or not a seal is still wanted.
+    pub(super) fn drained(&mut self, id: DiskId, generation: Generation) -> Outcome {
+        let disk = self.disk(id)?;
+        require(disk.generation == generation && generation != self.generation() && !disk.unswept)?;
+        self.seal(id);
+        self.review_layers(id);
+        Ok(())
+    }
+
+    pub(super) fn clone_snapshot(&mut self, of: DiskId, snapshot: &str, name: &str) -> Outcome {
+        let Snapshot { layer, size, .. } = *self.named_snapshot(of, snapshot)?;
+        self.create_disk(name, size, Some(layer))
+    }
+
+    pub(super) fn roll_back(&mut self, id: DiskId, snapshot: &str) -> Outcome {
+        let parent = self.named_snapshot(id, snapshot)?.layer;
+        self.check_free(self.disk(id)?)?;
+        let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
+        let disk = self.disk_mut(id);
+        // What an undrained writer left goes with the old top, and so needs no sweep.
+        (disk.generation, disk.attachment, disk.migration, disk.unswept) = (generation, None, None, false);
+        disk.history.sealed.push(disk.top);
+        (disk.top, disk.history.pending) = (top, None);
+        self.review_layers(id);
+        Ok(())
+    }
+
+    pub(super) fn remove_snapshot(&mut self, id: DiskId, name: &str) -> Outcome {
+        if self.disk(id)?.history.pending.as_deref() == Some(name) {
+            self.disk_mut(id).history.pending = None;
+        } else {
+            let (layer, full_name) =
+                (self.named_snapshot(id, name)?.layer, format!("{}@{name}", self.disk(id)?.name));
+            if let Some(clone) = self.state.clones_of(layer).next() {
+                return Err(Refusal::HasClones { name: full_name, clone: clone.name.clone() });
+            }
+            self.disk_mut(id).history.snapshots.retain(|snapshot| snapshot.name != name);
+            self.causes.name(full_name, "removed");
+        }
+        self.review_layers(id);
+        Ok(())
+    }
+
+    pub(super) fn flatten(&mut self, id: DiskId) -> Outcome {
+        let is_clone = self.state.base(self.disk(id)?.top).is_some();
+        self.disk_mut(id).history.flattening = is_clone;
+        self.review_layers(id);
+        Ok(())
+    }
+
+    /// Every block of the transfer is on a write quorum, so its origin can go.
+    pub(super) fn transferred(&mut self, id: DiskId, transfer: Transfer) -> Outcome {
+        let disk = self.disk(id)?;
+        require(disk.history.transfer == Some(transfer))?;
+        let name = disk.name.clone();
+        match transfer.from {
+            Origin::Base(_) => {
+                self.set_parent(transfer.into, None);
+                self.disk_mut(id).history.flattening = false;
+                self.causes.name(name, "flattened");
+            }
+            Origin::Layer(layer) => {
+                self.splice_out(id, layer);
+                self.causes.name(name, "folded a layer");
+            }
+        }
+        self.review_layers(id);
+        Ok(())
+    }
+
+    /// Does what can be done without a gateway, and records what cannot.
+    pub(super) fn review_layers(&mut self, id: DiskId) {
+        loop {
+            while let Some(unused) = self.hidden(id).into_iter().find(|(_, children)| children.is_empty()) {
+                self.splice_out(id, unused.0);
+            }
+            self.plan_upkeep(id);
+            let disk = self.disk_mut(id);
+            if !disk.history.needs_seal() || disk.attachment.is_some() || disk.unswept {
+                break;
+            }
+            self.seal(id);
+        }
+        if self.disk_mut(id).history.needs_upkeep() {
+            self.state.upkeep.insert(id);
+        } else {
+            self.state.upkeep.remove(&id);
+        }
+    }
+
+    /// A hidden layer with one child is folded with it. The newer is copied into the older, because the older
+    /// is usually much larger: deleting the oldest of a week's daily snapshots copies one day's writes.
+    fn plan_upkeep(&mut self, id: DiskId) {
+        let disk = self.state.disk(id).expect("the event was checked to name a disk");
+        let pairs: Vec<_> = self
+            .hidden(id)
+            .into_iter()
+            .filter_map(|(layer, children)| match children[..] {
+                [child] => Some((layer.max(child), layer.min(child))),
+                _ => None,
+            })
+            .collect();
+        let bottom = self.state.chain(disk.top).last().expect("a disk has a layer");
+        let base = self.state.base(disk.top).filter(|_| disk.history.flattening);
+        let fold = pairs
+            .iter()
+            .find(|&&(newer, _)| newer != disk.top)
+            .map(|&(newer, older)| (Origin::Layer(newer), older));
+        let wanted = base.map(|base| (Origin::Base(base), bottom)).or(fold);
+        let (since, history) = (self.state.position, &mut self.disk_mut(id).history);
+        if history.transfer.map(|transfer| (transfer.from, transfer.into)) != wanted {
+            history.transfer = wanted.map(|(from, into)| Transfer { from, into, since });
+        }
+        history.reopening = wanted.is_none() && !pairs.is_empty();
+    }
+
+    /// Starts a generation with another top layer. The disk must be drained and swept (R8).
+    fn seal(&mut self, id: DiskId) {
+        let sealed = self.generation();
+        let disk = self.disk_mut(id);
+        disk.generation = sealed;
+        let (old, size) = (disk.top, disk.size);
+        let top = if let Some(name) = disk.history.pending.take() {
+            let top = self.new_layer(id, old).expect("the disk was just looked at");
+            self.disk_mut(id).history.snapshots.push(Snapshot {
+                id: SnapshotId(top.0),
+                name,
+                layer: old,
+                size,
+                sealed,
+            });
+            top
+        } else if disk.history.reopening {
+            // The hidden layer takes writes again, and the old top, now sealed, is folded into it.
+            let hidden = self.parent(old).expect("only a layer on a hidden one is reopened");
+            let name = self.disk_mut(id).name.clone();
+            self.causes.name(name, "reopened a layer");
+            self.set_parent(old, self.parent(hidden));
+            self.set_parent(hidden, Some(old));
+            hidden
+        } else {
+            return;
+        };
+        let disk = self.disk_mut(id);
+        disk.history.sealed.retain(|&layer| layer != top);
+        disk.history.sealed.push(old);
+        disk.top = top;
+    }
+
+    /// Each layer that no snapshot names, with the layers that lie on it.
+    fn hidden(&self, id: DiskId) -> Vec<(LayerId, Vec<LayerId>)> {
+        let Some(Disk { history, top, .. }) = self.state.disk(id) else { return Vec::new() };
+        let layers = || history.sealed.iter().copied();
+        let children =
+            |parent| layers().chain([*top]).filter(|&layer| self.parent(layer) == Some(parent)).collect();
+        let is_hidden = |&layer: &LayerId| history.snapshots.iter().all(|snapshot| snapshot.layer != layer);
+        layers().filter(is_hidden).map(|layer| (layer, children(layer))).collect()
+    }
+
+    /// Deletes a sealed layer. Whatever named it, or lay on it, now has its parent instead.
+    fn splice_out(&mut self, id: DiskId, layer: LayerId) {
+        let parent = self.parent(layer);
+        self.state.layers.remove(&layer);
+        let above = self.state.layers.iter().filter(|(_, above)| above.parent == Some(layer));
+        for above in Vec::from_iter(above.map(|(&above, _)| above)) {
+            self.set_parent(above, parent);
+        }
+        let history = &mut self.disk_mut(id).history;
+        history.sealed.retain(|&sealed| sealed != layer);
+        for snapshot in history.snapshots.iter_mut().filter(|snapshot| snapshot.layer == layer) {
+            snapshot.layer = parent.expect("a named layer is folded only into its parent");
+        }
+        // A clone that is being flattened from this layer must go on from the one that replaces it.
+        let from_layer =
+            |disk: &&Disk| disk.history.transfer.is_some_and(|transfer| transfer.from == Origin::Base(layer));
+        let clones = self.state.upkeep.iter().filter_map(|&disk| self.state.disk(disk)).filter(from_layer);
+        for clone in Vec::from_iter(clones.map(|clone| clone.id)) {
+            self.plan_upkeep(clone);
+        }
+    }
+
+    fn new_layer(&mut self, id: DiskId, parent: LayerId) -> Result<LayerId, Refusal> {
+        let lineage = self.disk(id)?.lineage;
+        self.state.last_id += 1;
+        let layer = LayerId(self.state.last_id);
+        self.state.layers.insert(layer, Layer { lineage, parent: Some(parent) });
+        Ok(layer)
+    }
+
+    fn parent(&self, layer: LayerId) -> Option<LayerId> {
+        self.state.layer(layer)?.parent
+    }
+
+    fn set_parent(&mut self, layer: LayerId, parent: Option<LayerId>) {
+        self.state.layers.get_mut(&layer).expect("a disk's layers exist").parent = parent;
+    }
+
+    fn named_snapshot(&self, id: DiskId, name: &str) -> Result<&Snapshot, Refusal> {
+        let disk = self.disk(id)?;
+        disk.history.snapshot_named(name).ok_or_else(|| Refusal::NoSuchSnapshot { disk: disk.name.clone() })
+    }
+}

@@ -1,0 +1,59 @@
+//! Who may attach a disk: its guest's gateway, the destination of a migration, or a caretaker.
+
+use paddock_types::{GatewayId, NodeId, ObjectIndex};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attachment, Disk, GatewayMember, State};
+
+/// A disk's way to another gateway. Both may have it open, and the destination's first write moves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Migration {
+    pub to: GatewayId,
+    /// The destination has a write waiting, so the holder is to drain and detach.
+    pub claimed: bool,
+}
+
+impl State {
+    /// The gateway that has the disk for a guest, if the process that attached it is thought to be running.
+    pub fn live_holder(&self, disk: &Disk) -> Option<&GatewayMember> {
+        self.running(disk.attachment?).filter(|_| !disk.caretaken)
+    }
+
+    /// Whether no other live gateway has the disk or has claimed it. A gateway may always replace its own
+    /// attachments (R5).
+    pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
+        let promised_to_another = disk.migration.is_some_and(|migration| {
+            let live = self.gateway(migration.to).is_some_and(|gateway| gateway.live);
+            migration.claimed && live && migration.to != to.gateway
+        });
+        disk.attachment.is_some_and(|held| held.gateway == to.gateway)
+            || self.live_holder(disk).is_none() && !promised_to_another
+    }
+
+    /// Whether the disk needs upkeep and has no gateway to do it.
+    ///
+    /// A holder that was reported gone may be only paused, and taking its disk would fail its guest.
+    /// That is worth it for a snapshot, which an operator is waiting for, and not for tidying up.
+    pub fn may_adopt(&self, disk: &Disk) -> bool {
+        let abandoned = |held: Attachment| {
+            let restarted = self.gateway(held.gateway).is_none_or(|gateway| gateway.session != held.session);
+            self.running(held).is_none() && (disk.caretaken || restarted || disk.history.pending.is_some())
+        };
+        disk.history.needs_upkeep() && disk.migration.is_none() && disk.attachment.is_none_or(abandoned)
+    }
+
+    /// The disks that this node's own gateway should adopt now.
+    pub fn wards_of(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
+        let disks = self.upkeep.iter().filter_map(|&disk| self.disk(disk));
+        disks.filter(move |disk| self.may_adopt(disk) && self.caretaker(disk) == Some(node))
+    }
+
+    /// Any rule would do that all nodes agree on and that spreads the work.
+    fn caretaker(&self, disk: &Disk) -> Option<NodeId> {
+        self.slot(disk.slot_of(ObjectIndex(0)))?.old_holders().into_iter().find(|&node| self.is_present(node))
+    }
+
+    fn running(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
+        self.gateway(gateway).filter(|holder| holder.live && holder.session == session)
+    }
+}

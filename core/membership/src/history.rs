@@ -1,0 +1,72 @@
+//! A disk's past: its layers, the snapshots that name them, and the upkeep that they need.
+
+use paddock_types::{Generation, LayerId, Position};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Oldest first.
+    pub snapshots: Vec<Snapshot>,
+    /// The layers of the disk's lineage, but for the top. One that no snapshot names is hidden.
+    pub sealed: Vec<LayerId>,
+    /// The name of a snapshot that waits for the disk to be drained and swept (R8).
+    pub pending: Option<String>,
+    /// The disk is to stop depending on the snapshot that it was cloned from.
+    pub flattening: bool,
+    /// The top layer lies on a hidden one, and is to swap places with it before the two are folded.
+    pub reopening: bool,
+    pub transfer: Option<Transfer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub name: String,
+    /// Changes when layers are folded. What it shows never does.
+    pub layer: LayerId,
+    pub size: u64,
+    /// Every stamp in the snapshot is of an earlier generation, and every later write of this one or a later.
+    pub sealed: Generation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+/// Blocks that a gateway is to copy, stamps and all, so that the layer they come from can be let go.
+///
+/// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    pub from: Origin,
+    pub into: LayerId,
+    /// Tells this transfer from an earlier one between the same layers.
+    pub since: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// A fold: one layer of the same lineage, by itself.
+    Layer(LayerId),
+    /// A flattening: all that the snapshot under a clone shows.
+    Base(LayerId),
+}
+
+impl History {
+    pub fn snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.id == id)
+    }
+
+    pub fn snapshot_named(&self, name: &str) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    /// Whether the top layer is to be sealed, as soon as the disk is drained and swept.
+    pub fn needs_seal(&self) -> bool {
+        self.pending.is_some() || self.reopening
+    }
+
+    /// Whether some gateway must attach the disk, even if no guest does.
+    pub fn needs_upkeep(&self) -> bool {
+        self.needs_seal() || self.transfer.is_some()
+    }
+}
