@@ -205,7 +205,11 @@ impl<'a> Process<'a> {
         let gateways = Gateways::start(&self.config.nbd, handle)?;
         systemd::ready();
         let chores = async {
-            tokio::join!(admin, systemd::feed_watchdog(|| handle.0.longest_turn()));
+            tokio::join!(
+                admin,
+                gateways.adopt_wards(handle),
+                systemd::feed_watchdog(|| handle.0.longest_turn())
+            );
             std::future::pending().await
         };
         tokio::select! {

@@ -39,6 +39,13 @@ impl From<Refusal> for Problem {
             Refusal::InUse { .. } => (Kind::Conflict, "in_use"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
+            Refusal::NoSuchSnapshot { .. } => (Kind::NotFound, "no_such_snapshot"),
+            Refusal::NoSuchGateway => (Kind::NotFound, "no_such_gateway"),
+            Refusal::SnapshotExists { .. } => (Kind::Conflict, "snapshot_exists"),
+            Refusal::SnapshotPending { .. } => (Kind::Conflict, "snapshot_pending"),
+            Refusal::TooManySnapshots { .. } => (Kind::Conflict, "too_many_snapshots"),
+            Refusal::HasClones { .. } => (Kind::Conflict, "has_clones"),
+            Refusal::HasSnapshots { .. } => (Kind::Conflict, "has_snapshots"),
             Refusal::Unsafe(_) => (Kind::Unsafe, "unsafe_to_stop"),
         };
         Self::from_error(kind, code, &refusal)

@@ -51,6 +51,14 @@ impl Crew {
     }
 
     pub(super) fn hand_over(&self, name: String, applicant: Box<dyn Applicant>) {
+        self.post(name, |name| Mail::Arrival { name, applicant });
+    }
+
+    pub(super) fn adopt(&self, name: String) {
+        self.post(name, Mail::Ward);
+    }
+
+    fn post(&self, name: String, mail: impl FnOnce(String) -> Mail) {
         let mut roster = self.roster.lock().expect("a panic stops the process");
         let group = (xxh3_64(name.as_bytes()) >> 48) as u16;
         let index = roster.worker_of.get(&group).copied().unwrap_or_else(|| self.assign(&mut roster, group));
@@ -61,7 +69,7 @@ impl Crew {
                 Err(error) => return tracing::error!(disk = name, %error, "cannot start a gateway worker"),
             },
         };
-        running.mailbox.post(Mail::Arrival { name, applicant });
+        running.mailbox.post(mail(name));
     }
 
     /// Whether every worker had finished by the deadline.

@@ -22,6 +22,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
+use paddock_types::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::config::{GatewayConfig, GatewayError, NbdTls};
@@ -44,6 +45,16 @@ impl Gateways {
         let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;
         let mailbox = lobby.mailbox();
         Ok(Self { crew, lobby: Some((mailbox, spawn("nbd-lobby".into(), || lobby.run())?)) })
+    }
+
+    /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node. Never returns.
+    pub(crate) async fn adopt_wards(&self, handle: &Handle) {
+        let node = NodeId::of(&handle.0.name);
+        let mut view = handle.view();
+        loop {
+            view.wards_of(node).for_each(|disk| self.crew.adopt(disk.name.clone()));
+            view = handle.0.views.reach(view.position().next()).await;
+        }
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline

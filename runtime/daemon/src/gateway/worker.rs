@@ -38,7 +38,12 @@ pub(super) struct Worker {
 }
 
 pub(super) enum Mail {
-    Arrival { name: String, applicant: Box<dyn Applicant> },
+    Arrival {
+        name: String,
+        applicant: Box<dyn Applicant>,
+    },
+    /// A disk to adopt for its upkeep.
+    Ward(String),
     Stop,
 }
 
@@ -119,6 +124,7 @@ impl Worker {
                 Mail::Arrival { name, applicant } => {
                     self.clients.arrive(now, &mut self.core, name, applicant)
                 }
+                Mail::Ward(name) => self.core.adopt(now, &name),
                 Mail::Stop => self.clients.stop(now, &mut self.core),
             }
         }
