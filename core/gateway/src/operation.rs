@@ -235,6 +235,8 @@ impl Operation {
         let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
         let (blocks, found) = match self.piece.purpose {
             Purpose::Status { since } => {
+                // On a swept disk every write before ours was acknowledged, so a lagging holder changes nothing.
+                let remedies = if self.caution == Caution::None { &[] } else { remedies };
                 return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
             }
             Purpose::Patch { at, ref data } => (patch(&finding.blocks, at, data, self.draw_stamp(cx)), None),
