@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use humantime::parse_duration;
-use paddock_api::types::{Kind, Problem};
+use paddock_api::types::Kind;
 use paddock_dev::{Cluster, Error, Lifetime, Options};
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
