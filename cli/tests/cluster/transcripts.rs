@@ -3,13 +3,34 @@
 use std::fmt::Write;
 use std::process::Command;
 
+use paddock_api::types::Exception;
 use paddock_dev::Options;
+use paddock_membership::Code;
 
 use crate::rig::{self, PADDOCK, Rig, succeed};
 
 #[test]
 fn help_lists_every_command_and_exit_code() {
     insta::assert_snapshot!(succeed(Command::new(PADDOCK).arg("--help").env("COLUMNS", "100")));
+}
+
+#[test]
+fn every_status_code_is_explained_in_the_documents() {
+    let page = include_str!("../../../docs/commands.md");
+    let of_seats = [Exception::NO_QUORUM, Exception::AWAITING_VOUCH, Exception::SEATS_HEALING];
+    for code in Code::ALL.iter().map(|code| code.name()).chain(of_seats) {
+        assert!(page.contains(&format!("| `{code}` |")), "{code} is missing");
+    }
+}
+
+#[test]
+fn the_api_s_description_refers_only_to_types_that_it_defines() {
+    let text = succeed(Command::new(PADDOCK).args(["generate", "openapi"]));
+    let description: serde_json::Value = serde_json::from_str(&text).unwrap();
+    assert!(description["paths"]["/v1/disks"]["post"].is_object());
+    for name in text.split("#/components/schemas/").skip(1).filter_map(|rest| rest.split('"').next()) {
+        assert!(description["components"]["schemas"][name].is_object(), "{name} is not defined");
+    }
 }
 
 #[test]

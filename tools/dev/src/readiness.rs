@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use paddock_api::Client;
-use paddock_api::types::{Intent, NodeState, Status};
+use paddock_api::types::{Exception, Intent, NodeState, Status};
 
 use crate::process::Run;
 use crate::{Cluster, Error, Manifest, Process};
@@ -90,7 +90,8 @@ impl Members {
 
 /// After a restart the state still calls every node Up, so they must also have been heard anew.
 fn is_serving(status: &Status, waited: Duration) -> bool {
-    let seats_are_ready = status.exceptions.iter().all(|exception| exception.code != "SEATS_HEALING");
+    let seats_are_ready =
+        status.exceptions.iter().all(|exception| exception.code != Exception::SEATS_HEALING);
     status.quorum && seats_are_ready && status.was_heard_within(waited)
 }
 

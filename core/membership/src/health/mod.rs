@@ -170,7 +170,8 @@ impl Health {
             self.rates.add(report.rates);
         }
         // Reports do not name their slots, and mostly speak of the same ones as the state.
-        self.slots.degraded = self.slots.degraded.max(findings.behind.min(self.slots.in_use));
+        findings.behind = findings.behind.min(self.slots.in_use);
+        self.slots.degraded = self.slots.degraded.max(findings.behind);
     }
 
     fn verdict(&self) -> String {

@@ -129,11 +129,11 @@ fn seat_exception(seats: &[SeatHolder], survey: &Survey) -> Option<Exception> {
     let (code, next) = if survey.has_quorum && absent.is_empty() && survey.seats_are_placed() {
         return None;
     } else if survey.has_quorum {
-        ("SEATS_HEALING", "start the nodes that are down; the cluster moves its seats by itself")
+        (Exception::SEATS_HEALING, "start the nodes that are down; the cluster moves its seats by itself")
     } else if !waiting.is_empty() && 2 * silent.len() < seats.len() {
-        ("AWAITING_VOUCH", "start the silent seats; if they are gone for good, paddock vouch")
+        (Exception::AWAITING_VOUCH, "start the silent seats; if they are gone for good, paddock vouch")
     } else {
-        ("NO_QUORUM", "start the silent seats, or mend the network between them")
+        (Exception::NO_QUORUM, "start the silent seats, or mend the network between them")
     };
     Some(Exception { code: code.to_owned(), message, next: next.to_owned(), names: absent })
 }

@@ -73,7 +73,7 @@ super::json! {
 
     /// Something that is not as it should be.
     pub struct Exception {
-        /// A stable name, with an entry in the operator's guide.
+        /// A stable name, explained in docs/commands.md.
         pub code: String,
         pub message: String,
         pub next: String,
@@ -94,6 +94,13 @@ super::json! {
         RecoveryPaused(bool),
         RecoveryCapBytesPerSecond(Option<u64>),
     }
+}
+
+/// The codes about seats. The membership names all the others.
+impl Exception {
+    pub const NO_QUORUM: &str = "NO_QUORUM";
+    pub const AWAITING_VOUCH: &str = "AWAITING_VOUCH";
+    pub const SEATS_HEALING: &str = "SEATS_HEALING";
 }
 
 impl Status {
