@@ -37,6 +37,20 @@ pub struct Demand {
     pub disk_bytes: Option<u32>,
 }
 
+impl Demand {
+    /// Of a request that is answered on the spot.
+    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES, disk_bytes: None };
+
+    pub fn of_data(length: u32) -> Self {
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize, disk_bytes: Some(length) }
+    }
+
+    /// Of a request that covers a range, but carries none of its data.
+    pub fn of_stamps(length: u32) -> Self {
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE, disk_bytes: Some(0) }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Header {
     flags: u16,
@@ -88,14 +102,15 @@ impl Header {
     }
 
     pub(crate) fn demand(&self, plan: Plan) -> Demand {
-        let (memory_bytes, disk_bytes) = match plan {
-            Plan::Read | Plan::Write => (self.length as usize, Some(self.length)),
-            Plan::Fill => (self.length.min(FILL_BYTES) as usize, Some(self.length)),
-            Plan::Zero => (self.length as usize / BYTES_PER_STAMP_BYTE, Some(0)),
-            Plan::Status { length, .. } => (length as usize / BYTES_PER_STAMP_BYTE, Some(0)),
-            Plan::Flush | Plan::Fail(_) => (0, None),
-        };
-        Demand { memory_bytes: memory_bytes + BOOKKEEPING_BYTES, disk_bytes }
+        match plan {
+            Plan::Read | Plan::Write => Demand::of_data(self.length),
+            Plan::Fill => {
+                Demand { disk_bytes: Some(self.length), ..Demand::of_data(self.length.min(FILL_BYTES)) }
+            }
+            Plan::Zero => Demand::of_stamps(self.length),
+            Plan::Status { length, .. } => Demand::of_stamps(length),
+            Plan::Flush | Plan::Fail(_) => Demand::NOTHING,
+        }
     }
 
     fn interpret(&self, terms: Terms) -> Result<Plan, Failure> {

@@ -63,7 +63,11 @@ impl Config {
             .tls
             .iter_mut()
             .flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_authority]);
-        node.flatten().chain(tls).chain(&mut self.nbd.socket).chain([&mut self.credential])
+        node.flatten()
+            .chain(tls)
+            .chain(&mut self.nbd.socket)
+            .chain(&mut self.nbd.vhost_folder)
+            .chain([&mut self.credential])
     }
 }
 

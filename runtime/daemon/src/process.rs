@@ -64,7 +64,7 @@ pub fn run_node<F: Future>(
 
 /// Runs a gateway with no store until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run_gateway(config: &Config) -> Result<(), DaemonError> {
-    if config.nbd.socket.is_none() && config.nbd.listen.is_none() {
+    if !config.nbd.serves_disks() {
         return Err(DaemonError::MissingSection("nbd"));
     }
     block_on(async {

@@ -13,7 +13,7 @@ use paddock_types::Time;
 use slab::Slab;
 
 use super::admission::{Account, Loan, Pool, Share};
-use super::front::{Appetite, Applicant, Front, Gone, Port};
+use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
 use super::stats::{Kind, WorkerStats};
 
 /// Well above the queues of any client, and far below the limit on open files.
@@ -184,13 +184,15 @@ impl Clients {
         };
         let name = &self.disks[client.books.disk].name;
         match result {
-            Ok(export) => {
-                client.stage = Stage::Open(applicant.accept(name, export));
-                let name = name.clone();
-                self.want_receive(key);
-                self.want_send(key);
-                self.drop_the_dead(now, core, &name);
-            }
+            Ok(export) => match applicant.accept(name, export) {
+                Ok(front) => {
+                    client.stage = Stage::Open(front);
+                    let name = name.clone();
+                    self.want_receive(key);
+                    self.drop_the_dead(now, core, &name);
+                }
+                Err(error) => self.hang_up(now, core, key, &error.into()),
+            },
             Err(error) => {
                 tracing::info!(disk = name, "refused a client: {error}");
                 applicant.refuse(&self.work.registry, &error);
@@ -200,7 +202,7 @@ impl Clients {
     }
 
     pub(super) fn notice(&mut self, now: Time, core: &mut Gateway, event: &Event) {
-        let key = event.token().0;
+        let key = owner_of(event.token()).0;
         match self.clients.get_mut(key).map(|client| &mut client.stage) {
             Some(Stage::Open(front)) => {
                 front.notice(event);

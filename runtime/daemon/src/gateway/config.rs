@@ -19,6 +19,8 @@ pub struct GatewayConfig {
     pub socket: Option<PathBuf>,
     /// A TCP address for NBD. It must be a loopback address unless `tls` is set.
     pub listen: Option<SocketAddr>,
+    /// A folder in which each empty file becomes a vhost-user-blk socket for the disk of that name.
+    pub vhost_folder: Option<PathBuf>,
     /// The most threads that serve disks. By default half of the cores, and at most 8.
     pub workers: Option<NonZeroUsize>,
     pub tls: Option<NbdTls>,
@@ -56,6 +58,10 @@ pub enum GatewayError {
 }
 
 impl GatewayConfig {
+    pub(crate) fn serves_disks(&self) -> bool {
+        self.socket.is_some() || self.listen.is_some() || self.vhost_folder.is_some()
+    }
+
     /// Each worker has its own links to the nodes, and fewer workers send fuller batches.
     pub(super) fn worker_limit(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -1,19 +1,26 @@
 //! What a worker needs from a front end, whichever protocol it speaks.
 
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
 use paddock_nbd::{Demand, Violation};
 use paddock_types::Time;
+use rustix::event::{PollFd, PollFlags, Timespec};
+
+use super::vhost::VhostError;
+
+/// Set in the second of each client's two tokens.
+const DOORBELL: usize = 1 << 32;
 
 /// A client that has named its disk, and waits for it to be attached.
 pub(super) trait Applicant: Send {
     fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()>;
     fn notice(&mut self, event: &Event);
     fn has_hung_up(&self) -> bool;
-    fn accept(self: Box<Self>, name: &str, export: Export) -> Box<dyn Front>;
+    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>>;
     fn refuse(self: Box<Self>, registry: &Registry, error: &OpenError);
 }
 
@@ -65,6 +72,8 @@ pub(super) enum Gone {
     Socket(#[from] io::Error),
     #[error(transparent)]
     Nbd(#[from] Violation),
+    #[error(transparent)]
+    Vhost(#[from] VhostError),
     #[error("it stalled while holding memory that others need")]
     Stalled,
 }
@@ -79,4 +88,19 @@ impl Gone {
             _ => tracing::warn!(of, "hung up on a client: {self}"),
         }
     }
+}
+
+/// A second token whose events go to the same client, for a front end with two kinds of source.
+pub(super) fn doorbell_of(token: Token) -> Token {
+    Token(token.0 | DOORBELL)
+}
+
+pub(super) fn owner_of(token: Token) -> Token {
+    Token(token.0 & !DOORBELL)
+}
+
+/// Asks the kernel about a socket, because the event that says so may not have been seen yet.
+pub(super) fn is_now(socket: impl AsFd, state: PollFlags) -> bool {
+    rustix::event::poll(&mut [PollFd::new(&socket, state)], Some(&Timespec::default()))
+        .is_ok_and(|ready| ready > 0)
 }

@@ -12,6 +12,7 @@ mod front;
 mod listener;
 mod nbd;
 mod stats;
+mod vhost;
 mod worker;
 
 use std::io::{self, ErrorKind};
@@ -27,24 +28,40 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::config::{GatewayConfig, GatewayError, NbdTls};
 use self::crew::Crew;
-use self::nbd::{Doors, Lobby, LobbyMail};
+use self::nbd::{Doors, Lobby};
+use self::vhost::Folder;
 use crate::Handle;
-use crate::mailbox::Mailbox;
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
     crew: Arc<Crew>,
-    lobby: Option<(Arc<Mailbox<LobbyMail>>, JoinHandle<()>)>,
+    entrances: Vec<Entrance>,
+}
+
+/// A thread that lets clients in.
+struct Entrance {
+    close: Box<dyn FnOnce() + Send>,
+    thread: JoinHandle<()>,
 }
 
 impl Gateways {
     pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
         raise_file_limit();
         let crew = Arc::new(Crew::new(handle.clone(), config.worker_limit()));
-        let Some(doors) = Doors::bind(config)? else { return Ok(Self { crew, lobby: None }) };
-        let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;
-        let mailbox = lobby.mailbox();
-        Ok(Self { crew, lobby: Some((mailbox, spawn("nbd-lobby".into(), || lobby.run())?)) })
+        let mut entrances = Vec::new();
+        if let Some(doors) = Doors::bind(config)? {
+            let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;
+            entrances
+                .push(Entrance { close: lobby.closer(), thread: spawn("nbd-lobby".into(), || lobby.run())? });
+        }
+        if let Some(path) = &config.vhost_folder {
+            let folder = Folder::open(path, crew.clone())?;
+            entrances.push(Entrance {
+                close: folder.closer(),
+                thread: spawn("vhost-folder".into(), || folder.run())?,
+            });
+        }
+        Ok(Self { crew, entrances })
     }
 
     /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node. Never returns.
@@ -60,8 +77,8 @@ impl Gateways {
     /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline
     /// is left as a crash would leave it, which costs a sweep (R8) and nothing else.
     pub(crate) fn stop(self, deadline: Instant) {
-        if let Some((mailbox, thread)) = self.lobby {
-            mailbox.post(LobbyMail::Stop);
+        for Entrance { close, thread } in self.entrances {
+            close();
             thread.join().expect("a panic stops the process");
         }
         if !self.crew.stop(deadline) {

@@ -54,7 +54,7 @@ pub(in crate::gateway) struct Lobby {
     long_answers: BTreeSet<Token>,
 }
 
-pub(in crate::gateway) enum Mail {
+pub(super) enum Mail {
     Refused(Box<Visitor>),
     Stop,
 }
@@ -94,8 +94,9 @@ impl Lobby {
         })
     }
 
-    pub(in crate::gateway) fn mailbox(&self) -> Arc<Mailbox<Mail>> {
-        self.mailbox.clone()
+    pub(in crate::gateway) fn closer(&self) -> Box<dyn FnOnce() + Send> {
+        let mailbox = self.mailbox.clone();
+        Box::new(move || mailbox.post(Mail::Stop))
     }
 
     pub(in crate::gateway) fn run(mut self) {

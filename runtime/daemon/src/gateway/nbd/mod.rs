@@ -5,4 +5,4 @@ mod lobby;
 mod socket;
 mod visitor;
 
-pub(super) use lobby::{Doors, Lobby, Mail as LobbyMail};
+pub(super) use lobby::{Doors, Lobby};

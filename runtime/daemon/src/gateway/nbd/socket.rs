@@ -8,9 +8,11 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
+
+use crate::gateway::front::is_now;
 
 /// The kernel caps this. Its default would cut a large read's reply into many wake-ups.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -101,11 +103,8 @@ impl Socket {
         self.congested
     }
 
-    /// Asks the kernel, because the event that says so may not have been seen yet.
     pub(super) fn has_hung_up(&self) -> bool {
-        let fd = self.stream.as_fd();
-        let mut watched = [PollFd::new(&fd, PollFlags::RDHUP)];
-        rustix::event::poll(&mut watched, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+        is_now(&self.stream, PollFlags::RDHUP)
     }
 
     /// Zero if nothing has arrived. The end of the input is an error.

@@ -124,9 +124,9 @@ impl Applicant for Visitor {
         self.socket.has_hung_up()
     }
 
-    fn accept(self: Box<Self>, name: &str, export: Export) -> Box<dyn Front> {
+    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {
         let (transmission, sent_ahead) = self.handshake.open(name, as_nbd(export));
-        Box::new(Connection::new(self.socket, transmission, sent_ahead))
+        Ok(Box::new(Connection::new(self.socket, transmission, sent_ahead)))
     }
 
     fn refuse(mut self: Box<Self>, registry: &Registry, error: &OpenError) {

@@ -1,0 +1,260 @@
+//! The block device as the hypervisor sets it up: features, memory and queues.
+
+use std::fs::File;
+use std::io;
+use std::mem::offset_of;
+use std::sync::Arc;
+
+use mio::{Registry, Token};
+use paddock_gateway::Export;
+use paddock_nbd::MAX_PAYLOAD_BYTES;
+use paddock_types::BLOCK_BYTES;
+use vhost::VhostUserMemoryRegionBase;
+use vhost::vhost_user::message::*;
+use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
+use virtio_bindings::virtio_blk::*;
+use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
+use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
+use virtio_queue::QueueT;
+use vm_memory::{GuestAddress, GuestMemoryMmap, GuestRegionMmap};
+
+use super::Memory;
+use super::request::{MAX_ZERO_SECTORS, SECTOR_BYTES};
+use super::ring::{Kick, Ring};
+
+/// QEMU asks for one for each of the guest's processors. Only those in use cost anything.
+const MAX_QUEUES: u16 = 256;
+/// With its header and status, a request then fits the smallest queue that QEMU makes by default.
+const MAX_SEGMENTS: u32 = 126;
+
+pub(super) struct Device {
+    pub(super) export: Export,
+    pub(super) memory: Memory,
+    pub(super) rings: Vec<Ring>,
+    /// The hypervisor names the rings by its own addresses.
+    regions: Vec<VhostUserMemoryRegion>,
+    features: u64,
+    registry: Arc<Registry>,
+    kicked: Token,
+}
+
+impl Device {
+    pub(super) fn new(export: Export, registry: Arc<Registry>, kicked: Token) -> Self {
+        Self {
+            export,
+            memory: Memory::default(),
+            rings: Vec::new(),
+            regions: Vec::new(),
+            features: 0,
+            registry,
+            kicked,
+        }
+    }
+
+    fn ring(&mut self, index: u32) -> Result<&mut Ring> {
+        if index >= MAX_QUEUES.into() {
+            return Err(Error::InvalidParam);
+        }
+        let index = index as usize;
+        self.rings.resize_with(self.rings.len().max(index + 1), Ring::new);
+        Ok(&mut self.rings[index])
+    }
+
+    fn guest_address(&self, theirs: u64) -> Result<GuestAddress> {
+        let within = |region: &VhostUserMemoryRegion| {
+            let offset =
+                theirs.checked_sub(region.user_addr).filter(|&offset| offset < region.memory_size)?;
+            Some(GuestAddress(region.guest_phys_addr + offset))
+        };
+        self.regions.iter().find_map(within).ok_or(Error::InvalidParam)
+    }
+
+    fn config(&self) -> Vec<u8> {
+        let block_sectors = BLOCK_BYTES as u64 / SECTOR_BYTES;
+        let mut config = vec![0; size_of::<virtio_blk_config>()];
+        let mut set = |at: usize, bytes: usize, value: u64| {
+            config[at..][..bytes].copy_from_slice(&value.to_le_bytes()[..bytes])
+        };
+        set(offset_of!(virtio_blk_config, capacity), 8, self.export.size / SECTOR_BYTES);
+        set(
+            offset_of!(virtio_blk_config, size_max),
+            4,
+            (MAX_PAYLOAD_BYTES / MAX_SEGMENTS.next_power_of_two()).into(),
+        );
+        set(offset_of!(virtio_blk_config, seg_max), 4, MAX_SEGMENTS.into());
+        set(offset_of!(virtio_blk_config, blk_size), 4, SECTOR_BYTES);
+        set(offset_of!(virtio_blk_config, physical_block_exp), 1, block_sectors.ilog2().into());
+        set(offset_of!(virtio_blk_config, min_io_size), 2, block_sectors);
+        set(offset_of!(virtio_blk_config, num_queues), 2, MAX_QUEUES.into());
+        set(offset_of!(virtio_blk_config, max_discard_sectors), 4, MAX_ZERO_SECTORS.into());
+        set(offset_of!(virtio_blk_config, max_discard_seg), 4, 1);
+        set(offset_of!(virtio_blk_config, discard_sector_alignment), 4, block_sectors);
+        set(offset_of!(virtio_blk_config, max_write_zeroes_sectors), 4, MAX_ZERO_SECTORS.into());
+        set(offset_of!(virtio_blk_config, max_write_zeroes_seg), 4, 1);
+        set(offset_of!(virtio_blk_config, write_zeroes_may_unmap), 1, 1);
+        config
+    }
+}
+
+/// Writes the handlers of requests that need a feature which is not offered.
+macro_rules! refuse {
+    ($($name:ident($($argument:ty),*) -> $answer:ty;)*) => {$(
+        fn $name(&mut self, $(_: $argument),*) -> Result<$answer> {
+            Err(Error::InvalidOperation(stringify!($name)))
+        }
+    )*};
+}
+
+impl VhostUserBackendReqHandlerMut for Device {
+    fn set_owner(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn reset_owner(&mut self) -> Result<()> {
+        self.rings.iter_mut().for_each(|ring| _ = ring.stop());
+        Ok(())
+    }
+
+    /// Without `VIRTIO_BLK_F_FLUSH` the guest knows that there is no cache, and sends no flushes.
+    fn get_features(&mut self) -> Result<u64> {
+        let transport =
+            [VIRTIO_F_VERSION_1, VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC, VIRTIO_BLK_F_MQ];
+        let sizes =
+            [VIRTIO_BLK_F_SIZE_MAX, VIRTIO_BLK_F_SEG_MAX, VIRTIO_BLK_F_BLK_SIZE, VIRTIO_BLK_F_TOPOLOGY];
+        let writing = [VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES];
+        let access = if self.export.read_only { &[VIRTIO_BLK_F_RO][..] } else { &writing };
+        let bits = transport.iter().chain(&sizes).chain(access);
+        Ok(bits.fold(VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits(), |features, bit| features | 1 << bit))
+    }
+
+    fn set_features(&mut self, features: u64) -> Result<()> {
+        self.features = features;
+        Ok(())
+    }
+
+    fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
+        Ok(VhostUserProtocolFeatures::MQ | VhostUserProtocolFeatures::CONFIG)
+    }
+
+    fn set_protocol_features(&mut self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_queue_num(&mut self) -> Result<u64> {
+        Ok(MAX_QUEUES.into())
+    }
+
+    fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
+        // A hypervisor may know of fields that are newer than these.
+        Ok(self
+            .config()
+            .into_iter()
+            .chain(std::iter::repeat(0))
+            .skip(offset as usize)
+            .take(size as usize)
+            .collect())
+    }
+
+    fn set_mem_table(
+        &mut self,
+        regions: &[VhostUserMemoryRegion],
+        files: Vec<File>,
+        _: Option<bool>,
+    ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
+        let mut mapped = Vec::new();
+        for (region, file) in regions.iter().zip(files) {
+            // Touching a mapping beyond the end of its file would kill the process.
+            if file.metadata().map_err(Error::ReqHandlerError)?.len()
+                < region.mmap_offset + region.memory_size
+            {
+                return Err(Error::InvalidParam);
+            }
+            let start = GuestAddress(region.guest_phys_addr);
+            mapped.push((
+                start,
+                GuestRegionMmap::new(region.mmap_region(file)?, start).ok_or(Error::InvalidParam)?,
+            ));
+        }
+        mapped.sort_by_key(|&(start, _)| start);
+        let mapped = mapped.into_iter().map(|(_, region)| region).collect();
+        self.memory = Arc::new(GuestMemoryMmap::from_regions(mapped).map_err(unusable)?);
+        self.regions = regions.to_vec();
+        Ok(None)
+    }
+
+    fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
+        self.ring(index)?.queue.try_set_size(size.try_into().map_err(unusable)?).map_err(unusable)
+    }
+
+    fn set_vring_addr(
+        &mut self,
+        index: u32,
+        _: VhostUserVringAddrFlags,
+        descriptors: u64,
+        used: u64,
+        available: u64,
+        _: u64,
+    ) -> Result<()> {
+        let [descriptors, used, available] =
+            [descriptors, used, available].map(|theirs| self.guest_address(theirs));
+        let queue = &mut self.ring(index)?.queue;
+        queue.try_set_desc_table_address(descriptors?).map_err(unusable)?;
+        queue.try_set_used_ring_address(used?).map_err(unusable)?;
+        queue.try_set_avail_ring_address(available?).map_err(unusable)
+    }
+
+    /// A ring starts from its used index, which is right even when a crash left the hypervisor guessing.
+    fn set_vring_base(&mut self, _: u32, _: u32) -> Result<()> {
+        Ok(())
+    }
+
+    fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
+        Ok(VhostUserVringState::new(index, self.ring(index)?.stop().into()))
+    }
+
+    fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
+        let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
+        let kick = Kick::watch(file, self.registry.clone(), self.kicked).map_err(Error::ReqHandlerError)?;
+        let (memory, features) = (self.memory.clone(), self.features);
+        let ring = self.ring(index.into())?;
+        ring.queue.set_event_idx(features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
+        ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
+        ring.start(&memory, kick).map_err(unusable)
+    }
+
+    fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
+        // It should be an eventfd, but nothing that it could be may block the worker.
+        file.iter().try_for_each(|file| rustix::io::ioctl_fionbio(file, true)).map_err(unusable)?;
+        self.ring(index.into())?.call = file;
+        Ok(())
+    }
+
+    fn set_vring_err(&mut self, _: u8, _: Option<File>) -> Result<()> {
+        Ok(())
+    }
+
+    fn set_vring_enable(&mut self, index: u32, enabled: bool) -> Result<()> {
+        self.ring(index)?.enabled = enabled;
+        Ok(())
+    }
+
+    refuse! {
+        reset_device() -> ();
+        set_config(u32, &[u8], VhostUserConfigFlags) -> ();
+        set_gpu_socket(GpuBackend) -> ();
+        get_shared_object(VhostUserSharedMsg) -> File;
+        get_inflight_fd(&VhostUserInflight) -> (VhostUserInflight, File);
+        set_inflight_fd(&VhostUserInflight, File) -> ();
+        get_max_mem_slots() -> u64;
+        add_mem_region(&VhostUserSingleMemoryRegion, File, Option<bool>) -> Option<VhostUserMemoryRegionBase>;
+        remove_mem_region(&VhostUserSingleMemoryRegion) -> ();
+        set_device_state_fd(VhostTransferStateDirection, VhostTransferStatePhase, File) -> Option<File>;
+        check_device_state() -> ();
+        get_shmem_config() -> VhostUserShMemConfig;
+        set_log_base(&VhostUserLog, File) -> ();
+    }
+}
+
+fn unusable(error: impl std::error::Error + Send + Sync + 'static) -> Error {
+    Error::ReqHandlerError(io::Error::other(error))
+}

@@ -1,0 +1,29 @@
+//! The vhost-user-blk front end: a worker takes requests straight from a guest's queues, in the
+//! guest's own memory, so QEMU is not on the path of any I/O.
+
+mod connection;
+mod device;
+mod folder;
+mod request;
+mod ring;
+
+use std::io;
+use std::sync::Arc;
+
+pub(super) use folder::Folder;
+use vm_memory::GuestMemoryMmap;
+
+type Memory = Arc<GuestMemoryMmap>;
+
+/// A mistake of the hypervisor or of its guest, after which the device cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum VhostError {
+    #[error("vhost-user: {0}")]
+    Protocol(#[from] vhost::vhost_user::Error),
+    #[error("a virtqueue is broken: {0}")]
+    Queue(#[from] virtio_queue::Error),
+    #[error("a request is cut short: {0}")]
+    Request(#[from] io::Error),
+    #[error("the hypervisor does not read its replies")]
+    Deaf,
+}
