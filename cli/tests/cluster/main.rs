@@ -5,6 +5,7 @@ mod bench;
 mod dev;
 mod faults;
 mod hosts;
+mod guest;
 mod lifecycle;
 mod nbd;
 mod operations;
