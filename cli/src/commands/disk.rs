@@ -1,6 +1,7 @@
 use std::path::PathBuf;
+use std::time::Duration;
 
-use paddock_api::types::Disk;
+use paddock_api::types::{Disk, Limits};
 use paddock_load::Uri;
 use serde::Serialize;
 use serde_json::json;
@@ -43,6 +44,20 @@ pub(crate) enum Command {
         /// The new size
         #[arg(value_parser = parse_size)]
         size: u64,
+    },
+    /// Replace a disk's limits, also while it is in use; with no option, remove them
+    #[command(after_help = "Example:\n  paddock disk limit web-1 --operations 3000 --bytes 125M --burst 1m")]
+    Limit {
+        name: String,
+        /// Reads, writes and zeroings a second
+        #[arg(long, value_name = "COUNT")]
+        operations: Option<u64>,
+        /// Bytes read and written a second, such as 125M
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        bytes: Option<u64>,
+        /// How much unused allowance the disk may save up, to spend at full speed
+        #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
+        burst: Duration,
     },
     /// Fence the gateway that has a disk, so that another can open it
     TakeOver {
@@ -101,6 +116,15 @@ impl Command {
             Self::Grow { name, size: bytes } => {
                 context.show(&client.grow_disk(&name, bytes)?, format!("{name} now has {}", size(bytes)));
             }
+            Self::Limit { name, operations, bytes, burst } => {
+                let wanted = Limits {
+                    operations_per_second: operations,
+                    bytes_per_second: bytes,
+                    burst_seconds: burst.as_secs(),
+                };
+                let disk = client.limit_disk(&name, &wanted)?;
+                context.show(&disk, format!("limits of {name}: {}", limits(&disk)));
+            }
             Self::TakeOver { name, consent } => {
                 client.disk(&name)?;
                 consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
@@ -143,12 +167,23 @@ impl Info {
 
     fn in_words(&self) -> String {
         let Self { disk, uri, qemu, libvirt } = self;
-        let (name, size, attached) = (&disk.name, size(disk.size), attachment(disk));
+        let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
         format!(
-            "name         {name}\nsize         {size}\nattached to  {attached}\nuri          {uri}\n\n\
+            "name         {name}\nsize         {size}\nlimits       {limits}\n\
+             attached to  {attached}\nuri          {uri}\n\n\
              For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
         )
     }
+}
+
+fn limits(disk: &Disk) -> String {
+    let Limits { operations_per_second, bytes_per_second, burst_seconds } = disk.limits;
+    let operations = operations_per_second.map(|count| format!("{count} operations"));
+    let rates: Vec<String> = operations.into_iter().chain(bytes_per_second.map(size)).collect();
+    if rates.is_empty() {
+        return "none".to_owned();
+    }
+    format!("{} a second, saved up for at most {burst_seconds} s", rates.join(" and "))
 }
 
 fn attachment(disk: &Disk) -> &str {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::Intent;
+use crate::{Intent, Limits};
 
 /// What an operator can ask of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,5 +89,9 @@ pub enum Command {
     Migrate {
         disk: DiskId,
         to: Option<GatewayId>,
+    },
+    LimitDisk {
+        disk: DiskId,
+        limits: Limits,
     },
 }

@@ -1,3 +1,6 @@
+use std::num::NonZeroU64;
+use std::time::Duration;
+
 use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
@@ -25,6 +28,16 @@ pub struct Disk {
     pub caretaken: bool,
     pub migration: Option<Migration>,
     pub history: History,
+    pub limits: Limits,
+}
+
+/// How fast a disk's gateway lets its requests start. By default there is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub operations_per_second: Option<NonZeroU64>,
+    pub bytes_per_second: Option<NonZeroU64>,
+    /// A disk saves what it does not use, up to this much time's worth, and may spend it at full speed.
+    pub burst: Duration,
 }
 
 impl Disk {

@@ -27,7 +27,7 @@ pub mod words;
 pub use apply::{Applied, Outcome};
 pub use command::Command;
 pub use custody::Migration;
-pub use disk::{Attachment, Disk, GatewayMember, Layer, Session};
+pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, Lost, Proposal, ProposalId, Rebalance, Step, Used};
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};

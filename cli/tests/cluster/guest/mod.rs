@@ -91,7 +91,8 @@ impl Guest {
     fn boot(rig: &Rig, disks: &str) -> Self {
         let console = rig.dir().join("console");
         let output = File::create(&console).unwrap();
-        let mut qemu = tool("qemu-system-x86_64 -accel tcg -m 256M -smp 2 -nodefaults -no-reboot -display none");
+        let mut qemu =
+            tool("qemu-system-x86_64 -accel tcg -m 256M -smp 2 -nodefaults -no-reboot -display none");
         qemu.args(["-serial", "stdio"]).args(shell_words::split(disks).unwrap());
         qemu.stdin(Stdio::piped()).stderr(output.try_clone().unwrap()).stdout(output);
         Self { qemu: qemu.spawn().unwrap(), console }
@@ -115,7 +116,11 @@ impl Guest {
         self.qemu.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         until("the guest is off", || self.qemu.try_wait().unwrap().is_some());
         let console = self.console();
-        assert!(console.contains("guest: finished") && !console.contains("I/O error") && !console.contains("EXT4-fs"));
+        assert!(
+            console.contains("guest: finished")
+                && !console.contains("I/O error")
+                && !console.contains("EXT4-fs")
+        );
     }
 }
 

@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Disk, History, Layer, Refusal};
+use crate::{Disk, History, Layer, Limits, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -32,6 +32,7 @@ impl Change<'_> {
             caretaken: false,
             migration: None,
             history: History::default(),
+            limits: Limits::default(),
         };
         self.acquire(disk.slots(), self.state.epoch());
         self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: base });
@@ -53,6 +54,12 @@ impl Change<'_> {
             self.acquire(added, self.epoch);
         }
         self.disk_mut(id).size = size;
+        Ok(())
+    }
+
+    pub(super) fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
+        self.disk(id)?;
+        self.disk_mut(id).limits = limits;
         Ok(())
     }
 

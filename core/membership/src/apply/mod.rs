@@ -120,6 +120,7 @@ impl Change<'_> {
             Command::Flatten { disk } => self.flatten(disk)?,
             Command::Migrate { disk, to } => self.migrate(disk, to)?,
             Command::RemoveDisk { disk, force } => self.remove_disk(disk, force)?,
+            Command::LimitDisk { disk, limits } => self.limit_disk(disk, limits)?,
             Command::GrowDisk { disk, size } => self.grow_disk(disk, size)?,
             Command::TakeOver { disk } => self.take_over(disk)?,
             Command::SetIntent { node, intent } => self.set_intent(node, intent)?,

@@ -20,8 +20,8 @@ use transport::{Request, Transport};
 
 use crate::DISK_BATCH;
 use crate::types::{
-    Disk, DiskSize, EpochRecord, Kind, Location, Loss, NewDisk, NewToken, Node, NodeChange, Plan, Preview,
-    Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewToken, Node, NodeChange, Plan,
+    Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -128,6 +128,10 @@ impl Client {
 
     pub fn grow_disk(&self, name: &str, size: u64) -> Result<Disk> {
         self.send(&Request::new(Method::PATCH, format!("/disks/{}", escaped(name))).with(&DiskSize { size }))
+    }
+
+    pub fn limit_disk(&self, name: &str, limits: &Limits) -> Result<Disk> {
+        self.send(&Request::new(Method::PUT, format!("/disks/{}/limits", escaped(name))).with(limits))
     }
 
     /// Refused while a live gateway has the disk, unless forced.

@@ -1,3 +1,6 @@
+use std::num::NonZeroU64;
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
@@ -9,7 +12,7 @@ use utoipa::IntoParams;
 use super::Answer;
 use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
 use crate::DISK_BATCH;
-use crate::types::{Disk, DiskSize, Kind, Location, Loss, NewDisk, Problem};
+use crate::types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -83,6 +86,24 @@ pub(super) async fn grow(
 ) -> Answer<Disk> {
     let view =
         cluster.command(key.with(&size), |view| Ok(Command::GrowDisk { disk: named(view, &name)?.id, size }));
+    described(&*view.await?, &name)
+}
+
+/// Replace a disk's limits, also while it is in use
+#[utoipa::path(put, path = "/disks/{name}/limits", operation_id = "limit_disk", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+pub(super) async fn limit(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: Key,
+    Json(wanted): Json<Limits>,
+) -> Answer<Disk> {
+    let limits = membership::Limits {
+        operations_per_second: wanted.operations_per_second.and_then(NonZeroU64::new),
+        bytes_per_second: wanted.bytes_per_second.and_then(NonZeroU64::new),
+        burst: Duration::from_secs(wanted.burst_seconds),
+    };
+    let view = cluster
+        .command(key.with(&wanted), |view| Ok(Command::LimitDisk { disk: named(view, &name)?.id, limits }));
     described(&*view.await?, &name)
 }
 
@@ -185,5 +206,10 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         size: disk.size,
         attached_to: gateway.map(|gateway| gateway.name.clone()),
         generation: disk.generation.0,
+        limits: Limits {
+            operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),
+            bytes_per_second: disk.limits.bytes_per_second.map(NonZeroU64::get),
+            burst_seconds: disk.limits.burst.as_secs(),
+        },
     }
 }

@@ -71,6 +71,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(disks::list, disks::create))
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))
+        .routes(routes!(disks::limit))
         .routes(routes!(disks::take_over))
         .routes(routes!(disks::locate))
         .routes(routes!(disks::loss))

@@ -6,6 +6,16 @@ super::json! {
         /// The gateway that may write it.
         pub attached_to: Option<String>,
         pub generation: u64,
+        pub limits: Limits,
+    }
+
+    /// How fast a disk may go. A rate that is absent or zero is no limit.
+    pub struct Limits {
+        pub operations_per_second: Option<u64>,
+        pub bytes_per_second: Option<u64>,
+        /// The disk saves what it does not use, up to this many seconds' worth, and may spend it at full speed.
+        #[serde(default)]
+        pub burst_seconds: u64,
     }
 
     pub struct NewDisk {

@@ -9,7 +9,7 @@ mod rescue;
 mod status;
 
 pub use credential::{NewToken, Revocation, Role, Token};
-pub use disk::{Disk, DiskSize, Location, NewDisk};
+pub use disk::{Disk, DiskSize, Limits, Location, NewDisk};
 pub use maintenance::{Plan, Reservation, Wave};
 pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Preview, Scrub, Seat};
 pub use problem::{Kind, Problem};

@@ -5,6 +5,10 @@
 //! small reserve of its own, so that no number of stalled neighbours can hold it up.
 
 use paddock_nbd::Demand;
+use paddock_types::Time;
+
+use super::courtesy::{Courtesy, Depth};
+use super::throttle::Throttle;
 
 const CLIENT_BYTES: usize = 16 << 20;
 /// More than one client can hold, so that one which stalls does not stop its siblings.
@@ -13,22 +17,21 @@ const WORKER_BYTES: usize = 256 << 20;
 /// Fits the largest request that guests send by default.
 const RESERVE_BYTES: usize = 2 << 20;
 
-/// How much of a disk's work may be on its way to the nodes. More would only queue there, in front
-/// of the other disks. See [`weight`].
-const DEPTH: u32 = 256;
-const BYTES_PER_WEIGHT: u32 = 32 << 10;
-
 /// What one worker has lent out.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Pool {
     held_bytes: usize,
+    pub(super) courtesy: Courtesy,
+    /// When the first request that a limit has deferred may start.
+    pub(super) retry_at: Time,
 }
 
 /// What one disk has borrowed.
 #[derive(Debug, Default)]
 pub(super) struct Share {
     held_bytes: usize,
-    depth: u32,
+    pub(super) depth: Depth,
+    pub(super) throttle: Throttle,
 }
 
 /// What one client has borrowed.
@@ -45,6 +48,10 @@ pub(super) struct Account<'a> {
 }
 
 impl Pool {
+    pub(super) fn new(courtesy: Courtesy) -> Self {
+        Self { held_bytes: 0, courtesy, retry_at: Time::NEVER }
+    }
+
     pub(super) fn held_bytes(&self) -> usize {
         self.held_bytes
     }
@@ -54,27 +61,22 @@ impl Pool {
     }
 }
 
-impl Share {
-    pub(super) fn started(&mut self, bytes: u32) {
-        self.depth += weight(bytes);
-    }
-
-    pub(super) fn finished(&mut self, bytes: u32) {
-        self.depth -= weight(bytes);
-    }
-}
-
 impl Account<'_> {
-    pub(super) fn admit(&mut self, demand: Demand) -> bool {
+    pub(super) fn admit(&mut self, now: Time, demand: Demand) -> bool {
         let in_reserve = self.share.held_bytes + demand.memory_bytes <= RESERVE_BYTES;
-        let admitted = self.share.depth < DEPTH
+        let has_room = self.share.depth.has_room(now, &self.pool.courtesy)
             && self.loan.held_bytes < CLIENT_BYTES
             && self.share.held_bytes < DISK_BYTES
             && (in_reserve || !self.pool.is_exhausted());
-        if admitted {
-            self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
+        if !has_room {
+            return false;
         }
-        admitted
+        if let Some(Err(ready_at)) = demand.disk_bytes.map(|bytes| self.share.throttle.pass(now, bytes)) {
+            self.pool.retry_at = self.pool.retry_at.min(ready_at);
+            return false;
+        }
+        self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
+        true
     }
 
     pub(super) fn release(&mut self, memory_bytes: usize) {
@@ -88,9 +90,4 @@ impl Account<'_> {
     fn balances(&mut self) -> [&mut usize; 3] {
         [&mut self.pool.held_bytes, &mut self.share.held_bytes, &mut self.loan.held_bytes]
     }
-}
-
-/// A small operation weighs one, and a large one roughly as many as it takes the time of.
-fn weight(bytes: u32) -> u32 {
-    1 + bytes / BYTES_PER_WEIGHT
 }

@@ -8,11 +8,13 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{ClientId, Export, Gateway, Io, IoError, OpenError, Outcome};
+use paddock_membership::View;
 use paddock_nbd::Demand;
 use paddock_types::Time;
 use slab::Slab;
 
 use super::admission::{Account, Loan, Pool, Share};
+use super::courtesy::Courtesy;
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
 use super::stats::{Kind, WorkerStats};
 
@@ -26,6 +28,7 @@ pub(super) struct Clients {
     clients: Slab<Client>,
     disks: Slab<OpenDisk>,
     disk_keys: BTreeMap<String, usize>,
+    view: Arc<View>,
     arrivals: u64,
     work: Work,
     to_receive: Vec<usize>,
@@ -90,13 +93,19 @@ struct Desk<'a> {
 }
 
 impl Clients {
-    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
+    pub(super) fn new(
+        registry: Registry,
+        view: Arc<View>,
+        courtesy: Courtesy,
+        stats: Arc<WorkerStats>,
+    ) -> Self {
         Self {
             clients: Slab::new(),
             disks: Slab::new(),
             disk_keys: BTreeMap::new(),
+            view,
             arrivals: 0,
-            work: Work { registry, pool: Pool::default(), in_flight: Slab::new(), stats },
+            work: Work { registry, pool: Pool::new(courtesy), in_flight: Slab::new(), stats },
             to_receive: Vec::new(),
             to_send: Vec::new(),
             worth_retrying: false,
@@ -115,10 +124,15 @@ impl Clients {
         {
             now
         } else if self.work.pool.is_exhausted() {
-            now + STALL_LIMIT / 10
+            self.work.pool.retry_at.min(now + STALL_LIMIT / 10)
         } else {
-            Time::NEVER
+            self.work.pool.retry_at
         }
+    }
+
+    pub(super) fn install(&mut self, view: Arc<View>) {
+        self.disks.iter_mut().for_each(|(_, disk)| disk.follow(&view));
+        self.view = view;
     }
 
     pub(super) fn arrive(
@@ -150,6 +164,7 @@ impl Clients {
             self.disks.insert(OpenDisk { name: name.clone(), clients: Vec::new(), share: Share::default() })
         });
         self.disks[disk].clients.push(key);
+        self.disks[disk].follow(&self.view);
         let books = Books { id, disk, loan: Loan::default(), in_flight: 0 };
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
@@ -218,7 +233,7 @@ impl Clients {
 
     /// Gives each client that has requests one turn.
     pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
-        (self.has_input, self.worth_retrying) = (false, false);
+        (self.has_input, self.worth_retrying, self.work.pool.retry_at) = (false, false, Time::NEVER);
         let mut due = mem::take(&mut self.to_receive);
         // The first in line gets what a shared disk has to spare, so the line must move.
         if due.len() > 1 {
@@ -252,7 +267,12 @@ impl Clients {
         self.work.stats.record(done.kind, done.bytes, now - done.started, result.is_ok());
         let books = &mut self.clients[done.client].books;
         books.in_flight -= 1;
-        self.disks[books.disk].share.finished(done.bytes);
+        self.disks[books.disk].share.depth.finished(
+            now,
+            done.bytes,
+            now - done.started,
+            &self.work.pool.courtesy,
+        );
         self.worth_retrying = true;
         let Some((front, mut desk)) = self.desk(now, core, done.client) else {
             return self.close_if_drained(now, core, done.client);
@@ -366,6 +386,12 @@ impl Clients {
     }
 }
 
+impl OpenDisk {
+    fn follow(&mut self, view: &View) {
+        self.share.throttle.set(view.disk_named(&self.name).map(|disk| disk.limits).unwrap_or_default());
+    }
+}
+
 impl Desk<'_> {
     fn account(&mut self) -> Account<'_> {
         Account { pool: &mut self.work.pool, share: self.share, loan: &mut self.books.loan }
@@ -382,7 +408,8 @@ impl Port for Desk<'_> {
     }
 
     fn admit(&mut self, demand: Demand) -> bool {
-        self.account().admit(demand)
+        let now = self.now;
+        self.account().admit(now, demand)
     }
 
     fn submit(&mut self, tag: usize, io: Io) {
@@ -390,7 +417,7 @@ impl Port for Desk<'_> {
         let client = key_of(self.books.id);
         let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
         self.books.in_flight += 1;
-        self.share.started(bytes);
+        self.share.depth.started(bytes);
         self.core.submit(self.now, self.books.id, ticket as u64, io);
     }
 

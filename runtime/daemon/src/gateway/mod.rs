@@ -7,11 +7,13 @@
 mod admission;
 mod clients;
 mod config;
+mod courtesy;
 mod crew;
 mod front;
 mod listener;
 mod nbd;
 mod stats;
+mod throttle;
 mod vhost;
 mod worker;
 

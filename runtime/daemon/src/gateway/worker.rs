@@ -14,6 +14,7 @@ use paddock_types::Time;
 use paddock_wire::Reply;
 
 use super::clients::Clients;
+use super::courtesy::Courtesy;
 use super::front::Applicant;
 use super::stats::WorkerStats;
 use crate::mailbox::Mailbox;
@@ -51,6 +52,7 @@ impl Worker {
     pub(super) fn new(
         index: usize,
         handle: Handle,
+        courtesy: Courtesy,
         stats: Arc<WorkerStats>,
     ) -> io::Result<(Self, Arc<Mailbox<Mail>>)> {
         let poll = Poll::new()?;
@@ -60,7 +62,7 @@ impl Worker {
             index,
             views: handle.subscribe(move || bell.wake()),
             core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
-            clients: Clients::new(poll.registry().try_clone()?, stats.clone()),
+            clients: Clients::new(poll.registry().try_clone()?, handle.view(), courtesy, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
             poll,
@@ -117,7 +119,8 @@ impl Worker {
         let mail = self.mailbox.take();
         // Looked for after the mail was taken, the view knows every disk that a client was let in for.
         if let Some(view) = self.views.changed() {
-            self.core.install(now, view);
+            self.core.install(now, view.clone());
+            self.clients.install(view);
         }
         for mail in mail {
             match mail {

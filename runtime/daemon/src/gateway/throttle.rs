@@ -1,0 +1,93 @@
+//! A disk's limits: how fast its requests may start.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use paddock_membership::Limits;
+use paddock_types::Time;
+
+/// A loop wakes late, by a millisecond or more. With less saved up than this, a disk would miss its rate.
+const LEAST_BURST: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Default)]
+pub(super) struct Throttle {
+    limits: Limits,
+    operations: Allowance,
+    bytes: Allowance,
+}
+
+/// A token bucket, kept as the moment up to which its tokens are spent.
+///
+/// A request starts unless that moment is in the future, and may then spend more than there is. So one
+/// that is larger than the whole burst still gets its turn, and the next waits for it to be paid off.
+#[derive(Debug, Default)]
+struct Allowance {
+    /// In nanoseconds. `None` while the bucket is full because nothing was ever spent.
+    spent_until: Option<i128>,
+}
+
+impl Throttle {
+    /// Pays for one request, or says when to ask again.
+    pub(super) fn pass(&mut self, now: Time, bytes: u32) -> Result<(), Time> {
+        let ready_at = self.operations.ready_at().max(self.bytes.ready_at());
+        if ready_at > now {
+            return Err(ready_at);
+        }
+        let burst = self.limits.burst.max(LEAST_BURST);
+        self.operations.spend(now, 1, self.limits.operations_per_second, burst);
+        self.bytes.spend(now, bytes, self.limits.bytes_per_second, burst);
+        Ok(())
+    }
+
+    /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.
+    pub(super) fn set(&mut self, limits: Limits) {
+        if limits != self.limits {
+            *self = Self { limits, ..Self::default() };
+        }
+    }
+}
+
+impl Allowance {
+    fn ready_at(&self) -> Time {
+        Time::from_micros(self.spent_until.and_then(|nanos| (nanos / 1000).try_into().ok()).unwrap_or(0))
+    }
+
+    fn spend(&mut self, now: Time, amount: u32, per_second: Option<NonZeroU64>, burst: Duration) {
+        let Some(per_second) = per_second else { return };
+        let full = i128::from(now.as_micros()) * 1000 - burst.as_nanos().cast_signed();
+        let cost = i128::from(amount) * 1_000_000_000 / i128::from(per_second.get());
+        self.spent_until = Some(self.spent_until.unwrap_or(full).max(full) + cost);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many requests start in each second, for a client that asks every millisecond for all it can get.
+    fn rates(throttle: &mut Throttle, seconds: std::ops::Range<u64>, bytes: u32) -> Vec<usize> {
+        let mut at =
+            |now| (0..10_000).take_while(|_| throttle.pass(Time::from_micros(now), bytes).is_ok()).count();
+        seconds.map(|second| (1..=1000).map(|milli| at(second * 1_000_000 + milli * 1000)).sum()).collect()
+    }
+
+    #[test]
+    fn a_disk_spends_what_it_saved_and_then_runs_at_its_rate() {
+        let mut throttle = Throttle::default();
+        throttle.set(Limits {
+            operations_per_second: NonZeroU64::new(200),
+            burst: Duration::from_secs(5),
+            ..Limits::default()
+        });
+        assert_eq!(rates(&mut throttle, 0..3, 4096), [1200, 200, 200]);
+        assert_eq!(rates(&mut throttle, 5..7, 4096), [600, 200], "two seconds were saved");
+        assert_eq!(rates(&mut throttle, 100..102, 4096), [1200, 200], "no more than the burst is saved");
+    }
+
+    #[test]
+    fn a_request_larger_than_the_burst_starts_and_is_paid_off_afterwards() {
+        let mut throttle = Throttle::default();
+        throttle.set(Limits { bytes_per_second: NonZeroU64::new(1 << 20), ..Limits::default() });
+        assert_eq!(rates(&mut throttle, 0..6, 3 << 20), [1, 0, 1, 0, 0, 1]);
+    }
+}
