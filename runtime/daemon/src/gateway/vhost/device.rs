@@ -16,7 +16,7 @@ use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRECT_DESC};
 use virtio_queue::QueueT;
-use vm_memory::{GuestAddress, GuestMemoryMmap, GuestRegionMmap};
+use vm_memory::{GuestAddress, GuestRegionMmap};
 
 use super::Memory;
 use super::request::{MAX_ZERO_SECTORS, SECTOR_BYTES};
@@ -26,6 +26,7 @@ use super::ring::{Kick, Ring};
 const MAX_QUEUES: u16 = 256;
 /// With its header and status, a request then fits the smallest queue that QEMU makes by default.
 const MAX_SEGMENTS: u32 = 126;
+const MAX_REGIONS: usize = 256;
 
 pub(super) struct Device {
     pub(super) export: Export,
@@ -58,6 +59,20 @@ impl Device {
         let index = index as usize;
         self.rings.resize_with(self.rings.len().max(index + 1), Ring::new);
         Ok(&mut self.rings[index])
+    }
+
+    fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> Result<()> {
+        // Touching a mapping beyond the end of its file would kill the process.
+        let file_bytes = file.metadata().map_err(unusable)?.len();
+        let fits = region.mmap_offset.checked_add(region.memory_size).is_some_and(|end| end <= file_bytes);
+        if !fits || self.regions.len() >= MAX_REGIONS {
+            return Err(Error::InvalidParam);
+        }
+        let mapped = GuestRegionMmap::new(region.mmap_region(file)?, GuestAddress(region.guest_phys_addr));
+        let mapped = Arc::new(mapped.ok_or(Error::InvalidParam)?);
+        self.memory = Arc::new(self.memory.insert_region(mapped).map_err(unusable)?);
+        self.regions.push(*region);
+        Ok(())
     }
 
     fn guest_address(&self, theirs: u64) -> Result<GuestAddress> {
@@ -133,7 +148,8 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
-        Ok(VhostUserProtocolFeatures::MQ | VhostUserProtocolFeatures::CONFIG)
+        use VhostUserProtocolFeatures as Features;
+        Ok(Features::MQ | Features::CONFIG | Features::CONFIGURE_MEM_SLOTS)
     }
 
     fn set_protocol_features(&mut self, _: u64) -> Result<()> {
@@ -161,25 +177,31 @@ impl VhostUserBackendReqHandlerMut for Device {
         files: Vec<File>,
         _: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
-        let mut mapped = Vec::new();
-        for (region, file) in regions.iter().zip(files) {
-            // Touching a mapping beyond the end of its file would kill the process.
-            if file.metadata().map_err(Error::ReqHandlerError)?.len()
-                < region.mmap_offset + region.memory_size
-            {
-                return Err(Error::InvalidParam);
-            }
-            let start = GuestAddress(region.guest_phys_addr);
-            mapped.push((
-                start,
-                GuestRegionMmap::new(region.mmap_region(file)?, start).ok_or(Error::InvalidParam)?,
-            ));
-        }
-        mapped.sort_by_key(|&(start, _)| start);
-        let mapped = mapped.into_iter().map(|(_, region)| region).collect();
-        self.memory = Arc::new(GuestMemoryMmap::from_regions(mapped).map_err(unusable)?);
-        self.regions = regions.to_vec();
+        (self.memory, self.regions) = Default::default();
+        regions.iter().zip(files).try_for_each(|(region, file)| self.map(region, file))?;
         Ok(None)
+    }
+
+    fn get_max_mem_slots(&mut self) -> Result<u64> {
+        Ok(MAX_REGIONS as u64)
+    }
+
+    fn add_mem_region(
+        &mut self,
+        region: &VhostUserSingleMemoryRegion,
+        file: File,
+        _: Option<bool>,
+    ) -> Result<Option<VhostUserMemoryRegionBase>> {
+        self.map(region, file).map(|()| None)
+    }
+
+    /// Requests in flight keep the mapping alive until they are answered.
+    fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
+        let start = region.guest_phys_addr;
+        self.memory =
+            Arc::new(self.memory.remove_region(GuestAddress(start), region.memory_size).map_err(unusable)?.0);
+        self.regions.retain(|other| other.guest_phys_addr != start);
+        Ok(())
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
@@ -245,9 +267,6 @@ impl VhostUserBackendReqHandlerMut for Device {
         get_shared_object(VhostUserSharedMsg) -> File;
         get_inflight_fd(&VhostUserInflight) -> (VhostUserInflight, File);
         set_inflight_fd(&VhostUserInflight, File) -> ();
-        get_max_mem_slots() -> u64;
-        add_mem_region(&VhostUserSingleMemoryRegion, File, Option<bool>) -> Option<VhostUserMemoryRegionBase>;
-        remove_mem_region(&VhostUserSingleMemoryRegion) -> ();
         set_device_state_fd(VhostTransferStateDirection, VhostTransferStatePhase, File) -> Option<File>;
         check_device_state() -> ();
         get_shmem_config() -> VhostUserShMemConfig;
