@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Export, Gateway, Io, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome};
 use paddock_membership::View;
-use paddock_nbd::Demand;
 use paddock_types::Time;
 use slab::Slab;
 
-use super::admission::{Account, Loan, Pool, Share};
+use super::admission::{Pool, Share};
 use super::courtesy::Courtesy;
+use super::desk::{Books, Desk, Work};
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
-use super::stats::{Kind, WorkerStats};
+use super::stats::WorkerStats;
 
 /// Well above the queues of any client, and far below the limit on open files.
 const MAX_CLIENTS_PER_DISK: usize = 64;
@@ -40,26 +40,11 @@ pub(super) struct Clients {
     stopping: bool,
 }
 
-/// What a [`Desk`] may change besides its own client.
-struct Work {
-    registry: Registry,
-    pool: Pool,
-    in_flight: Slab<InFlight>,
-    stats: Arc<WorkerStats>,
-}
-
 struct Client {
     stage: Stage,
     books: Books,
     in_to_receive: bool,
     in_to_send: bool,
-}
-
-struct Books {
-    id: ClientId,
-    disk: usize,
-    loan: Loan,
-    in_flight: u32,
 }
 
 enum Stage {
@@ -75,23 +60,6 @@ struct OpenDisk {
     share: Share,
 }
 
-struct InFlight {
-    client: usize,
-    tag: usize,
-    kind: Kind,
-    bytes: u32,
-    started: Time,
-}
-
-/// The [`Port`] through which one client is served.
-struct Desk<'a> {
-    now: Time,
-    core: &'a mut Gateway,
-    work: &'a mut Work,
-    share: &'a mut Share,
-    books: &'a mut Books,
-}
-
 impl Clients {
     pub(super) fn new(
         registry: Registry,
@@ -105,7 +73,7 @@ impl Clients {
             disk_keys: BTreeMap::new(),
             view,
             arrivals: 0,
-            work: Work { registry, pool: Pool::new(courtesy), in_flight: Slab::new(), stats },
+            work: Work::new(registry, Pool::new(courtesy), stats),
             to_receive: Vec::new(),
             to_send: Vec::new(),
             worth_retrying: false,
@@ -165,7 +133,7 @@ impl Clients {
         });
         self.disks[disk].clients.push(key);
         self.disks[disk].follow(&self.view);
-        let books = Books { id, disk, loan: Loan::default(), in_flight: 0 };
+        let books = Books::new(id, disk);
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
             books,
@@ -240,7 +208,8 @@ impl Clients {
             due.rotate_left(1);
         }
         due.retain(|&key| {
-            let (stopping, Some((front, mut desk))) = (self.stopping, self.desk(now, core, key)) else {
+            let (stopping, (Stage::Open(front), mut desk)) = (self.stopping, self.desk(now, core, key))
+            else {
                 return false;
             };
             let appetite = if stopping { Ok(Appetite::Done) } else { front.receive(&mut desk) };
@@ -263,23 +232,18 @@ impl Clients {
         ticket: u64,
         result: Result<Outcome, IoError>,
     ) {
-        let done = self.work.in_flight.remove(ticket.try_into().expect("a ticket is a key"));
-        self.work.stats.record(done.kind, done.bytes, now - done.started, result.is_ok());
-        let books = &mut self.clients[done.client].books;
-        books.in_flight -= 1;
-        self.disks[books.disk].share.depth.finished(
-            now,
-            done.bytes,
-            now - done.started,
-            &self.work.pool.courtesy,
-        );
+        let ticket = ticket.try_into().expect("a ticket is a key");
+        let key = key_of(self.work.client_of(ticket));
         self.worth_retrying = true;
-        let Some((front, mut desk)) = self.desk(now, core, done.client) else {
-            return self.close_if_drained(now, core, done.client);
+        let (stage, mut desk) = self.desk(now, core, key);
+        let Stage::Open(front) = stage else {
+            desk.close(ticket, result.is_ok());
+            return self.close_if_drained(now, core, key);
         };
-        match front.complete(done.tag, result) {
-            Some(next) => desk.submit(done.tag, next),
-            None => self.want_send(done.client),
+        let Some((tag, result)) = desk.finish(ticket, result) else { return };
+        match front.complete(tag, result) {
+            Some(next) => desk.submit(tag, next),
+            None => self.want_send(key),
         }
     }
 
@@ -288,13 +252,13 @@ impl Clients {
         let held_before = self.work.pool.held_bytes();
         let mut due = mem::take(&mut self.to_send);
         due.retain(|&key| {
-            let Some((front, mut desk)) = self.desk(now, core, key) else { return false };
+            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { return false };
             let more = front.send(&mut desk);
             let again = matches!(more, Ok(true));
             let client = &mut self.clients[key];
             client.in_to_send = again;
             match more {
-                Ok(false) if self.stopping && client.books.in_flight == 0 => {
+                Ok(false) if self.stopping && client.books.is_drained() => {
                     self.hang_up(now, core, key, &Gone::Left)
                 }
                 Ok(_) => {}
@@ -340,19 +304,19 @@ impl Clients {
     }
 
     fn close_if_drained(&mut self, now: Time, core: &mut Gateway, key: usize) {
-        let books = &self.clients[key].books;
-        if books.in_flight == 0 {
-            core.close(now, books.id);
+        let (_, mut desk) = self.desk(now, core, key);
+        if desk.books.is_drained() {
+            desk.account().settle();
+            desk.core.close(now, desk.books.id);
             self.forget(key);
         }
     }
 
     fn forget(&mut self, key: usize) {
-        let mut books = self.clients.remove(key).books;
+        let books = self.clients.remove(key).books;
         self.to_receive.retain(|&other| other != key);
         self.to_send.retain(|&other| other != key);
         let disk = &mut self.disks[books.disk];
-        Account { pool: &mut self.work.pool, share: &mut disk.share, loan: &mut books.loan }.settle();
         self.worth_retrying = true;
         disk.clients.retain(|&other| other != key);
         if disk.clients.is_empty() {
@@ -373,56 +337,15 @@ impl Clients {
         }
     }
 
-    /// `None` unless the client is open.
-    fn desk<'a>(
-        &'a mut self,
-        now: Time,
-        core: &'a mut Gateway,
-        key: usize,
-    ) -> Option<(&'a mut dyn Front, Desk<'a>)> {
-        let Client { stage: Stage::Open(front), books, .. } = self.clients.get_mut(key)? else { return None };
-        let share = &mut self.disks[books.disk].share;
-        Some((front.as_mut(), Desk { now, core, work: &mut self.work, share, books }))
+    fn desk<'a>(&'a mut self, now: Time, core: &'a mut Gateway, key: usize) -> (&'a mut Stage, Desk<'a>) {
+        let Client { stage, books, .. } = &mut self.clients[key];
+        (stage, Desk { now, core, work: &mut self.work, share: &mut self.disks[books.disk].share, books })
     }
 }
 
 impl OpenDisk {
     fn follow(&mut self, view: &View) {
         self.share.throttle.set(view.disk_named(&self.name).map(|disk| disk.limits).unwrap_or_default());
-    }
-}
-
-impl Desk<'_> {
-    fn account(&mut self) -> Account<'_> {
-        Account { pool: &mut self.work.pool, share: self.share, loan: &mut self.books.loan }
-    }
-}
-
-impl Port for Desk<'_> {
-    fn now(&self) -> Time {
-        self.now
-    }
-
-    fn registry(&self) -> &Registry {
-        &self.work.registry
-    }
-
-    fn admit(&mut self, demand: Demand) -> bool {
-        let now = self.now;
-        self.account().admit(now, demand)
-    }
-
-    fn submit(&mut self, tag: usize, io: Io) {
-        let (kind, bytes) = Kind::of(&io);
-        let client = key_of(self.books.id);
-        let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
-        self.books.in_flight += 1;
-        self.share.depth.started(bytes);
-        self.core.submit(self.now, self.books.id, ticket as u64, io);
-    }
-
-    fn release(&mut self, memory_bytes: usize) {
-        self.account().release(memory_bytes);
     }
 }
 

@@ -36,8 +36,11 @@ pub(super) struct Depth {
 
 impl Depth {
     pub(super) fn has_room(&self, now: Time, courtesy: &Courtesy) -> bool {
-        let is_polite = || self.is_busy && now.as_micros() < courtesy.0.load(Relaxed);
-        self.depth < POLITE_DEPTH || (self.depth < FULL_DEPTH && !is_polite())
+        self.depth < if self.is_polite(now, courtesy) { POLITE_DEPTH } else { FULL_DEPTH }
+    }
+
+    pub(super) fn is_polite(&self, now: Time, courtesy: &Courtesy) -> bool {
+        self.is_busy && now.as_micros() < courtesy.0.load(Relaxed)
     }
 
     pub(super) fn started(&mut self, bytes: u32) {
