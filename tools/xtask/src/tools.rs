@@ -4,13 +4,17 @@ use xshell::{Cmd, Shell, cmd};
 
 /// Each program, and the Debian package that has it.
 const PROGRAMS: &[(&str, &str)] = &[
+    ("busybox", "busybox-static"),
     ("cc", "build-essential"),
     ("fio", "fio"),
+    ("mkfs.ext4", "e2fsprogs"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdinfo", "libnbd-bin"),
     ("nft", "nftables"),
     ("qemu-img", "qemu-utils"),
     ("qemu-io", "qemu-utils"),
+    ("qemu-system-x86_64", "qemu-system-x86"),
+    ("syslinux", "syslinux"),
 ];
 
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {

@@ -22,6 +22,8 @@ mkdir -p "$(dirname "$cache")"
 for tree in initrd root; do
     mkdir -p "$out/$tree/bin" "$out/$tree/dev" "$out/$tree/proc" "$out/$tree/sys" "$out/$tree/mnt"
     cp "$(command -v busybox)" "$out/$tree/bin/"
+    # Unless it is the static one, it needs its libraries.
+    ldd "$out/$tree/bin/busybox" 2>/dev/null | grep -o '/[^ ]*' | xargs -I{} cp --parents {} "$out/$tree"
     busybox --list | grep -vx busybox | xargs -I{} ln -s busybox "$out/$tree/bin/{}"
 done
 

@@ -10,7 +10,7 @@ use paddock_api::types::NewDisk;
 
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
-use crate::rig::{Rig, keeps_writing, steady, until};
+use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
 
 const HELD_BYTES: &str = r#"paddock_gateway_held_bytes{worker="0"}"#;
 const MIB: u32 = 1 << 20;
@@ -51,6 +51,34 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
 
     drop(hostile);
     until("all memory is back", || rig.metric("g1", HELD_BYTES) == 0);
+}
+
+#[test]
+fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
+    let rig = small_cluster(1);
+    let socket = rig.dir().join("vhost/evil");
+    reconfigure(&rig, &format!("workers = 1\nvhost_folder = '{}'", socket.parent().unwrap().display()));
+    let mut disks = rig.filled_disks(1);
+    let load = disks.start(&steady()).unwrap();
+    rig.run("disk create evil 1G");
+    fs::write(&socket, "").unwrap();
+    until("the file has become a socket", || !socket.is_file());
+
+    let message = |request: u32, length: u32| [request, 1, length].map(u32::to_ne_bytes).concat();
+    let send = |bytes: &[u8]| {
+        let mut stream = UnixStream::connect(&socket).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        // It may be cut off before it has finished.
+        let _ = stream.write_all(bytes);
+        stream
+    };
+    let _unfinished = [send(&message(1, 0)[..5]), send(&message(2, 8))];
+    // Far more questions than a socket has room for answers.
+    let mut deaf = send(&message(1, 0).repeat(1 << 20));
+    raw::await_hang_up(&mut deaf);
+    raw::await_hang_up(&mut send(&[0xff; 8192]));
+    keeps_writing(&load);
+    load.stop().assert_clean();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The gateway as its clients see it: the usual tools, a restart, and clients that mean harm.
 
 mod hostile;
+mod limits;
 mod raw;
 mod restart;
 mod tools;

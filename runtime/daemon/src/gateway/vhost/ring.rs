@@ -159,3 +159,114 @@ impl Drop for Kick {
         let _ = self.registry.deregister(&mut SourceFd(&self.file.as_raw_fd()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mio::Poll;
+    use paddock_gateway::{Export, Outcome};
+    use rand::prelude::*;
+    use rustix::event::{EventfdFlags, eventfd};
+    use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap};
+
+    use super::super::request::Wish;
+    use super::*;
+
+    const SIZE: u16 = 16;
+    const AVAILABLE: u32 = 0x400;
+    const USED: u32 = 0x800;
+    const BUFFERS: u64 = 0x1000;
+    const DISK: Export = Export { size: 1 << 20, read_only: false };
+
+    /// A guest that has queued a read of one sector for each of these descriptors.
+    fn guest_with_reads(heads: &[u16]) -> Memory {
+        let memory = GuestMemoryMmap::from_ranges(&[(GuestAddress(0), 0x4000)]).unwrap();
+        let put = |at: u64, parts: &[&[u8]]| memory.write_slice(&parts.concat(), GuestAddress(at)).unwrap();
+        for (place, &head) in (0..).zip(heads) {
+            let (header, data) = (BUFFERS + place * 0x400, BUFFERS + place * 0x400 + 16);
+            let at = u64::from(head) * 16;
+            put(at, &[&header.to_le_bytes(), &16_u32.to_le_bytes(), &[1, 0], &(head + 1).to_le_bytes()]);
+            put(at + 16, &[&data.to_le_bytes(), &513_u32.to_le_bytes(), &[2, 0, 0, 0]]);
+            put(u64::from(AVAILABLE) + 4 + place * 2, &[&head.to_le_bytes()]);
+            put(u64::from(AVAILABLE) + 2, &[&(place + 1).to_le_bytes()[..2]]);
+        }
+        Arc::new(memory)
+    }
+
+    fn start(ring: &mut Ring, memory: &Memory) {
+        ring.queue.set_size(SIZE);
+        ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
+        ring.queue.set_used_ring_address(Some(USED), None);
+        ring.enabled = true;
+        let registry = Arc::new(Poll::new().unwrap().registry().try_clone().unwrap());
+        let kick = Kick::watch(eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(), registry, Token(0));
+        ring.start(memory, kick.unwrap()).unwrap();
+    }
+
+    /// Returns the head and the number of each.
+    fn take_all(ring: &mut Ring, memory: &Memory) -> Vec<(u16, u64)> {
+        let take = || ring.next(memory).unwrap().map(|request| (request.head(), ring.take(request, None)));
+        std::iter::from_fn(take).collect()
+    }
+
+    fn answer(ring: &mut Ring, memory: &Memory, number: u64) {
+        ring.answer(number, |request| request.answer(Ok(Outcome::Done))).unwrap();
+        ring.publish(memory).unwrap();
+    }
+
+    #[test]
+    fn a_successor_takes_up_exactly_what_the_guest_has_not_got_back() {
+        let (memory, mut first, mut second) = (guest_with_reads(&[4, 0, 2]), Ring::new(), Ring::new());
+        start(&mut first, &memory);
+        assert_eq!(take_all(&mut first, &memory), [(4, 0), (0, 1), (2, 2)]);
+        answer(&mut first, &memory, 2);
+        answer(&mut first, &memory, 0);
+
+        start(&mut second, &memory);
+        assert_eq!(take_all(&mut second, &memory), [(0, 0), (2, 1)]);
+    }
+
+    #[test]
+    fn an_answer_from_before_a_stop_is_not_taken_for_a_later_requests() {
+        let (memory, mut ring) = (guest_with_reads(&[0]), Ring::new());
+        start(&mut ring, &memory);
+        assert_eq!((take_all(&mut ring, &memory), ring.stop()), (vec![(0, 0)], 0));
+        start(&mut ring, &memory);
+        assert_eq!(take_all(&mut ring, &memory), [(0, 1)]);
+        answer(&mut ring, &memory, 0);
+        assert_eq!(ring.queue.next_used(), 0);
+    }
+
+    #[test]
+    fn no_guest_can_make_a_ring_panic_or_reach_past_its_disk() {
+        let serve = |ring: &mut Ring, memory: &Memory, served: &mut u32| -> Result<(), VhostError> {
+            while let Some(request) = ring.next(memory)? {
+                let wish = request.wish(DISK)?;
+                if let Wish::Read { offset, length }
+                | Wish::Write { offset, length }
+                | Wish::Zero { offset, length } = wish
+                {
+                    assert!(length > 0 && offset + u64::from(length) <= DISK.size);
+                    *served += 1;
+                }
+                let answered = request.answer_serial("vm")?;
+                ring.take(request, Some(answered));
+            }
+            ring.publish(memory)
+        };
+        let (mut served, mut refused) = (0, 0);
+        for seed in 0..5000 {
+            let (rng, memory, mut ring) =
+                (&mut StdRng::seed_from_u64(seed), guest_with_reads(&[0, 2, 4]), Ring::new());
+            for _ in 0..rng.random_range(1..6) {
+                let (base, length) =
+                    *[(0, 96), (AVAILABLE.into(), 10), (USED.into(), 4), (BUFFERS, 16)].choose(rng).unwrap();
+                let byte: u8 =
+                    if rng.random() { rng.random() } else { *[0, 1, 4, 11, 13, 0xff].choose(rng).unwrap() };
+                memory.write_obj(byte, GuestAddress(base + rng.random_range(0..length))).unwrap();
+            }
+            start(&mut ring, &memory);
+            refused += u32::from(serve(&mut ring, &memory, &mut served).is_err());
+        }
+        assert!(served > 1000 && refused > 1000, "{served} served, {refused} refused");
+    }
+}

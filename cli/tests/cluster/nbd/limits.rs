@@ -1,0 +1,56 @@
+//! Limits on a disk, set while it is in use.
+
+use std::time::{Duration, Instant};
+
+use paddock_load::{Client, nbd};
+
+use super::{reconfigure, small_cluster, tool};
+use crate::rig::{succeed, until};
+
+#[test]
+fn a_limited_disk_gets_its_burst_and_then_its_rate() {
+    let rig = small_cluster(1);
+    rig.run("disk create vm 64M");
+    // Each run is three seconds' worth, of which one was saved up.
+    for (limit, requests) in [("--operations 300", "-c 900 -s 4k"), ("--bytes 4M", "-w -c 96 -s 128k")] {
+        rig.run(&format!("disk limit vm {limit} --burst 1s"));
+        rig.run("wait");
+        let started = Instant::now();
+        succeed(&mut tool(&format!("qemu-img bench -f raw -d 16 {requests} {}", rig.uri("vm"))));
+        assert!(started.elapsed() > Duration::from_millis(1900), "{limit} took {:?}", started.elapsed());
+    }
+    assert!(rig.run("disk info vm").contains("4 MiB a second, saved up for at most 1 s"));
+}
+
+#[test]
+fn a_disk_at_its_limit_holds_up_no_neighbour_and_goes_on_when_the_limit_is_lifted() {
+    let rig = small_cluster(1);
+    reconfigure(&rig, "workers = 1");
+    rig.run("disk create slow 64M");
+    rig.run("disk create free 64M");
+    let mut slow = Client::open(&rig.uri("slow"), Duration::from_secs(3)).unwrap();
+    rig.run("disk limit slow --bytes 1");
+    until("the limit holds a write back", || {
+        matches!(slow.write(0, &[1; 4096]), Err(nbd::Error::Late { .. }))
+    });
+
+    let mut free = rig.client("free");
+    (0..100).for_each(|block| free.write(block * 4096, &[2; 4096]).unwrap());
+
+    rig.run("disk limit slow");
+    until("the write goes through", || slow.wait().is_ok());
+}
+
+#[test]
+fn a_busy_disk_that_gives_way_to_a_quiet_one_still_reads_what_it_wrote() {
+    let rig = small_cluster(1);
+    rig.run("disk create busy 128M");
+    rig.run("disk create quiet 64M");
+    let busy =
+        "--name=busy --rw=randwrite --bsrange=512-2m --iodepth=64 --verify=crc32c --verify_state_save=0";
+    let quiet = "--name=quiet --rw=randread --time_based --runtime=1h";
+    let (busy_uri, quiet_uri) = (rig.uri("busy"), rig.uri("quiet"));
+    succeed(&mut tool(&format!(
+        "fio --ioengine=nbd --exitall {quiet} --uri={quiet_uri} {busy} --uri={busy_uri}"
+    )));
+}
