@@ -39,10 +39,11 @@ impl Proposer {
         self.unsent.push_back(proposal);
     }
 
-    /// Returns whether the proposal was one of this process's.
-    pub(crate) fn ordered(&mut self, id: ProposalId) -> bool {
-        let was_open = self.sent.remove(&id).is_some();
+    /// Returns whether the proposal was one of this process's. Its id alone could be a gateway's forgery.
+    pub(crate) fn ordered(&mut self, Proposal { id, event }: &Proposal) -> bool {
+        let was_open = self.sent.get(id).is_some_and(|(_, sent)| sent == event);
         if was_open {
+            self.sent.remove(id);
             self.patience = FIRST_RETRY;
         }
         if self.sent.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use paddock_membership::{Event, Outcome, ProposalId};
+use paddock_membership::{Event, Outcome, Proposal};
 use paddock_types::{Peer, Position, Time};
 
 use super::Control;
@@ -54,12 +54,11 @@ impl Control {
             return;
         }
         let before = self.ledger.state().clone();
-        let mut outcomes = Vec::new();
+        let mut applied = Vec::new();
         while self.position() < self.order.committed() {
             let position = self.position().next();
             let entry = self.order.log().get(position).expect("entries are kept until installed").clone();
-            outcomes
-                .extend(self.ledger.apply(entry).into_iter().map(|(id, outcome)| (id, position, outcome)));
+            applied.push((self.ledger.apply(entry.clone()), entry));
             self.order.installed(now, self.ledger.state());
         }
         let state = self.ledger.state();
@@ -70,12 +69,15 @@ impl Control {
         self.feed.push(now, shelf, new_epoch || new_seats, &mut self.outbox);
         self.outbox.push(Output::Install(self.ledger.view().clone()));
         self.presence.installed(state, &mut self.outbox);
-        for (id, position, outcome) in outcomes {
-            self.ordered(now, id, position, outcome);
+        for (outcomes, entry) in applied {
+            for (proposal, (_, outcome)) in entry.proposals.iter().zip(outcomes) {
+                self.ordered(now, proposal, entry.position, outcome);
+            }
         }
     }
 
-    fn ordered(&mut self, now: Time, id: ProposalId, position: Position, outcome: Outcome) {
+    fn ordered(&mut self, now: Time, proposal: &Proposal, position: Position, outcome: Outcome) {
+        let id = proposal.id;
         let mut is_barrier = false;
         if let Some(seat) = &mut self.seat {
             seat.chair.ordered(id);
@@ -84,7 +86,7 @@ impl Control {
                 self.order.clear(now, 0, Tip::default());
             }
         }
-        if self.proposer.ordered(id) && !self.presence.ordered(id, &outcome) && !is_barrier {
+        if self.proposer.ordered(proposal) && !self.presence.ordered(id, &outcome) && !is_barrier {
             self.outbox.push(Output::Ordered { id, position, outcome });
         }
     }

@@ -63,6 +63,25 @@ fn a_node_that_is_behind_does_not_wait_for_paused_seats() {
 }
 
 #[test]
+fn a_gateway_cannot_answer_for_a_node_by_guessing_its_next_id() {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    let victim = (cluster.leader() + 1) % 3;
+    cluster.cuts.extend(cluster.all().map(|other| (victim, other)));
+    let id = cluster.tell(victim, |process, now| process.control.propose(now, creation("wanted")));
+    cluster.tell(gateway, |process, now| process.control.propose_as(now, id, Event::Barrier));
+    cluster.run_for(seconds(1));
+    assert!(
+        cluster.process(gateway).outcomes.contains_key(&id) && cluster.process(victim).outcomes.is_empty()
+    );
+
+    cluster.cuts.clear();
+    cluster.wait(seconds(1), "it is ordered", |cluster| cluster.newest.disk_named("wanted").is_some());
+}
+
+#[test]
 fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_returns() {
     let tuning =
         Tuning { log_entries: 8, log_bytes: 1000, batch_bytes: 200, history_epochs: 20, ..Tuning::default() };
