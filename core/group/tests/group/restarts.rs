@@ -2,7 +2,7 @@
 
 use paddock_group::SeatState;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
 
 const SIZES: [(usize, usize); 5] = [(1, 1), (3, 3), (6, 3), (9, 3), (30, 5)];
@@ -130,6 +130,36 @@ fn an_old_disk_never_helps_a_stale_seat_to_undo_what_was_committed() {
     cluster.start([0]);
     cluster.settle(seconds(3));
     assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+#[test]
+fn a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_seat_has_forgotten() {
+    let connect_only = |cluster: &mut Cluster, links: &[(usize, usize)]| {
+        let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (a, b)));
+        cluster.cuts = pairs.filter(|&(a, b)| !links.contains(&(a, b)) && !links.contains(&(b, a))).collect();
+    };
+    // The moment that matters is between the wiped seat's being cleared and its standing for election.
+    for moment in (2..40).step_by(2).map(millis) {
+        let mut cluster = Cluster::of(5, 5);
+        let (leader, wiped) = (0, 4);
+        assert_eq!(cluster.leader(), leader);
+        connect_only(&mut cluster, &[(leader, wiped)]);
+        cluster.tell(leader, |process, now| process.control.propose(now, creation("half-done")));
+        cluster.run_for(millis(10));
+        cluster.pause([leader]);
+        cluster.power_off([wiped]);
+        cluster.hosts[wiped].file.clear();
+        cluster.run_for(seconds(1));
+
+        connect_only(&mut cluster, &[(wiped, 1), (wiped, 2), (wiped, 3)]);
+        cluster.start([wiped]);
+        cluster.run_for(moment);
+        connect_only(&mut cluster, &[(leader, 1), (wiped, 2), (wiped, 3), (2, 3)]);
+        cluster.resume([leader]);
+        cluster.run_for(seconds(3));
+        cluster.cuts.clear();
+        cluster.settle(seconds(3));
+    }
 }
 
 #[test]
