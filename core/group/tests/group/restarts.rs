@@ -185,3 +185,18 @@ fn a_bare_majority_waits_for_the_operator_to_vouch() {
     cluster.tell(0, |process, now| process.control.vouch(now));
     cluster.settle(seconds(2));
 }
+
+#[test]
+fn a_lost_majority_is_replaced_by_empty_nodes_that_the_operator_vouches_for() {
+    let mut cluster = Cluster::of(9, 3);
+    cluster.create_disk(0, "kept");
+    cluster.run_for(seconds(1));
+    cluster.power_off(0..6);
+    (0..6).for_each(|host| cluster.hosts[host].file.clear());
+    cluster.start(0..6);
+    assert_stalls(&mut cluster, 8);
+
+    cluster.tell(8, |process, now| process.control.vouch(now));
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("kept").is_some());
+}
