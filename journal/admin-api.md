@@ -31,6 +31,10 @@ to fall between the two. The price shows in bulk: 400 disks by 32 commands at a 
 - *`admin.toml` lists enough nodes.* It does in `paddock dev`. But `init` knows one node, so on a real
   cluster `maintenance roll` would have rebooted its only contact. Now every answer names the seats, and the
   client remembers them.
+- *A request that the client gave up is dead.* The first test of a cut-off node lost its disk to a refused
+  `remove` all the same. The client ran its sockets only during calls, so the abandoned connection stayed open,
+  the node's empty event went through as the network healed, and the command followed. The client now has a
+  thread that hangs up at once, and a node drops a request whose connection has closed.
 - *No answer in time means no quorum.* At first `status` said so whenever the empty event was slow. Now the
   fallback asks the seats whether there is a leader, so a slow disk is not reported as a lost quorum. A
   cluster so starved of CPU that no seat answers still is: seen once, with 600 nodes on 6 cores.

@@ -24,7 +24,7 @@ fn frozen_nodes_at_the_head_of_the_list_hold_up_no_command() {
 #[test]
 fn every_node_shows_a_change_as_soon_as_any_node_has_confirmed_it() {
     let rig = Rig::new();
-    let clients = a_client_for_each_node(&rig);
+    let clients = rig.nodes().iter().map(|node| rig.admin_at(node)).collect::<Vec<_>>();
     for (number, creator) in clients.iter().enumerate() {
         // One of them sleeps through the change, and is asked as it wakes.
         let sleeper = &rig.nodes()[(number + 1) % clients.len()];
@@ -76,6 +76,20 @@ fn wait_does_not_pass_on_what_a_node_said_before_it_died() {
 }
 
 #[test]
+fn a_node_that_wakes_does_not_carry_out_a_command_whose_client_gave_up() {
+    let rig = Rig::new();
+    let n1 = rig.admin_at("n1");
+    // This leaves a connection open, so the next request reaches n1's socket while it sleeps.
+    n1.create_disk("kept", 1 << 20).unwrap();
+    rig.pause(&["n1"]).unwrap();
+    assert_eq!(n1.remove_disk("kept", false).unwrap_err().kind, Kind::Unreachable);
+
+    rig.resume(&["n1"]).unwrap();
+    rig.settle();
+    n1.disk("kept").unwrap();
+}
+
+#[test]
 fn a_configuration_that_lists_one_node_outlives_that_node() {
     let rig = Rig::new();
     let mut config = AdminConfig::load(&rig.admin_config()).unwrap();
@@ -102,14 +116,4 @@ fn a_gateway_s_credential_cannot_use_the_api() {
     let path = rig.dir().join("impostor.toml");
     AdminConfig { credential: "g1/gateway.pem".into(), ..config }.save(&path).unwrap();
     assert!(Client::open(&path).and_then(|client| client.status()).is_err());
-}
-
-fn a_client_for_each_node(rig: &Rig) -> Vec<Client> {
-    let config = AdminConfig::load(&rig.admin_config()).unwrap();
-    let client_of = |address: String| {
-        let path = rig.dir().join("one-node.toml");
-        AdminConfig { nodes: vec![address], remember: None, ..config.clone() }.save(&path).unwrap();
-        Client::open(&path).unwrap()
-    };
-    rig.admin().nodes().unwrap().into_iter().map(|node| client_of(node.address)).collect()
 }

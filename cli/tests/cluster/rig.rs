@@ -9,6 +9,7 @@ use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
+use paddock_api::AdminConfig;
 use paddock_api::types::{Location, Status};
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
@@ -80,6 +81,15 @@ impl Rig {
 
     pub(crate) fn admin(&self) -> paddock_api::Client {
         self.cluster.client().unwrap()
+    }
+
+    /// A client that asks one node and no other.
+    pub(crate) fn admin_at(&self, name: &str) -> paddock_api::Client {
+        let node = self.admin().nodes().unwrap().into_iter().find(|node| node.name == name).unwrap();
+        let config = AdminConfig::load(&self.admin_config()).unwrap();
+        let path = self.dir().join(format!("{name}-only.toml"));
+        AdminConfig { nodes: vec![node.address], remember: None, ..config }.save(&path).unwrap();
+        paddock_api::Client::open(&path).unwrap()
     }
 
     #[track_caller]

@@ -53,5 +53,13 @@ fn lint(shell: &Shell) -> xshell::Result<()> {
 
 /// Cargo runs one test on each core. Tests of real clusters take turns on top of that, by themselves.
 fn test(shell: &Shell) -> xshell::Result<()> {
-    cmd!(shell, "cargo test --workspace --locked --no-fail-fast").run()
+    let test = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"];
+    let _path = shell.push_env("PATH", format!("{}:/usr/sbin", shell.var("PATH")?));
+    if tools::is_root(shell)? {
+        return cmd!(shell, "env {test...}").run();
+    }
+    // Some tests filter packets. Anybody may do that in a network of their own, where nothing can be fetched.
+    cmd!(shell, "env {test...} --no-run").run()?;
+    let script = r#"ip link set lo up && exec "$@""#;
+    cmd!(shell, "unshare --map-root-user --net sh -c {script} sh {test...}").run()
 }

@@ -8,6 +8,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("cc", "build-essential"),
     ("fio", "fio"),
     ("mkfs.ext4", "e2fsprogs"),
+    ("ip", "iproute2"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdinfo", "libnbd-bin"),
     ("nft", "nftables"),
@@ -48,7 +49,10 @@ fn install(shell: &Shell, package: &str) -> xshell::Result<()> {
 }
 
 fn apt_get(shell: &Shell) -> xshell::Result<Cmd<'_>> {
-    let is_root = cmd!(shell, "id -u").read()? == "0";
-    let command = if is_root { cmd!(shell, "env") } else { cmd!(shell, "sudo env") };
+    let command = if is_root(shell)? { cmd!(shell, "env") } else { cmd!(shell, "sudo env") };
     Ok(command.args(["DEBIAN_FRONTEND=noninteractive", "apt-get", "--yes", "--quiet"]))
+}
+
+pub(crate) fn is_root(shell: &Shell) -> xshell::Result<bool> {
+    Ok(cmd!(shell, "id -u").read()? == "0")
 }

@@ -1,5 +1,6 @@
 //! Packets vanish. These need root and nftables.
 
+use paddock_api::types::Kind;
 use paddock_dev::Partition;
 use paddock_load::{Client, Uri, nbd};
 
@@ -105,4 +106,25 @@ fn a_cluster_split_three_ways_agrees_on_one_history_afterwards() {
     load.stop().assert_clean();
     rig.assert_one_history();
     disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn a_cut_off_node_gives_an_operator_no_stale_answer_and_keeps_no_command_for_later() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    // The operator can still reach n1, and asks it first.
+    let n1 = rig.admin_at("n1");
+    let partition = rig.cut_off(&["n1".to_owned()]);
+
+    rig.run("disk create new 1G");
+    assert!(rig.run("disk list").contains("new"));
+    assert!(!n1.status().unwrap().quorum);
+    assert_eq!(n1.remove_disk("vm-1", true).unwrap_err().kind, Kind::Unreachable);
+
+    drop(partition);
+    rig.settle();
+    assert_eq!(n1.disks().unwrap().len(), DISKS + 1);
+    keeps_writing(&load);
+    load.stop().assert_clean();
 }

@@ -49,7 +49,9 @@ impl Client {
         let config = AdminConfig::load(config)?;
         let credential = Credential::load(&config.credential)
             .map_err(|error| Problem::from_error(Kind::Invalid, "bad_credential", &error))?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        // A thread of its own hangs up on abandoned requests between calls. A node that still had one
+        // open would carry it out when its quorum returned, after the caller was told that it failed.
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
             runtime: runtime.map_err(|error| Problem::new(Kind::Failed, "system", error))?,
             transport: Transport::new(credential.client_config()),
