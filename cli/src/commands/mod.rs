@@ -14,6 +14,7 @@ mod roll;
 mod scrub;
 mod serve;
 mod status;
+mod web;
 
 use crate::context::{Context, Outcome};
 
@@ -23,6 +24,8 @@ pub(crate) enum Command {
     Status(status::Show),
     /// Wait until every node is up and every slot has three good copies in place
     Wait(status::Wait),
+    /// Print a link to the cluster's web page
+    Web(web::Web),
     /// Create, list, grow and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
@@ -76,6 +79,7 @@ impl Command {
         match self {
             Self::Status(command) => command.run(context),
             Self::Wait(command) => command.run(context),
+            Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
             Self::Node(command) => command.run(context),
             Self::Gateway(command) => command.run(),

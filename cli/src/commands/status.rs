@@ -86,7 +86,7 @@ nodes  {} up{other_nodes}
 seats  {voting} of {} voting
 disks  {disks}, in {} slots{other_slots}
 space  {} of {} used, counting every copy
-load   {} operations a second; copying {} a second
+load   {} operations a second; copying {} a second, {} of it to catch up
 ",
         verdict.bold(),
         nodes.up,
@@ -96,6 +96,7 @@ load   {} operations a second; copying {} a second
         size(status.capacity_bytes),
         status.operations_per_second,
         size(status.copied_bytes_per_second),
+        size(status.catch_up_bytes_per_second),
     );
     if status.bytes_to_move > 0 {
         let eta = status.seconds_to_move.map(|left| format!(", which will take {}", seconds(left)));

@@ -11,3 +11,4 @@ mod nbd;
 mod operations;
 mod rig;
 mod transcripts;
+mod web;

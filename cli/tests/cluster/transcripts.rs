@@ -5,7 +5,6 @@ use std::process::Command;
 
 use paddock_api::types::Exception;
 use paddock_dev::Options;
-use paddock_membership::Code;
 
 use crate::rig::{self, PADDOCK, Rig, succeed};
 
@@ -17,8 +16,7 @@ fn help_lists_every_command_and_exit_code() {
 #[test]
 fn every_status_code_is_explained_in_the_documents() {
     let page = include_str!("../../../docs/commands.md");
-    let of_seats = [Exception::NO_QUORUM, Exception::AWAITING_VOUCH, Exception::SEATS_HEALING];
-    for code in Code::ALL.iter().map(|code| code.name()).chain(of_seats) {
+    for code in Exception::codes() {
         assert!(page.contains(&format!("| `{code}` |")), "{code} is missing");
     }
 }

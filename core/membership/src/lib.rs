@@ -21,6 +21,7 @@ mod space;
 mod state;
 mod steward;
 mod tables;
+mod traffic;
 mod view;
 pub mod words;
 
@@ -39,4 +40,5 @@ pub use report::{GatewayReport, Heard, Rates, Report, Reports, StoreReport};
 pub use slot::{Holder, Move, Slot};
 pub use state::{Recovery, Settings, State};
 pub use steward::{Steward, Tuning};
+pub use traffic::{Latencies, Ranking, Rate, Traffic};
 pub use view::View;

@@ -4,6 +4,8 @@ use std::time::Duration;
 use paddock_types::{Mark, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
+use crate::Traffic;
+
 /// The latest that the seats have heard from each process.
 pub type Reports = BTreeMap<Peer, Heard>;
 
@@ -32,6 +34,8 @@ pub struct Report {
 pub struct Rates {
     pub operations_per_second: u64,
     pub merged_bytes_per_second: u64,
+    /// The part of that which is catch-up, and not repair or a move.
+    pub catch_up_bytes_per_second: u64,
 }
 
 impl Rates {
@@ -39,6 +43,8 @@ impl Rates {
         self.operations_per_second = self.operations_per_second.saturating_add(other.operations_per_second);
         self.merged_bytes_per_second =
             self.merged_bytes_per_second.saturating_add(other.merged_bytes_per_second);
+        self.catch_up_bytes_per_second =
+            self.catch_up_bytes_per_second.saturating_add(other.catch_up_bytes_per_second);
     }
 }
 
@@ -51,6 +57,7 @@ pub struct StoreReport {
     pub slots_behind: u32,
     /// All that merges have received since the process started.
     pub merged_bytes: u64,
+    pub catch_up_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,4 +66,6 @@ pub struct GatewayReport {
     pub hints_owed: u32,
     /// Guest operations completed since the process started.
     pub operations: u64,
+    /// `None` while its guests are idle.
+    pub traffic: Option<Traffic>,
 }

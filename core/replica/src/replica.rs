@@ -135,6 +135,7 @@ impl Replica {
             used_bytes: self.cx.store.used_bytes(),
             slots_behind: self.slots_behind(),
             merged_bytes: self.cx.counters.merge_received_bytes.total(),
+            catch_up_bytes: self.cx.counters.merge_received_bytes.catch_up,
         }
     }
 

@@ -7,6 +7,7 @@
 mod client;
 mod server;
 pub mod types;
+mod web;
 
 pub use client::{AdminConfig, Client};
 pub use server::{description, serve};

@@ -7,6 +7,7 @@
 mod authority;
 mod credential;
 mod identity;
+mod pass;
 pub mod secret;
 mod tls;
 mod token;
@@ -17,6 +18,7 @@ use std::path::PathBuf;
 pub use authority::{Authority, Fingerprint};
 pub use credential::{Application, Credential, Grant};
 pub use identity::{Identity, Role, Serial, check_name};
+pub use pass::{PassError, Usher};
 pub use tls::{Denied, NODE_HOST_NAME, pinned_client_config, provider};
 pub use token::{Invitation, Token, TokenError};
 

@@ -181,6 +181,10 @@ impl ControlThread {
 
     fn log_epoch(&self, before: Option<&View>, view: &View) {
         let own_state = |view: &View| view.member(NodeId::of(&self.shared.name)).map(|member| member.state);
+        let me = view.member(NodeId::of(&self.shared.name));
+        if me.is_some_and(|me| me.state.is_present() && me.session == self.shared.session) {
+            self.shared.views.saw_begin(view.epoch());
+        }
         let epoch = view.epoch().0;
         match own_state(view).filter(|&state| before.is_some_and(|before| own_state(before) != Some(state))) {
             Some(MemberState::Up) => info!(epoch, "this node is up"),

@@ -1,22 +1,25 @@
 //! How the threads of a process, and the admin API, reach one another.
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, SystemTime};
 
+use hyper::http::request::Parts;
 use mio::Registry;
-use paddock_credentials::{Authority, Identity};
+use paddock_credentials::{Authority, Identity, Usher};
 use paddock_group::Census;
 use paddock_membership::{
     Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, Report, Session, StoreReport,
-    View,
+    Traffic, View,
 };
 use paddock_net::{Directory, Endpoint, Lane, Links};
 use paddock_replica::{Counters, ScrubProgress};
-use paddock_types::{GatewayId, NodeId, Position, Time};
+use paddock_types::{Epoch, GatewayId, NodeId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::data::{self, Data};
+use crate::metrics::{PageFuture, Pages};
 use crate::turns::Thread;
 use crate::views::{Subscription, Views};
 use crate::{Clock, control, pulse};
@@ -42,6 +45,9 @@ pub(crate) struct Shared {
     pub(crate) data: Option<Arc<Data>>,
     pub(crate) reports: Mutex<Reports>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
+    pub(crate) metrics_address: Option<SocketAddr>,
+    pub(crate) pages: OnceLock<Pages>,
+    pub(crate) usher: Usher,
 }
 
 /// The latest that each thread has said of itself.
@@ -161,6 +167,24 @@ impl Handle {
         self.0.metrics.lock().expect("no holder panics")
     }
 
+    pub fn metrics_address(&self) -> Option<SocketAddr> {
+        self.0.metrics_address
+    }
+
+    /// Has `answer` serve every path of the metrics port but `/metrics`. Only the first call counts.
+    pub fn serve_pages(&self, answer: impl Fn(Parts) -> PageFuture + Send + Sync + 'static) {
+        self.0.pages.get_or_init(|| Box::new(answer));
+    }
+
+    pub fn usher(&self) -> &Usher {
+        &self.0.usher
+    }
+
+    /// When a recent epoch began, if this process was there to see it.
+    pub fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
+        self.0.views.time_of(epoch)
+    }
+
     async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> control::Mail) -> Result<T, Unavailable> {
         let (answer, answered) = oneshot::channel();
         self.0.control.mailbox.offer(mail(answer));
@@ -186,6 +210,7 @@ impl Reports {
         let gateway = GatewayReport {
             hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
             operations: self.gateways.iter().map(|report| report.operations).sum(),
+            traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
         };
         Report { store: self.store, gateway, ..Report::default() }
     }

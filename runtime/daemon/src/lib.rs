@@ -39,6 +39,7 @@ pub use folder::{init, recorded_view, store_in, store_path};
 pub use gateway::{GatewayConfig, GatewayError, NbdTls};
 pub use handle::{Handle, Unavailable};
 pub use logging::log_to_stderr;
+pub use metrics::PageFuture;
 pub use paddock_replica::ScrubProgress;
 pub use process::{run_gateway, run_node};
 pub use views::Subscription;

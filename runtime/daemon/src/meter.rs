@@ -26,6 +26,9 @@ impl Meter {
             self.rates = Rates {
                 operations_per_second: rate(|report| report.gateway.operations),
                 merged_bytes_per_second: rate(|report| report.store.map_or(0, |store| store.merged_bytes)),
+                catch_up_bytes_per_second: rate(|report| {
+                    report.store.map_or(0, |store| store.catch_up_bytes)
+                }),
             };
             (self.window_began, self.totals_then) = (now, totals);
         }

@@ -1,8 +1,10 @@
 //! Prometheus metrics, over plain HTTP. They are read off the process's state at each scrape.
+//! On a node, the same port serves the web page.
 
 use std::convert::Infallible;
 use std::fmt;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -10,6 +12,7 @@ use bytes::Bytes;
 use http_body_util::Full;
 use hyper::Response;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -31,6 +34,9 @@ use crate::handle::Shared;
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_SCRAPES: usize = 64;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) type Pages = Box<dyn Fn(Parts) -> PageFuture + Send + Sync>;
+pub type PageFuture = Pin<Box<dyn Future<Output = Response<Bytes>> + Send>>;
 
 pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     let mut registry = Registry::with_prefix("paddock");
@@ -57,7 +63,7 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
         };
         let shared = Arc::clone(&shared);
         tokio::spawn(async move {
-            let service = service_fn(|_| async { Ok::<_, Infallible>(scrape(&shared)) });
+            let service = service_fn(|request| answer(&shared, hyper::Request::into_parts(request).0));
             let connection = http1::Builder::new()
                 .keep_alive(false)
                 .max_buf_size(16 << 10)
@@ -68,7 +74,20 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     }
 }
 
-fn scrape(shared: &Shared) -> Response<Full<Bytes>> {
+async fn answer(shared: &Shared, request: Parts) -> Result<Response<Full<Bytes>>, Infallible> {
+    let response = match shared.pages.get() {
+        _ if request.uri.path() == "/metrics" => scrape(shared),
+        Some(pages) => pages(request).await,
+        None => {
+            let mut response = Response::new("only /metrics is served here\n".into());
+            *response.status_mut() = hyper::StatusCode::NOT_FOUND;
+            response
+        }
+    };
+    Ok(response.map(Full::new))
+}
+
+fn scrape(shared: &Shared) -> Response<Bytes> {
     let mut body = String::new();
     text::encode(&mut body, &shared.metrics.lock().expect("no holder panics"))
         .expect("a string takes any text");

@@ -3,7 +3,7 @@
 //! Threads are never joined. Every file is crash-safe, so ending the process is the one way to stop
 //! them, and a clean stop differs from a crash only in what the process says first.
 
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use paddock_credentials::{Authority, Credential, Role};
@@ -134,6 +134,9 @@ impl<'a> Process<'a> {
             data: node.as_ref().map(|node| node.data.clone()),
             reports: Mutex::default(),
             metrics: Mutex::new(metrics::registry(shared.clone())),
+            metrics_address: self.config.metrics,
+            pages: OnceLock::new(),
+            usher: self.credential.usher(),
         });
 
         if let Some(address) = self.config.metrics {

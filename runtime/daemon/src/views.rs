@@ -1,19 +1,25 @@
 //! The view that the control thread installed last, for every other thread to read.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::SystemTime;
 
 use paddock_credentials::Identity;
 use paddock_membership::View;
 use paddock_net::Directory;
-use paddock_types::{NodeId, Position};
+use paddock_types::{Epoch, NodeId, Position};
 use tokio::sync::watch;
+
+const TIMED_EPOCHS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
+    /// For people only. The events themselves carry no time.
+    began: Mutex<BTreeMap<Epoch, SystemTime>>,
 }
 
 /// Tells an event loop of new views. A loop that is slow skips to the latest, so nothing piles up.
@@ -37,6 +43,18 @@ impl Views {
                 (subscriber.wake)();
             }
         }
+    }
+
+    pub(crate) fn saw_begin(&self, epoch: Epoch) {
+        let mut began = self.began.lock().expect("no holder panics");
+        began.insert(epoch, SystemTime::now());
+        if began.len() > TIMED_EPOCHS {
+            began.pop_first();
+        }
+    }
+
+    pub(crate) fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
+        self.began.lock().expect("no holder panics").get(&epoch).copied()
     }
 
     /// `None` until a process without a log has heard from the cluster.

@@ -6,6 +6,7 @@ use xshell::{Cmd, Shell, cmd};
 const PROGRAMS: &[(&str, &str)] = &[
     ("busybox", "busybox-static"),
     ("cc", "build-essential"),
+    ("chromium", "chromium"),
     ("fio", "fio"),
     ("mkfs.ext4", "e2fsprogs"),
     ("ip", "iproute2"),

@@ -7,7 +7,7 @@ mod transport;
 
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 pub use config::AdminConfig;
 use contacts::Contacts;
@@ -20,8 +20,8 @@ use transport::{Request, Transport};
 
 use crate::DISK_BATCH;
 use crate::types::{
-    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewToken, Node, NodeChange, Plan,
-    Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewToken, Node, NodeChange, Page,
+    Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -39,6 +39,7 @@ pub struct Client {
     transport: Transport,
     contacts: Contacts,
     socket: PathBuf,
+    credential: Credential,
 }
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -57,6 +58,7 @@ impl Client {
             transport: Transport::new(credential.client_config()),
             contacts: Contacts::new(config.nodes, config.remember),
             socket: config.socket,
+            credential,
         })
     }
 
@@ -173,6 +175,22 @@ impl Client {
 
     pub fn scrub(&self, node: &Node) -> Result<Scrub> {
         self.ask_node(node, &Request::get("/self/scrub"))
+    }
+
+    /// Where this node, or else any, serves the web page. It needs no quorum.
+    pub fn page(&self, node: Option<&str>) -> Result<Page> {
+        let request = Request::get("/self/page");
+        match node {
+            Some(node) => self.ask_node(&self.node_as_last_known(node)?, &request),
+            None => self.send(&request),
+        }
+    }
+
+    /// Lets its bearer look at the web page of any node, until then.
+    pub fn pass(&self, expires: SystemTime) -> Result<String> {
+        self.credential
+            .pass(expires)
+            .map_err(|error| Problem::from_error(Kind::Failed, "bad_credential", &error))
     }
 
     pub fn settings(&self) -> Result<Settings> {

@@ -25,14 +25,14 @@ const ORDER_LIMIT: Duration = Duration::from_secs(8);
 const FETCH_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
-pub(super) struct Cluster {
+pub(crate) struct Cluster {
     pub(super) handle: Handle,
 }
 
 /// The state, and what the seats have heard.
-pub(super) struct Survey {
-    pub(super) view: Arc<View>,
-    pub(super) reports: Reports,
+pub(crate) struct Survey {
+    pub(crate) view: Arc<View>,
+    pub(crate) reports: Reports,
     /// If not, the view is only the last that this node knew.
     pub(super) has_quorum: bool,
     census: Arc<Census>,
@@ -40,10 +40,10 @@ pub(super) struct Survey {
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Freshness {
+pub(crate) struct Freshness {
     /// Answer from what this node knows, even without a quorum.
     #[serde(default)]
-    pub(super) last_known: bool,
+    pub(crate) last_known: bool,
 }
 
 /// Names one wish of one client, however often it is sent.
@@ -60,7 +60,7 @@ pub(super) struct KeyHeader(
 );
 
 impl Cluster {
-    pub(super) fn new(handle: Handle) -> Self {
+    pub(crate) fn new(handle: Handle) -> Self {
         Self { handle }
     }
 
@@ -70,7 +70,7 @@ impl Cluster {
         Ok(self.handle.view())
     }
 
-    pub(super) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, Problem> {
+    pub(crate) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, Problem> {
         if !last_known {
             self.view().await?;
         }
@@ -135,7 +135,7 @@ impl Survey {
 }
 
 /// For work that visits every slot or disk: the API's thread also answers the node's port.
-pub(super) async fn at_leisure<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn at_leisure<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))

@@ -26,7 +26,9 @@ use utoipa_axum::routes;
 
 use crate::NODES_HEADER;
 use crate::types::{Kind, Problem};
-use cluster::Cluster;
+pub(crate) use cluster::{Cluster, Freshness, Survey, at_leisure};
+pub(crate) use nodes::nodes_in;
+pub(crate) use status::status_in;
 
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
@@ -38,6 +40,7 @@ struct Description;
 
 /// Serves until it is dropped.
 pub async fn serve(handle: Handle, mut listener: AdminListener) {
+    crate::web::open(&handle);
     let router = Router::from(routes())
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(problem::explain_rejection))
@@ -85,6 +88,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::create_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(own::epochs))
+        .routes(routes!(own::page))
         .routes(routes!(own::scrub, own::start_scrub))
         .routes(routes!(own::vouch));
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)

@@ -16,12 +16,15 @@ pub(super) async fn list(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
 ) -> Answer<Vec<Node>> {
-    let survey = cluster.survey(freshness).await?;
+    Ok(Json(nodes_in(&cluster.survey(freshness).await?)))
+}
+
+pub(crate) fn nodes_in(survey: &Survey) -> Vec<Node> {
     let mut nodes: Vec<Node> =
-        survey.view.members().map(|(node, member)| describe(&survey, node, member)).collect();
+        survey.view.members().map(|(node, member)| describe(survey, node, member)).collect();
     // Shorter names first, so that n9 comes before n10.
     nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
-    Ok(Json(nodes))
+    nodes
 }
 
 /// Drain or remove a node, or change its weight or zone

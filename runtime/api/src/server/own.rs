@@ -1,10 +1,13 @@
 //! What concerns the answering node alone, and so needs no quorum.
 
+use std::net::SocketAddr;
+
 use axum::Json;
 use axum::extract::State;
 
 use super::Answer;
 use super::cluster::Cluster;
+use crate::types::Page;
 use crate::types::{EpochRecord, Scrub};
 
 /// List the latest epochs that this node has installed, consecutively
@@ -46,4 +49,15 @@ async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> Answer<Scr
         scrubbed_bytes: progress.scrubbed_bytes,
         damaged_blocks: progress.damaged_blocks,
     }))
+}
+
+/// Show where this node serves the web page
+#[utoipa::path(get, path = "/self/page", responses((status = OK, body = Page)))]
+pub(super) async fn page(State(Cluster { handle }): State<Cluster>) -> Json<Page> {
+    let own = || handle.view().member_named(handle.name())?.1.address.parse::<SocketAddr>().ok();
+    let address = handle.metrics_address().map(|address| match own() {
+        Some(own) if address.ip().is_unspecified() => SocketAddr::new(own.ip(), address.port()),
+        _ => address,
+    });
+    Json(Page { node: handle.name().to_owned(), address: address.map(|address| address.to_string()) })
 }

@@ -23,7 +23,7 @@ pub(super) async fn show(
     Query(freshness): Query<Freshness>,
 ) -> Answer<Status> {
     let survey = cluster.survey(freshness).await?;
-    Ok(Json(at_leisure(move || status(&survey)).await))
+    Ok(Json(at_leisure(move || status_in(&survey)).await))
 }
 
 /// Show the cluster's settings
@@ -57,7 +57,7 @@ fn settings_in(view: &View) -> Settings {
     }
 }
 
-fn status(survey: &Survey) -> Status {
+pub(crate) fn status_in(survey: &Survey) -> Status {
     let health = membership::Health::of(&survey.view, &survey.reports);
     let holder = |node| Some(SeatHolder { node: survey.view.name_of(node), seat: survey.seat_of(node)? });
     let mut seats: Vec<SeatHolder> = survey.view.seats().filter_map(holder).collect();
@@ -99,6 +99,7 @@ fn status(survey: &Survey) -> Status {
         seconds_to_move: health.eta().map(|eta| eta.as_secs()),
         operations_per_second: health.rates.operations_per_second,
         copied_bytes_per_second: health.rates.merged_bytes_per_second,
+        catch_up_bytes_per_second: health.rates.catch_up_bytes_per_second,
         exceptions,
         settled,
         heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence) + 1),

@@ -11,7 +11,7 @@ mod status;
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Disk, DiskSize, Limits, Location, NewDisk};
 pub use maintenance::{Plan, Reservation, Wave};
-pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Preview, Scrub, Seat};
+pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Page, Preview, Scrub, Seat};
 pub use problem::{Kind, Problem};
 pub use rescue::Loss;
 pub use status::{Exception, Health, NodeCounts, SeatHolder, Settings, SettingsChange, SlotCounts, Status};

@@ -65,6 +65,12 @@ super::json! {
         pub fits: bool,
     }
 
+    pub struct Page {
+        pub node: String,
+        /// As `host:port`, for plain HTTP. Absent if the node has no metrics address.
+        pub address: Option<String>,
+    }
+
     pub struct EpochRecord {
         pub epoch: u64,
         pub cause: String,

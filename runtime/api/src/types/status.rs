@@ -25,6 +25,8 @@ super::json! {
         pub operations_per_second: u64,
         /// Likewise, by catch-up, repair and moves.
         pub copied_bytes_per_second: u64,
+        /// The part of that which returning nodes fetch of what they missed. The rest is bulk recovery.
+        pub catch_up_bytes_per_second: u64,
         /// The gravest first.
         pub exceptions: Vec<Exception>,
         /// Every member that is not out is up, every seat votes, and no slot is degraded, moving or stalled.
@@ -101,6 +103,12 @@ impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_VOUCH: &str = "AWAITING_VOUCH";
     pub const SEATS_HEALING: &str = "SEATS_HEALING";
+
+    /// Every code that a status can show: those of the seats, and those of the membership.
+    pub fn codes() -> impl Iterator<Item = &'static str> {
+        let of_seats = [Self::NO_QUORUM, Self::AWAITING_VOUCH, Self::SEATS_HEALING];
+        of_seats.into_iter().chain(paddock_membership::Code::ALL.iter().map(|code| code.name()))
+    }
 }
 
 impl Status {

@@ -32,6 +32,8 @@ pub(super) struct Share {
     held_bytes: usize,
     pub(super) depth: Depth,
     pub(super) throttle: Throttle,
+    /// Finished in the open window.
+    pub(super) operations: u64,
 }
 
 /// What one client has borrowed.

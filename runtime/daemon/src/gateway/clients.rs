@@ -17,6 +17,7 @@ use super::courtesy::Courtesy;
 use super::desk::{Books, Desk, Work};
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
 use super::stats::WorkerStats;
+use super::window::Activity;
 
 /// Well above the queues of any client, and far below the limit on open files.
 const MAX_CLIENTS_PER_DISK: usize = 64;
@@ -284,6 +285,26 @@ impl Clients {
                 Stage::Gone => {}
             }
         }
+    }
+
+    pub(super) fn take_activity(&mut self, now: Time) -> Vec<Activity<'_>> {
+        let mut oldest = vec![now; self.disks.capacity()];
+        for (client, started) in self.work.requests() {
+            let oldest = &mut oldest[self.clients[key_of(client)].books.disk];
+            *oldest = started.min(*oldest);
+        }
+        let disks = self.disks.iter_mut();
+        disks
+            .map(|(key, disk)| Activity {
+                disk: &disk.name,
+                operations: mem::take(&mut disk.share.operations),
+                longest_wait: now - oldest[key],
+            })
+            .collect()
+    }
+
+    pub(super) fn has_io(&self) -> bool {
+        self.work.requests().len() > 0
     }
 
     fn evict_the_stalled(&mut self, now: Time, core: &mut Gateway) {

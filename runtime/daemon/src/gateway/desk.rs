@@ -53,6 +53,11 @@ impl Work {
         Self { registry, pool, stats, in_flight: Slab::new() }
     }
 
+    /// Whose each request in flight is, and when it was taken.
+    pub(super) fn requests(&self) -> impl ExactSizeIterator<Item = (ClientId, Time)> {
+        self.in_flight.iter().map(|(_, request)| (request.client, request.started))
+    }
+
     pub(super) fn client_of(&self, ticket: usize) -> ClientId {
         self.in_flight[ticket].client
     }
@@ -89,6 +94,7 @@ impl Desk<'_> {
         let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
         self.work.stats.record(kind, bytes, self.now - started, succeeded);
         self.share.depth.finished(self.now, bytes, self.now - started, &self.work.pool.courtesy);
+        self.share.operations += 1;
         self.books.in_flight -= 1;
         tag
     }

@@ -17,6 +17,7 @@ mod slices;
 mod stats;
 mod throttle;
 mod vhost;
+mod window;
 mod worker;
 
 use std::io::{self, ErrorKind};

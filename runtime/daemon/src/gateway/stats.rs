@@ -6,13 +6,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use paddock_gateway::Io;
+use paddock_membership::Latencies;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
-/// Latency buckets end at 32 µs, 64 µs and so on up to 34 s. The last has no end.
-const FIRST_BUCKET_MICROS: u64 = 32;
-const BUCKETS: usize = 22;
+const BUCKETS: usize = Latencies::BUCKETS;
 
 #[derive(Debug)]
 pub(super) struct Stats {
@@ -34,6 +33,15 @@ struct KindStats {
     micros: Count,
     bytes: Count,
     errors: Count,
+}
+
+/// One reading of a worker's counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Totals {
+    /// Operations and bytes. Zeroing counts as writing, and block status as reading.
+    pub(super) reads: (u64, u64),
+    pub(super) writes: (u64, u64),
+    pub(super) latencies: [u64; BUCKETS],
 }
 
 #[derive(Debug, Default)]
@@ -80,8 +88,7 @@ impl WorkerStats {
     pub(super) fn record(&self, kind: Kind, bytes: u32, latency: Duration, succeeded: bool) {
         let stats = &self.kinds[kind as usize];
         let micros = u64::try_from(latency.as_micros()).expect("a clock reading fits");
-        let bucket = micros.div_ceil(FIRST_BUCKET_MICROS).next_power_of_two().ilog2() as usize;
-        stats.buckets[bucket.min(BUCKETS - 1)].add(1);
+        stats.buckets[Latencies::bucket_of(micros)].add(1);
         stats.micros.add(micros);
         if succeeded { stats.bytes.add(bytes.into()) } else { stats.errors.add(1) }
     }
@@ -90,6 +97,19 @@ impl WorkerStats {
         self.clients.set(clients);
         self.open_disks.set(open_disks);
         self.held_bytes.set(held_bytes);
+    }
+
+    pub(super) fn totals(&self) -> Totals {
+        let sum = |kinds: [Kind; 2]| {
+            let kinds = kinds.map(|kind| &self.kinds[kind as usize]);
+            let operations = kinds.iter().flat_map(|kind| &kind.buckets).map(Count::get).sum();
+            (operations, kinds.iter().map(|kind| kind.bytes.get()).sum())
+        };
+        Totals {
+            reads: sum([Kind::Read, Kind::Status]),
+            writes: sum([Kind::Write, Kind::Zero]),
+            latencies: std::array::from_fn(|it| self.kinds.iter().map(|kind| kind.buckets[it].get()).sum()),
+        }
     }
 
     fn operations(&self) -> u64 {
@@ -116,8 +136,9 @@ impl Stats {
             encoder.encode_descriptor("gateway_request_seconds", help, None, MetricType::Histogram)?;
         for (kind, name) in Kind::ALL {
             let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
-            let end =
-                |bucket| if bucket + 1 < BUCKETS { seconds(FIRST_BUCKET_MICROS << bucket) } else { f64::MAX };
+            let end = |bucket| {
+                if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::MAX }
+            };
             let buckets: Vec<_> =
                 (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it]))).collect();
             let (sum, count) =

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use paddock_gateway::{Gateway, Output, Tuning};
+use paddock_membership::GatewayReport;
 use paddock_net::{LinkEvent, Links};
 use paddock_types::Time;
 use paddock_wire::Reply;
@@ -17,6 +18,7 @@ use super::clients::Clients;
 use super::courtesy::Courtesy;
 use super::front::Applicant;
 use super::stats::WorkerStats;
+use super::window::Window;
 use crate::mailbox::Mailbox;
 use crate::{Handle, Subscription};
 
@@ -35,6 +37,7 @@ pub(super) struct Worker {
     stats: Arc<WorkerStats>,
     /// When the heartbeat is next told what has happened. Never, while nothing has.
     report_at: Time,
+    window: Window,
     views: Subscription,
 }
 
@@ -65,6 +68,7 @@ impl Worker {
             clients: Clients::new(poll.registry().try_clone()?, handle.view(), courtesy, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
+            window: Window::default(),
             poll,
             mailbox: mailbox.clone(),
             handle,
@@ -85,7 +89,12 @@ impl Worker {
 
     fn timeout(&self) -> Option<Duration> {
         let now = self.handle.now();
-        let deadline = self.core.deadline().min(self.clients.deadline(now)).min(self.report_at);
+        let deadline = self
+            .core
+            .deadline()
+            .min(self.clients.deadline(now))
+            .min(self.report_at)
+            .min(self.window.deadline());
         self.handle.clock().timeout(deadline, self.links.timeout())
     }
 
@@ -161,8 +170,21 @@ impl Worker {
     }
 
     fn report(&mut self, now: Time) {
+        if now >= self.window.deadline() {
+            self.window.close(
+                now,
+                self.stats.totals(),
+                &self.clients.take_activity(now),
+                &self.handle.view(),
+            );
+        } else if self.clients.has_io() {
+            self.window.wake(now);
+        }
         if now >= self.report_at {
-            self.handle.report_gateway(self.index, self.core.report());
+            self.handle.report_gateway(
+                self.index,
+                GatewayReport { traffic: self.window.latest(), ..self.core.report() },
+            );
             self.report_at = Time::NEVER;
         } else {
             self.report_at = self.report_at.min(now + REPORT_EVERY);

@@ -1,0 +1,88 @@
+//! The web page, as a real browser shows it.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::rig::{Rig, keeps_writing, steady, succeed, until};
+
+#[test]
+fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(2);
+    let load = disks.start(&steady()).unwrap();
+    let link = rig.run("web --node n1");
+
+    rig.stop(&rig.zone("z2")).unwrap();
+    keeps_writing(&load);
+    until("the guests' traffic is heard", || overview(&link).1["guests"]["busiest"][1].is_object());
+    let page = in_a_browser(&rig, &link);
+    for shown in
+        ["Every disk is served", "NODES_AWAY", "3 nodes in z2", "of grace", "said goodbye", "vm-1", "<canvas"]
+    {
+        assert!(page.contains(shown), "no {shown:?} in {page}");
+    }
+    assert_eq!(page.matches(r#"<button class="node away"#).count(), 3, "{page}");
+    assert_eq!(page.matches(r#"<button class="node up"#).count(), 6, "{page}");
+
+    rig.start(&rig.zone("z2")).unwrap();
+    rig.settle();
+    let mut holders = rig.holders("vm-1", 0);
+    holders.retain(|holder| !rig.zone("z1").contains(holder));
+    rig.stop(&holders).unwrap();
+    until("a guest is heard to wait", || overview(&link).1["guests"]["waiting"][0].is_object());
+    let page = in_a_browser(&rig, &link);
+    assert!(page.contains("DISKS_STALLED") && page.contains("waiting for"), "{page}");
+
+    rig.start(&holders).unwrap();
+    keeps_writing(&load);
+    load.stop().assert_clean();
+}
+
+#[test]
+fn without_a_good_pass_the_page_names_nothing_and_with_one_it_changes_nothing() {
+    let rig = Rig::new();
+    rig.run("disk create payroll 1G");
+    let link = rig.run("web --node n1");
+    let (site, pass) = link.trim().split_once('#').unwrap();
+
+    let page = in_a_browser(&rig, site);
+    assert!(page.contains("needs a pass") && !page.contains("n1"), "{page}");
+    assert_eq!(overview(&rig.run("web --expires 0s")).0, 401);
+    let elsewhere = rig.process("n9").metrics.replace("metrics", &format!("#{pass}"));
+    assert_eq!(overview(&elsewhere).1["from"], "n9");
+    let removal = minreq::delete(format!("{site}v1/disks/payroll"));
+    assert_eq!(
+        removal.with_header("authorization", format!("Bearer {pass}")).send().unwrap().status_code,
+        405
+    );
+
+    // Revoking cuts the connection that asked for it, so the command may never hear its answer.
+    let mut revoking = rig.command("credential revoke admin admin --yes").spawn().unwrap();
+    until("the pass is refused", || overview(&link).0 == 401);
+    revoking.kill().and_then(|()| revoking.wait()).unwrap();
+}
+
+/// What the page's script would be answered.
+fn overview(link: &str) -> (i32, Value) {
+    let (site, pass) = link.trim().split_once('#').unwrap();
+    let request =
+        minreq::get(format!("{site}overview")).with_header("authorization", format!("Bearer {pass}"));
+    let response = request.send().unwrap();
+    (response.status_code, serde_json::from_slice(response.as_bytes()).unwrap())
+}
+
+/// The document, once the script has run. The browser's clock stands still while it awaits an answer.
+fn in_a_browser(rig: &Rig, link: &str) -> String {
+    let mut chromium = Command::new("chromium");
+    chromium.args([
+        "--headless",
+        "--no-sandbox",
+        "--no-proxy-server",
+        "--virtual-time-budget=1500",
+        "--dump-dom",
+    ]);
+    chromium
+        .args(["--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]);
+    succeed(chromium.env("HOME", rig.dir()).arg(link.trim()))
+}

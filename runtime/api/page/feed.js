@@ -1,0 +1,48 @@
+// Asks for the overview once a second. The node that served the page may be among those that are
+// rebooting, so when it has no answer, or no quorum, the others are tried on the same port.
+
+const PAUSE_MS = 1000;
+const PATIENCE_MS = 3000;
+
+/** A fragment is never sent to a server. It leaves the address bar, and stays for this tab. */
+function takePass() {
+  if (location.hash) {
+    sessionStorage.setItem("pass", location.hash.slice(1));
+    history.replaceState(null, "", location.pathname);
+  }
+  return sessionStorage.getItem("pass") ?? "";
+}
+
+async function ask(base) {
+  const headers = { authorization: `Bearer ${takePass()}` };
+  try {
+    const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    if (response.status === 401) return { refusal: (await response.json()).message };
+    return response.ok ? { overview: await response.json() } : {};
+  } catch {
+    return {};
+  }
+}
+
+const hostOf = (node) => node.address.replace(/:\d+$/, "");
+
+/** Behind a tunnel or a proxy the page stays there, so that the pass never travels outside it. */
+function another({ nodes }) {
+  const running = nodes.filter((node) => node.state === "up");
+  const isDirect = location.protocol === "http:" && nodes.some((node) => hostOf(node) === location.hostname);
+  if (!isDirect || !running.length) return location.href;
+  return `http://${hostOf(running[Math.floor(Math.random() * running.length)])}:${location.port}/`;
+}
+
+export async function follow({ onOverview, onRefusal, onSilence }) {
+  let [base, latest] = [location.href, null];
+  for (;;) {
+    const { overview, refusal } = await ask(base);
+    const isOlder = overview && !overview.status.quorum && overview.status.epoch < latest?.status.epoch;
+    if (refusal && base === location.href) onRefusal(refusal);
+    else if (overview && !isOlder) onOverview((latest = overview));
+    else onSilence(latest);
+    if (latest && !overview?.status.quorum) base = base === location.href ? another(latest) : location.href;
+    await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+  }
+}

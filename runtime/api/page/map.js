@@ -1,0 +1,70 @@
+// Zones as blocks of nodes. Elements are kept between refreshes, so that pointing and focus survive.
+
+import { count, element, groups, quiet, size } from "./words.js";
+
+/** Beyond this many, names no longer fit a screen. */
+const NAMED_NODES = 60;
+
+const map = document.querySelector("#map");
+let shape = "";
+let cells = new Map();
+let tallies = new Map();
+let pointedAt = null;
+
+export function drawMap(members) {
+  const isRemoved = (node) => node.intent === "remove" && node.state === "out" && !node.slots;
+  const nodes = members.filter((node) => !isRemoved(node));
+  const zones = groups(nodes, (node) => (node.zone === node.name ? "each its own zone" : node.zone));
+  const newShape = nodes.map((node) => `${node.zone}/${node.name}`).join();
+  if (newShape !== shape) build(zones, nodes.length > NAMED_NODES);
+  shape = newShape;
+  for (const [zone, inZone] of zones) {
+    const up = inZone.filter((node) => node.state === "up").length;
+    tallies.get(zone).textContent = `${up} of ${inZone.length} up`;
+  }
+  nodes.forEach(paint);
+  showDetail();
+}
+
+function build(zones, isDense) {
+  [cells, tallies] = [new Map(), new Map()];
+  const cell = ({ name }) => {
+    const button = element("button", "", name);
+    button.onpointerenter = button.onfocus = () => showDetail((pointedAt = name));
+    return cells.set(name, button).get(name);
+  };
+  const block = ([zone, nodes]) => {
+    const tally = tallies.set(zone, quiet("")).get(zone);
+    return element("section", "zone", element("h3", "", zone, tally), element("div", "", ...nodes.map(cell)));
+  };
+  map.classList.toggle("dense", isDense);
+  map.replaceChildren(...zones.map(block));
+}
+
+function paint(node) {
+  const cell = cells.get(node.name);
+  cell.className = `node ${node.state}`;
+  cell.classList.toggle("seat", Boolean(node.seat));
+  cell.classList.toggle("leaving", node.intent !== "serve");
+  cell.style.setProperty("--full", `${(100 * node.used_bytes) / (node.capacity_bytes || 1)}%`);
+  cell.ariaLabel = describe(node);
+}
+
+function describe(node) {
+  const facts = [
+    node.name,
+    node.state.replace("_", " "),
+    { drain: "draining", remove: "being removed" }[node.intent],
+    node.reservation_left_seconds !== null && "reserved for maintenance",
+    node.seat && `${node.seat} seat`,
+    node.address,
+    `weight ${node.weight}`,
+    count(node.slots, "slot"),
+    node.capacity_bytes && `${size(node.used_bytes)} of ${size(node.capacity_bytes)}`,
+  ];
+  return facts.filter(Boolean).join(" · ");
+}
+
+function showDetail() {
+  if (cells.has(pointedAt)) document.querySelector("#detail").textContent = cells.get(pointedAt).ariaLabel;
+}

@@ -1,0 +1,29 @@
+// Joins the feed to the parts of the page.
+
+import { drawCharts, record } from "./charts.js";
+import { follow } from "./feed.js";
+import { drawMap } from "./map.js";
+import { drawPanels } from "./panels.js";
+import { clock } from "./words.js";
+
+function show({ refusal, source, isStale = false }) {
+  document.querySelector("#door").hidden = !refusal;
+  document.querySelector("#door-reason").textContent = refusal ? `${refusal}.` : "";
+  document.querySelector("#source").textContent = source ?? "";
+  document.body.classList.toggle("stale", isStale);
+  if (!isStale) document.querySelector("main").hidden = Boolean(refusal);
+}
+
+follow({
+  onOverview(overview) {
+    show({ source: `${overview.from} · version ${overview.version} · ${clock(overview.time)}` });
+    document.title = overview.status.health === "ok" ? "Paddock" : `Paddock: ${overview.status.health}`;
+    record(overview);
+    drawMap(overview.nodes);
+    drawPanels(overview);
+    drawCharts();
+  },
+  onRefusal: (refusal) => show({ refusal }),
+  onSilence: (latest) =>
+    show({ source: latest ? `No answer since ${clock(latest.time)}. Still trying.` : "No answer yet.", isStale: true }),
+});

@@ -1,0 +1,117 @@
+// The parts that are words and bars: the verdict, what is under way, the epochs and the disks.
+
+import { clock, count, element, groups, number, quiet, size, span, sum, who } from "./words.js";
+
+/** The cluster logs the grace used in steps, so its figure can be this much too long. */
+const GRACE_STEP_SECONDS = 12;
+const TONES = {
+  stalled: /^(NO_QUORUM|AWAITING_VOUCH|DATA_LOST|DISKS_STALLED)$|ran out|missing/,
+  warning: /^(NODES_|NEAR_|TOO_|RECOVERY_|WRITES_)|goodbye|silent/,
+  ok: /caught up|joined/,
+};
+
+const toneOf = (text) => Object.keys(TONES).find((tone) => TONES[tone].test(text)) ?? "busy";
+const row = (left, right) => element("div", "row", element("span", "", ...left), element("span", "", right));
+
+let graceEnds = new Map();
+let mostToMove = 0;
+
+export function drawPanels(overview) {
+  const { status, nodes, guests, epochs } = overview;
+  Object.assign(document.querySelector("#verdict"), { className: status.health, textContent: status.verdict });
+  fill("#figures", figures(status));
+  fill("#exceptions", status.exceptions.map(exception));
+  const underWay = [...countdowns(overview), ...catchUps(nodes), ...recovery(status)];
+  fill("#progress", underWay, "Nothing. No node is away, and no data has to move.");
+  fill("#epochs", epochs.map(epoch));
+  fill("#busiest", busiest(guests.busiest), "No requests were answered just now.");
+  const stuck = stalled(overview);
+  document.querySelector("#stalled").hidden = !stuck.length;
+  fill("#stalled-disks", stuck);
+}
+
+/** Leaves an unchanged list alone, so that its text can be selected. */
+function fill(selector, items, otherwise) {
+  const list = document.querySelector(selector);
+  const children = items.length || !otherwise ? items : [element("li", "quiet", otherwise)];
+  const isSame = children.length === list.children.length && children.every((it, at) => it.isEqualNode(list.children[at]));
+  if (!isSame) list.replaceChildren(...children);
+}
+
+function bar(tone, share, left, right) {
+  const gauge = element("div", "bar");
+  gauge.style.setProperty("--share", `${100 * share}%`);
+  return element("li", tone, row(left, right), gauge);
+}
+
+function figures({ epoch, nodes, slots, seats, disks, used_bytes, capacity_bytes }) {
+  const figure = (name, value, rest = "") =>
+    element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
+  const voting = seats.filter(({ seat }) => seat === "leading" || seat === "voting").length;
+  return [
+    figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
+    figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
+    figure("Disks", number(disks)),
+    figure("Space used", size(used_bytes), `of ${size(capacity_bytes)}`),
+    figure("Seats voting", voting, `of ${seats.length}`),
+    figure("Epoch", number(epoch)),
+  ];
+}
+
+function exception({ code, message, next }) {
+  return element("li", toneOf(code), element("code", "", code), element("span", "", message), quiet(`Next: ${next}`));
+}
+
+function countdowns({ nodes, status }) {
+  const now = performance.now() / 1000;
+  const away = nodes.filter((node) => node.state === "away");
+  const end = ({ name, grace_left_seconds }) => {
+    const [logged, guessed] = [now + grace_left_seconds, graceEnds.get(name)];
+    // Grace stands still without a quorum.
+    return status.quorum && guessed < logged && logged < guessed + GRACE_STEP_SECONDS ? guessed : logged;
+  };
+  graceEnds = new Map(away.map((node) => [node.name, end(node)]));
+  return groups(away, (node) => node.zone).map(([, inZone]) => {
+    const left = Math.min(...inZone.map((node) => graceEnds.get(node.name))) - now;
+    return bar("warning", left / inZone[0].grace_seconds, [who(inZone), quiet(" away")], `${span(left)} of grace`);
+  });
+}
+
+function catchUps(nodes) {
+  const returning = nodes.filter((node) => node.state === "catching_up");
+  return groups(returning, (node) => node.zone).map(([, inZone]) => {
+    const [behind, held] = [sum(inZone, (node) => node.slots_behind), sum(inZone, (node) => node.slots)];
+    return bar("busy", 1 - behind / (held || 1), [who(inZone), quiet(" catching up")], `${count(behind, "slot")} left`);
+  });
+}
+
+function recovery({ bytes_to_move, seconds_to_move, slots }) {
+  mostToMove = bytes_to_move || slots.moving ? Math.max(mostToMove, bytes_to_move, 1) : 0;
+  if (!mostToMove) return [];
+  const eta = seconds_to_move ? `, about ${span(seconds_to_move)}` : "";
+  const what = slots.moving ? ["Moving", quiet(` ${count(slots.moving, "slot")}`)] : ["Rebuilding"];
+  return [bar("busy", 1 - bytes_to_move / mostToMove, what, `${size(bytes_to_move)} left${eta}`)];
+}
+
+function epoch({ epoch, cause, time }) {
+  const when = element("time", "", time ? clock(time) : "");
+  return element("li", toneOf(cause), when, element("i", ""), element("b", "", epoch), element("span", "", cause));
+}
+
+const withGateway = ({ name, gateway }) => [name, quiet(gateway ? ` on ${gateway}` : "")];
+
+function busiest(disks) {
+  return disks.map((disk) => bar("ok", disk.score / disks[0].score, withGateway(disk), `${number(disk.score)} a second`));
+}
+
+/** First those whose guests are waiting, for whatever reason; then those that lack copies. */
+function stalled({ guests: { waiting }, status, stalled_disks }) {
+  const lacking = status.exceptions.find(({ code }) => code === "DISKS_STALLED")?.names ?? [];
+  const idle = lacking.filter((name) => !waiting.some((disk) => disk.name === name)).slice(0, 5);
+  const rows = [
+    ...waiting.map((disk) => row(withGateway(disk), `waiting for ${span(disk.score / 1000)}`)),
+    ...idle.map((name) => row([name], "too few copies")),
+  ];
+  if (stalled_disks > rows.length) rows.push(quiet(`${number(stalled_disks)} in all have too few copies`));
+  return rows.map((each) => element("li", "", each));
+}
