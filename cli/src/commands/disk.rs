@@ -6,6 +6,7 @@ use paddock_load::Uri;
 use serde::Serialize;
 use serde_json::json;
 
+use super::history;
 use crate::context::{Consent, Context, Outcome};
 use crate::words::{list, parse_size, size, table};
 
@@ -65,7 +66,9 @@ pub(crate) enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// Delete a disk and free its space
+    #[command(flatten)]
+    History(history::Command),
+    /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
     Remove {
         name: String,
         /// Even if a client has it open
@@ -130,7 +133,11 @@ impl Command {
                 consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
                 context.show(&client.take_over_disk(&name)?, format!("any gateway may now open {name}"));
             }
+            Self::History(command) => command.run(context, &client)?,
             Self::Remove { name, force, consent } => {
+                if let Ok(snapshot) = name.parse() {
+                    return history::remove_snapshot(context, &client, &snapshot, &consent);
+                }
                 client.disk(&name)?;
                 consent.ask(format!("This deletes all data on {name}, for good."), &name)?;
                 client.remove_disk(&name, force)?;
@@ -168,9 +175,17 @@ impl Info {
     fn in_words(&self) -> String {
         let Self { disk, uri, qemu, libvirt } = self;
         let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
+        let notes = [
+            ("clone of", disk.clone_of.clone()),
+            ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
+            ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
+            ("migrating to", disk.migrating_to.clone()),
+        ];
+        let notes: String =
+            notes.into_iter().filter_map(|(label, note)| Some(format!("{label:13}{}\n", note?))).collect();
         format!(
             "name         {name}\nsize         {size}\nlimits       {limits}\n\
-             attached to  {attached}\nuri          {uri}\n\n\
+             attached to  {attached}\n{notes}uri          {uri}\n\n\
              For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
         )
     }

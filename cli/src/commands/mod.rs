@@ -3,6 +3,7 @@
 mod credential;
 mod dev;
 mod disk;
+mod history;
 mod inspect;
 mod load;
 mod maintenance;
@@ -26,7 +27,7 @@ pub(crate) enum Command {
     Wait(status::Wait),
     /// Print a link to the cluster's web page
     Web(web::Web),
-    /// Create, list, grow and remove disks
+    /// Create, snapshot, clone and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
     /// Run, list, drain and remove storage nodes

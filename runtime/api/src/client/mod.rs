@@ -3,6 +3,7 @@
 
 mod config;
 mod contacts;
+mod history;
 mod transport;
 
 use std::path::{Path, PathBuf};

@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 use super::Answer;
 use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
 use crate::DISK_BATCH;
-use crate::types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem};
+use crate::types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -190,21 +190,41 @@ fn creation(new: &NewDisk) -> Command {
     Command::CreateDisk { name: new.name.clone(), size: new.size }
 }
 
-fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
+pub(super) fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
     view.disk_named(name).ok_or_else(|| unknown().next("paddock disk list"))
 }
 
-fn described(view: &View, name: &str) -> Answer<Disk> {
+pub(super) fn described(view: &View, name: &str) -> Answer<Disk> {
     Ok(Json(describe(view, named(view, name)?)))
 }
 
 fn describe(view: &View, disk: &membership::Disk) -> Disk {
-    let gateway = disk.attachment.and_then(|attachment| view.gateway(attachment.gateway));
+    let name_of = |gateway| view.gateway(gateway).map(|gateway| gateway.name.clone());
+    let history = &disk.history;
+    let clone_of = view.base(disk.top).and_then(|base| {
+        let origin = view.disk_of(view.layer(base)?.lineage)?;
+        let snapshot = origin.history.snapshots.iter().find(|snapshot| snapshot.layer == base)?;
+        Some(format!("{}@{}", origin.name, snapshot.name))
+    });
     Disk {
         name: disk.name.clone(),
         size: disk.size,
-        attached_to: gateway.map(|gateway| gateway.name.clone()),
+        attached_to: disk
+            .attachment
+            .filter(|_| !disk.caretaken)
+            .and_then(|attachment| name_of(attachment.gateway)),
+        snapshots: history
+            .snapshots
+            .iter()
+            .map(|each| Snapshot { name: each.name.clone(), size: each.size })
+            .collect(),
+        pending_snapshot: history.pending.clone(),
+        clone_of,
+        flattening: history.flattening,
+        folding: history.reopening || history.transfer.is_some() && !history.flattening,
+        unswept: disk.unswept,
+        migrating_to: disk.migration.and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,
         limits: Limits {
             operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),

@@ -3,6 +3,7 @@
 mod cluster;
 mod credentials;
 mod disks;
+mod history;
 mod maintenance;
 mod nodes;
 mod own;
@@ -77,6 +78,12 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(disks::limit))
         .routes(routes!(disks::take_over))
         .routes(routes!(disks::locate))
+        .routes(routes!(history::snapshot))
+        .routes(routes!(history::remove_snapshot))
+        .routes(routes!(history::roll_back))
+        .routes(routes!(history::clone))
+        .routes(routes!(history::flatten))
+        .routes(routes!(history::migrate))
         .routes(routes!(disks::loss))
         .routes(routes!(disks::accept_loss))
         .routes(routes!(nodes::list))

@@ -7,6 +7,33 @@ super::json! {
         pub attached_to: Option<String>,
         pub generation: u64,
         pub limits: Limits,
+        /// Oldest first.
+        pub snapshots: Vec<Snapshot>,
+        /// A snapshot that waits for the disk to drain, or to be swept.
+        pub pending_snapshot: Option<String>,
+        /// The snapshot that shows through where this disk is unwritten, as DISK@SNAPSHOT.
+        pub clone_of: Option<String>,
+        pub flattening: bool,
+        /// The space of a deleted snapshot is being freed.
+        pub folding: bool,
+        /// A writer stopped without draining, and not every holder has been checked since.
+        pub unswept: bool,
+        pub migrating_to: Option<String>,
+    }
+
+    pub struct Snapshot {
+        pub name: String,
+        /// In bytes.
+        pub size: u64,
+    }
+
+    pub struct Name {
+        pub name: String,
+    }
+
+    pub struct Destination {
+        /// Leave it out to call a migration off.
+        pub gateway: Option<String>,
     }
 
     /// How fast a disk may go. A rate that is absent or zero is no limit.

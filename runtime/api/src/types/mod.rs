@@ -9,7 +9,7 @@ mod rescue;
 mod status;
 
 pub use credential::{NewToken, Revocation, Role, Token};
-pub use disk::{Disk, DiskSize, Limits, Location, NewDisk};
+pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
 pub use maintenance::{Plan, Reservation, Wave};
 pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Page, Preview, Scrub, Seat};
 pub use problem::{Kind, Problem};

@@ -1,0 +1,173 @@
+//! The `disk` commands that concern snapshots, clones and migration.
+
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, thread};
+
+use paddock_api::Client;
+use paddock_api::types::{Disk, Kind, Problem};
+use paddock_load::Uri;
+use serde_json::json;
+
+use crate::context::{Consent, Context, Outcome, spinner};
+use crate::words::{size, table};
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Take a crash-consistent snapshot, also of a disk in use
+    #[command(
+        after_help = "Example:\n  paddock disk snapshot web-1 monday    Then web-1@monday opens read-only"
+    )]
+    Snapshot { name: String, snapshot: String },
+    /// List a disk's snapshots, oldest first
+    Snapshots { name: String },
+    /// Create a thin, writable disk from a snapshot
+    #[command(after_help = "Example:\n  paddock disk clone debian@clean web-2")]
+    Clone {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        snapshot: SnapshotName,
+        new: String,
+    },
+    /// Put a disk that is not in use back to one of its snapshots; all snapshots stay
+    #[command(alias = "rollback")]
+    RollBack {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        snapshot: SnapshotName,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Make a clone independent of its snapshot, also while it is in use
+    Flatten {
+        name: String,
+        /// Return at once; the copying goes on either way
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Let another gateway open a disk too, for a live migration; its first write moves the disk
+    #[command(
+        after_help = "Example:\n  paddock disk migrate web-1 --to host-b    Then start QEMU's own migration"
+    )]
+    Migrate {
+        name: String,
+        #[arg(long, value_name = "GATEWAY", required_unless_present = "cancel")]
+        to: Option<String>,
+        /// Call the migration off
+        #[arg(long, conflicts_with = "to")]
+        cancel: bool,
+    },
+}
+
+#[derive(Clone)]
+pub(crate) struct SnapshotName {
+    pub(crate) disk: String,
+    pub(crate) snapshot: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a snapshot is named DISK@SNAPSHOT")]
+pub(crate) struct NoSnapshotName;
+
+impl Command {
+    pub(crate) fn run(self, context: &Context, client: &Client) -> Outcome {
+        match self {
+            Self::Snapshot { name, snapshot } => {
+                take_snapshot(context, client, &SnapshotName { disk: name, snapshot })?
+            }
+            Self::Snapshots { name } => {
+                let snapshots = client.disk(&name)?.snapshots;
+                let rows = snapshots.iter().map(|each| [format!("{name}@{}", each.name), size(each.size)]);
+                context.show(&snapshots, table(["NAME", "SIZE"], rows));
+            }
+            Self::Clone { snapshot, new } => {
+                let clone = client.clone_snapshot(&snapshot.disk, &snapshot.snapshot, &new)?;
+                context.show(
+                    &clone,
+                    format!("created {new} from {snapshot}, at {}", Uri::unix(client.socket(), &new)),
+                );
+            }
+            Self::RollBack { snapshot: name, consent } => {
+                let SnapshotName { disk, snapshot } = &name;
+                consent
+                    .ask(format!("This deletes what was written to {disk} since its last snapshot."), disk)?;
+                context.show(&client.roll_back(disk, snapshot)?, format!("{disk} is back at {name}"));
+            }
+            Self::Flatten { name, no_wait: true } => {
+                context.show(&client.flatten(&name)?, format!("{name} is being flattened"));
+            }
+            Self::Flatten { name, .. } => {
+                let _spinner = spinner("copying; this goes on if you stop waiting");
+                let disk = watch(client, client.flatten(&name)?, |disk| disk.flattening)?;
+                context.show(&disk, format!("{name} depends on no other disk"));
+            }
+            Self::Migrate { name, to, .. } => {
+                let disk = client.migrate(&name, to.as_deref())?;
+                let text = match &disk.migrating_to {
+                    Some(to) => format!("{to} may open {name}, and takes it over with its first write"),
+                    None => format!("{name} stays where it is"),
+                };
+                context.show(&disk, text);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn take_snapshot(context: &Context, client: &Client, name: &SnapshotName) -> Outcome {
+    let is_pending = |disk: &Disk| disk.pending_snapshot.as_ref() == Some(&name.snapshot);
+    let disk = client.snapshot(&name.disk, &name.snapshot)?;
+    if is_pending(&disk) {
+        let cause = if disk.unswept {
+            "its last writer stopped without draining, so every holder must first be heard"
+        } else {
+            "its gateway has to finish the writes in flight"
+        };
+        eprintln!("waiting to take {name}: {cause}\n  to give up: paddock disk remove {name}");
+    }
+    if watch(client, disk, is_pending)?.snapshots.iter().all(|taken| taken.name != name.snapshot) {
+        return Err(Problem::new(
+            Kind::Conflict,
+            "withdrawn",
+            format!("{name} was withdrawn before it was taken"),
+        ));
+    }
+    let (name, uri) = (name.to_string(), Uri::unix(client.socket(), &name.to_string()).to_string());
+    context.show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
+    Ok(())
+}
+
+pub(super) fn remove_snapshot(
+    context: &Context,
+    client: &Client,
+    name: &SnapshotName,
+    consent: &Consent,
+) -> Outcome {
+    consent.ask(format!("This deletes {name}, for good."), &name.to_string())?;
+    client.remove_snapshot(&name.disk, &name.snapshot)?;
+    context.show(&json!({ "name": name.to_string() }), format!("removed {name}"));
+    Ok(())
+}
+
+fn watch(client: &Client, mut disk: Disk, is_busy: impl Fn(&Disk) -> bool) -> Outcome<Disk> {
+    while is_busy(&disk) {
+        thread::sleep(POLL_PAUSE);
+        disk = client.disk(&disk.name)?;
+    }
+    Ok(disk)
+}
+
+impl FromStr for SnapshotName {
+    type Err = NoSnapshotName;
+
+    fn from_str(text: &str) -> Result<Self, NoSnapshotName> {
+        let (disk, snapshot) = text.split_once('@').ok_or(NoSnapshotName)?;
+        Ok(Self { disk: disk.to_owned(), snapshot: snapshot.to_owned() })
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.disk, self.snapshot)
+    }
+}

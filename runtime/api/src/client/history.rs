@@ -1,0 +1,43 @@
+use http::Method;
+
+use super::transport::Request;
+use super::{Client, Result, escaped};
+use crate::types::{Destination, Disk, Name};
+
+impl Client {
+    /// The snapshot may still be pending in the answer.
+    pub fn snapshot(&self, disk: &str, name: &str) -> Result<Disk> {
+        let path = format!("/disks/{}/snapshots", escaped(disk));
+        self.send(&Request::new(Method::POST, path).with(&Name { name: name.to_owned() }))
+    }
+
+    pub fn remove_snapshot(&self, disk: &str, snapshot: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::DELETE, path_of(disk, snapshot)))
+    }
+
+    pub fn roll_back(&self, disk: &str, snapshot: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::POST, path_of(disk, snapshot) + "/rollback"))
+    }
+
+    pub fn clone_snapshot(&self, disk: &str, snapshot: &str, name: &str) -> Result<Disk> {
+        self.send(
+            &Request::new(Method::POST, path_of(disk, snapshot) + "/clones")
+                .with(&Name { name: name.to_owned() }),
+        )
+    }
+
+    /// Only starts the copying.
+    pub fn flatten(&self, disk: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::DELETE, format!("/disks/{}/base", escaped(disk))))
+    }
+
+    /// `None` calls a migration off.
+    pub fn migrate(&self, disk: &str, gateway: Option<&str>) -> Result<Disk> {
+        let path = format!("/disks/{}/destination", escaped(disk));
+        self.send(&Request::new(Method::PUT, path).with(&Destination { gateway: gateway.map(str::to_owned) }))
+    }
+}
+
+fn path_of(disk: &str, snapshot: &str) -> String {
+    format!("/disks/{}/snapshots/{}", escaped(disk), escaped(snapshot))
+}
