@@ -1,0 +1,49 @@
+# Snapshots, clones and migration
+
+**Problem.** Snapshots must be instant, of a disk in use, and must give their space back when deleted, without any new
+way to lose a write.
+
+## Layers, read by highest stamp
+
+A disk is a chain of layers in the same slots, so one holder has the whole chain and resolves it locally in one request.
+Taking a snapshot drains the gateway, orders one event, and starts a new generation on a new top layer. Generations are
+positions in the one order, so a stamp in a higher layer is always higher. That gives the property that everything else
+rests on: **a read is the highest stamp in the chain, whichever layer holds it.** Copying a block to another layer of its
+chain, with its stamp, changes no answer. And "changed since snapshot S" is "has a stamp of S's generation or later",
+which stays true after any amount of copying.
+
+A clone has slots of its own, so that 200 clones of one image do not write to the same 16 slots. Its gateway reads the
+base in a second round, only where the clone is unwritten.
+
+## Getting the space back
+
+Deleting a snapshot leaves a hidden layer. Three ways to be rid of it were worked through, on paper:
+
+- *Each replica folds it locally.* No network traffic, but holders are at different stages, so digests differ; and a
+  block can move from one layer to the other behind a merge's cursor, and be missed. Voiding merges whenever a fold
+  starts would keep a large slot from ever finishing its move in a cloud that deletes snapshots all day.
+- *The gateway copies the hidden layer into its child.* These are ordinary quorum writes, so nothing new can go wrong. But
+  the usual deletion is of the oldest of a rolling set, whose layer is the whole disk: 50 GB copied for each disk, each day.
+- *The gateway copies the newer layer into the older (chosen).* The same safety, and it copies one day's writes. If the
+  newer is the top layer, the two first swap places, during a drain like a snapshot's; by the property above nobody can tell.
+
+Flattening is the same copy, from the base into the clone's bottom layer. It needs no lock for the same reason.
+
+My first plan ended a fold with a plain notice. That is wrong: a read that has found a clone's block unwritten, and
+then looks for the base just after flattening has ended, returns zeroes. So whatever removes a layer or changes a chain
+makes an epoch, and reads under way start again from the top. The cost is an epoch for each deleted snapshot and one or
+two for its fold. Taking a snapshot or a clone makes none.
+
+A disk that no guest has open has no gateway to do this work. One of its holders *adopts* it with its own gateway. That
+attachment gives way to any guest at once, at the price of a sweep.
+
+## Migration
+
+QEMU opens the disk on the destination while the source still writes, and may read it there early. It gives no signal at
+the switch-over, except that writes now come from the other side. So the destination reads under the source's generation
+without writing anything, and its first write *claims* the disk: the source drains and detaches, the destination attaches.
+That is three ordered events, and no sweep. Moving the disk at the first *read* was rejected, because QEMU reads the
+first sector when it starts, which would fence the running guest.
+
+**Limit.** Until it has the disk, the destination cannot write back or rewrite. Its reads are never older than an
+acknowledged write, but if the source crashes in mid-write, two of them may disagree about that one write.
