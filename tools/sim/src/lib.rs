@@ -18,11 +18,13 @@ mod host;
 mod network;
 mod run;
 mod setup;
+pub mod story;
 mod totals;
 mod trace;
 mod world;
 
-pub use check::Violation;
+pub use check::{Anomaly, Violation};
+pub use guest::Value;
 pub use run::{Failure, run};
 pub use totals::{Fault, Totals, Work};
 pub use trace::{Detail, Trace};

@@ -25,7 +25,7 @@ pub(crate) struct Weather {
 
 /// The kinds of connection between two processes. They fail apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lane {
+pub(crate) enum Lane {
     Control,
     Pulse,
     /// Requests of gateways, and their replies.
@@ -35,7 +35,7 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: &[Self] = &[Self::Control, Self::Pulse, Self::Guest, Self::Merge];
+    pub(crate) const ALL: &[Self] = &[Self::Control, Self::Pulse, Self::Guest, Self::Merge];
 }
 
 /// Drops or delays what some hosts send to some others.

@@ -31,11 +31,12 @@ pub(crate) struct Setup {
     pub(crate) audit_gap: u32,
 }
 
+/// The bounds and timers of the cores.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Tunings {
-    pub(crate) group: paddock_group::Tuning,
-    pub(crate) replica: paddock_replica::Tuning,
-    pub(crate) gateway: paddock_gateway::Tuning,
+pub struct Tunings {
+    pub group: paddock_group::Tuning,
+    pub replica: paddock_replica::Tuning,
+    pub gateway: paddock_gateway::Tuning,
 }
 
 impl Default for Setup {

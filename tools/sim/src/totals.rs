@@ -48,7 +48,7 @@ pub enum Work {
     LateRollbacks,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::EnumIter)]
 pub enum Fault {
     MessageLost,
     MessageDelayed,

@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use paddock_membership::{Disk, Holder};
-use paddock_types::{BLOCK_BYTES, BlockRange, Content, DiskId, OBJECT_BLOCKS, ObjectId, ObjectIndex};
+use paddock_types::{Blocks, Content, DiskId, ObjectId, Version};
 
 use super::Violation;
 use crate::guest::{Value, keys};
-use crate::host::{HostId, Inspection};
+use crate::host::{HostId, Inspection, locate};
 use crate::totals::Work;
 use crate::world::World;
 
@@ -30,22 +31,14 @@ impl World {
         head.disk(disk).map_or(Ok(()), |disk| self.audit_sectors(disk, sectors, &mut Inspections::new()))
     }
 
-    /// What each old holder would have of a block after a loss of power: a value for each sector.
-    pub(crate) fn copies(
-        &mut self,
-        disk: &Disk,
-        block: u64,
-        inspections: &mut Inspections,
-    ) -> [(HostId, Option<Vec<Value>>); 3] {
-        let index = ObjectIndex::containing(block * BLOCK_BYTES as u64);
-        let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-        let slot = self.head().slot(object.slot).expect("a disk's slots are in use");
-        self.totals.did(Work::CopiesAudited, slot.holders.len());
-        slot.holders.map(|holder| {
-            let host = self.host_of(holder.node);
-            let inspection = inspections.entry(host).or_insert_with(|| self.inspect(host).ok());
-            (host, inspection.as_mut().and_then(|inspection| self.copy(inspection, holder, object, block)))
-        })
+    /// The value of each sector of a block that a store has returned. `None` if it is damaged.
+    pub(crate) fn values(&self, block: u64, found: &Blocks) -> Option<Vec<Value>> {
+        let sectors = self.guests.sectors.of_blocks(block..block + 1);
+        match found.spans[0].version.content {
+            Content::Data => Some(self.guests.sectors.decode(sectors, &found.data).map(|(_, value)| value).collect()),
+            Content::Zero | Content::Unwritten => Some(sectors.map(|_| Value::Zero).collect()),
+            Content::Damaged => None,
+        }
     }
 
     fn audit_sectors(
@@ -78,24 +71,19 @@ impl World {
         Ok(())
     }
 
-    fn copy(
-        &self,
-        inspection: &mut Inspection,
-        holder: Holder,
-        object: ObjectId,
-        block: u64,
-    ) -> Option<Vec<Value>> {
-        let within = u16::try_from(block % u64::from(OBJECT_BLOCKS)).expect("an object has few blocks");
-        let blocks = inspection.read(object, BlockRange::new(within, within + 1))?;
-        let sectors = self.guests.sectors.of_blocks(block..block + 1);
-        // What is left from another tenure is about to be thrown away.
-        let in_tenure = inspection.store.tenure(object.slot) == Some(holder.tenure);
-        match blocks.spans[0].version.content {
-            Content::Data if in_tenure => {
-                Some(self.guests.sectors.decode(sectors, &blocks.data).map(|(_, value)| value).collect())
-            }
-            Content::Damaged => None,
-            _ => Some(sectors.map(|_| Value::Zero).collect()),
-        }
+    /// What each old holder would have of a block after a loss of power.
+    fn copies(&mut self, disk: &Disk, block: u64, inspections: &mut Inspections) -> [(HostId, Option<Vec<Value>>); 3] {
+        let (ObjectId { slot, .. }, range) = locate(disk, block);
+        let holders = self.head().slot(slot).expect("a disk's slots are in use").holders;
+        self.totals.did(Work::CopiesAudited, holders.len());
+        holders.map(|Holder { node, tenure }| {
+            let host = self.host_of(node);
+            let found = match inspections.entry(host).or_insert_with(|| self.inspect(host).ok()) {
+                Some(copy) if copy.store.tenure(slot) == Some(tenure) => copy.read_block(disk, block),
+                // What is left from another tenure is about to be thrown away.
+                _ => Some(Blocks::uniform(range, Version::UNWRITTEN, Bytes::new())),
+            };
+            (host, found.and_then(|found| self.values(block, &found)))
+        })
     }
 }

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
-use paddock_types::{DiskId, Generation};
+use paddock_types::{DiskId, Epoch, Generation};
 
-pub(crate) use self::sector::{Sectors, Value};
+pub(crate) use self::sector::Sectors;
+pub use self::sector::Value;
 use crate::check::{History, Rank, Violation};
 use crate::host::HostId;
 
@@ -37,6 +38,8 @@ pub(crate) struct Operation {
     pub(crate) disk: DiskId,
     pub(crate) kind: Kind,
     pub(crate) sectors: Range<u64>,
+    /// The newest as it began.
+    pub(crate) epoch: Epoch,
     rank: Rank,
     /// For a read, each sector's floor as it began.
     floors: Vec<Rank>,
@@ -74,7 +77,7 @@ impl Guests {
     }
 
     /// Records the start of an operation, and returns its tag and what to ask of the gateway.
-    pub(crate) fn begin(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> (u64, Io) {
+    pub(crate) fn begin(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>, epoch: Epoch) -> (u64, Io) {
         let Client { host, disk, generation } = self.clients[&client];
         let tag = self.draw_tag();
         let rank = Rank { generation: generation.expect("the disk is open"), tag };
@@ -95,7 +98,7 @@ impl Guests {
             Kind::Zero => Io::Zero { offset, length },
             Kind::Status => Io::Status { offset, length },
         };
-        self.pending.insert(tag, Operation { client, host, disk, kind, sectors, rank, floors });
+        self.pending.insert(tag, Operation { client, host, disk, kind, sectors, epoch, rank, floors });
         (tag, io)
     }
 

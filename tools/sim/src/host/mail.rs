@@ -41,6 +41,8 @@ pub(crate) enum ToControl {
     Persisted,
     News(News),
     Propose(Event),
+    /// A proposal of the replica's.
+    Notice(Event),
     Return(Mark, Lost),
     Offer(Vec<Arc<Entry>>),
     Behind(Position, Option<NodeId>),

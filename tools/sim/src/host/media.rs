@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use paddock_group::Write;
+use paddock_membership::Disk;
 use paddock_store::{Done, MemoryDevice, Op, OpenError, Settings, Store};
-use paddock_types::{BlockRange, Blocks, ObjectId, Time};
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time};
 
 use crate::dice::Dice;
 
@@ -68,8 +69,9 @@ impl Inspection {
         Ok(Self { store: Store::open(&mut device, settings)?, device })
     }
 
-    /// `None` if the store has lost stamps of the slot.
-    pub(crate) fn read(&mut self, object: ObjectId, range: BlockRange) -> Option<Blocks> {
+    /// `None` if the store has lost stamps of the block's slot.
+    pub(crate) fn read_block(&mut self, disk: &Disk, block: u64) -> Option<Blocks> {
+        let (object, range) = locate(disk, block);
         let ObjectId { slot, layer, index } = object;
         self.store.submit(
             0,
@@ -81,4 +83,11 @@ impl Inspection {
             _ => None,
         }
     }
+}
+
+/// Where a store keeps a block of a disk.
+pub(crate) fn locate(disk: &Disk, block: u64) -> (ObjectId, BlockRange) {
+    let index = ObjectIndex::containing(block * BLOCK_BYTES as u64);
+    let within = u16::try_from(block % u64::from(OBJECT_BLOCKS)).expect("an object has few blocks");
+    (ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, BlockRange::new(within, within + 1))
 }

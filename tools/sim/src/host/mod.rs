@@ -10,7 +10,7 @@ use paddock_types::{GatewayId, NodeId, Peer};
 
 pub use self::mail::Thread;
 pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
-pub(crate) use self::media::{Inspection, Media};
+pub(crate) use self::media::{Inspection, Media, locate};
 pub(crate) use self::process::Process;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -137,7 +137,7 @@ impl Process {
             ToControl::Disconnected(peer) => control.disconnected(now, peer),
             ToControl::Persisted => control.persisted(now),
             ToControl::News(news) => control.news(now, news),
-            ToControl::Propose(event) => drop(control.propose(now, event)),
+            ToControl::Propose(event) | ToControl::Notice(event) => drop(control.propose(now, event)),
             ToControl::Return(found, lost) => control.request_return(now, found, lost),
             ToControl::Offer(entries) => control.offer(now, &entries),
             ToControl::Behind(position, hint) => control.behind(now, position, hint),
@@ -254,7 +254,7 @@ impl Process {
                     replica::Output::Request { to, request } => {
                         Effect::Send(Peer::Node(to), Packet::Request(link, request))
                     }
-                    replica::Output::Propose(event) => to_control(ToControl::Propose(event)),
+                    replica::Output::Propose(event) => to_control(ToControl::Notice(event)),
                     replica::Output::Behind(position) => to_control(ToControl::Behind(position, None)),
                     replica::Output::Return { found, lost } => {
                         to_control(ToControl::Return(found, lost_of(lost)))

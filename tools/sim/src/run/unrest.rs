@@ -20,7 +20,7 @@ fn members(world: &World) -> Option<String> {
             world.retired.contains(&host) || member.is_some_and(|member| member.intent == Intent::Remove);
         let is_back = member.map(|member| member.session).as_ref() == world.host(host).sessions.last();
         match member.map(|member| member.state) {
-            Some(MemberState::Out) | None if leaves && !head.is_seat(node) => {}
+            Some(MemberState::Out) | None if world.retired.contains(&host) && !head.is_seat(node) => {}
             Some(MemberState::Up) if is_back && !leaves => {}
             state => {
                 return Some(format!(

@@ -17,7 +17,7 @@ use crate::trace::{summary, trace};
 impl World {
     pub(super) fn carry_out(&mut self, host: HostId, effect: Effect) -> Result<(), Violation> {
         match effect {
-            Effect::Hand(input) => self.hand(host, input),
+            Effect::Hand(input) => self.hand_past_dams(host, input),
             Effect::Send(peer, packet) => self.send(host, peer, packet),
             Effect::Contact(address, message) => {
                 let to = self.all().find(|&to| self.host(to).name == address).expect("contacts are hosts");
@@ -34,7 +34,10 @@ impl World {
                         epoch: reply.epoch,
                     });
                 }
-                self.post(host, link.host, Packet::Reply(link, reply));
+                match link.life {
+                    0 => self.probed = Some(reply),
+                    _ => self.post(host, link.host, Packet::Reply(link, reply)),
+                }
             }
             Effect::Persist(write) => {
                 let earlier = self.hosts[host.0].media.writing.replace(write);
@@ -146,7 +149,9 @@ impl World {
             }
         };
         self.totals.did(work, 1);
-        if matches!(work, Work::Writes | Work::Zeroings) && self.dice.one_in(self.setup.audit_gap) {
+        // A write that has lived through an epoch is the likeliest to have been counted wrong.
+        let gap = if operation.epoch == self.head().epoch() { self.setup.audit_gap } else { self.setup.audit_gap.min(2) };
+        if matches!(work, Work::Writes | Work::Zeroings) && self.dice.one_in(gap) {
             self.audit(operation.disk, operation.sectors.clone())?;
         }
         let result = result.as_ref().map(|_| values).map_err(|&error| error);

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use paddock_membership::{Member, MemberState, State, View};
-use paddock_store::Losses;
-use paddock_types::{BLOCK_BYTES, BlockRange, Content, Mark, NodeId, ObjectId, ObjectIndex, SlotId, Time};
+use paddock_store::{Losses, MemoryDevice};
+use paddock_types::{BLOCK_BYTES, Content, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
 
 use super::{Ending, World};
 use crate::check::Violation;
@@ -87,7 +87,10 @@ impl World {
     /// Garbles a byte, a sector or a page of the node's store. Does nothing if that would pass for a crash: the same limit again.
     pub(crate) fn rot(&mut self, host: HostId) -> bool {
         let mut device = self.host(host).media.device.clone();
-        let Some(page) = self.dice.any(device.pages()) else { return false };
+        // Picking the neighbourhood first gives the few pages of stamps a chance beside the many of data.
+        let pages = device.pages();
+        let near = self.dice.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
+        let Some(page) = near.map(|near| self.dice.pick(near)) else { return false };
         let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.dice.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.dice.bits().to_le_bytes()[0] | 1)));
@@ -99,9 +102,13 @@ impl World {
             return false;
         }
         trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
+        self.put_rotten(host, device);
+        true
+    }
+
+    pub(crate) fn put_rotten(&mut self, host: HostId, device: MemoryDevice) {
         self.hosts[host.0].media.device = device;
         self.record(host, Harm::Rot, false);
-        true
     }
 
     /// Stops the node, and flips a bit of its file.
@@ -139,6 +146,7 @@ impl World {
                 self.judge_return(node, earlier, head)?;
             }
         }
+        let open = self.open_losses().count();
         for loss in self.losses.iter_mut().filter(|loss| !loss.made_good) {
             let node = self.hosts[loss.host.0].node().expect("only nodes lose data");
             let is_gone = head.slots_of(node).next().is_none() && !head.is_seat(node);
@@ -153,7 +161,8 @@ impl World {
         }
         self.note_compounding();
         self.forgive_accepted_losses(earlier, head);
-        Ok(())
+        // A node that claims to be whole again had better be.
+        if self.open_losses().count() < open { self.audit_everything() } else { Ok(()) }
     }
 
     fn judge_return(&mut self, node: NodeId, earlier: &State, head: &State) -> Result<(), Violation> {
@@ -259,11 +268,7 @@ impl World {
             self.guests.histories.keys().map(|&(disk, sector)| (disk, sector / in_a_block)).collect();
         let mut reads_back = |&(disk, block): &(_, u64)| {
             let Some(disk) = self.head().disk(disk) else { return true };
-            let index = ObjectIndex::containing(block * BLOCK_BYTES as u64);
-            let object = ObjectId { slot: disk.slot_of(index), layer: disk.top, index };
-            let within =
-                u16::try_from(block - index.offset() / BLOCK_BYTES as u64).expect("an object has few blocks");
-            let found = copy.read(object, BlockRange::new(within, within + 1));
+            let found = copy.read_block(disk, block);
             found.is_some_and(|found| found.spans[0].version.content != Content::Damaged)
         };
         let is_current =

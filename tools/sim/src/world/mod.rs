@@ -3,6 +3,7 @@
 //! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
 //! whoever drives it: a seeded [`crate::run`], or a [`crate::story`].
 
+mod dams;
 mod effects;
 mod losses;
 mod post;
@@ -17,7 +18,10 @@ use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_group::{Census, Role};
 use paddock_membership::{Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, Time};
+use paddock_wire::Reply;
 
+pub(crate) use self::dams::Dam;
+pub use self::dams::Traffic;
 use self::losses::Loss;
 pub use self::power::Ending;
 use crate::agenda::Agenda;
@@ -42,6 +46,9 @@ pub(crate) struct World {
     /// For the driver to take.
     pub(crate) sightings: VecDeque<Sighting>,
     pub(crate) census: Option<Arc<Census>>,
+    pub(crate) dams: BTreeMap<u64, Dam>,
+    /// The reply to a request that no gateway sent.
+    pub(crate) probed: Option<Reply>,
     /// Hosts that will never run again.
     pub(crate) retired: Vec<HostId>,
     agenda: Agenda<Happening>,
@@ -94,6 +101,8 @@ impl World {
             trace,
             sightings: VecDeque::new(),
             census: None,
+            dams: BTreeMap::new(),
+            probed: None,
             retired: Vec::new(),
             agenda: Agenda::new(),
             by_peer: BTreeMap::new(),
@@ -201,7 +210,7 @@ impl World {
     }
 
     pub(crate) fn submit(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> u64 {
-        let (tag, io) = self.guests.begin(client, kind, sectors.clone());
+        let (tag, io) = self.guests.begin(client, kind, sectors.clone(), self.head().epoch());
         trace!(self, Guests, "client {} begins {tag}: sectors {sectors:?}, {io:?}", client.0);
         self.hand(self.guests.clients[&client].host, Input::Gateway(ToGateway::Submit(client, tag, io)));
         tag

@@ -2,10 +2,11 @@
 
 use paddock_replica::Caller;
 use paddock_types::Peer;
+use paddock_wire::Request;
 
 use super::{Happening, World};
 use crate::check::Violation;
-use crate::host::{HostId, Input, Packet, ToControl, ToData, ToGateway, ToPulse};
+use crate::host::{HostId, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
 use crate::network::{Fate, Lane};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -25,7 +26,13 @@ impl World {
         }
     }
 
+    /// Delivers a request past every obstacle. Its link must be of a life that never was.
+    pub(crate) fn probe(&mut self, to: HostId, link: Link, request: Request) {
+        self.agenda.at(self.now(), Happening::Arrival { from: link.host, to, packet: Packet::Request(link, request) });
+    }
+
     pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
+        let Some(packet) = self.pass_dams(from, to, packet) else { return };
         let packet = if self.setup.encode { packet.through_encoding() } else { packet };
         let fate = self.network.fate(from, to, packet.lane(), &mut self.dice);
         self.totals.did(Work::Messages, 1);

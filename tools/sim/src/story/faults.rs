@@ -1,0 +1,145 @@
+//! What can be done to the cluster of a story.
+
+use paddock_store::Inspection;
+use paddock_types::{BLOCK_BYTES, Time};
+
+use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
+use crate::host::{Input, Media, ToData, locate};
+use crate::totals::Fault;
+use crate::world::Dam;
+
+/// Traffic that is being held back.
+#[derive(Clone, Copy, Debug)]
+pub struct Hold(u64);
+
+/// A copy of a node's whole data folder.
+#[derive(Clone, Debug)]
+pub struct Backup(Media);
+
+impl Cluster {
+    /// Holds back what these hosts send to those, from now until it is released or lost.
+    pub fn hold(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Hold {
+        self.holds += 1;
+        self.world.dams.insert(self.holds, Dam { traffic, from: from.into(), to: to.into(), held: Vec::new() });
+        Hold(self.holds)
+    }
+
+    pub fn hold_all(&mut self, traffic: Traffic) -> Hold {
+        self.hold(traffic, &self.everyone(), &self.everyone())
+    }
+
+    pub fn is_holding(&self, hold: Hold) -> bool {
+        !self.world.dams[&hold.0].held.is_empty()
+    }
+
+    /// Holds nothing more, but keeps what it has until it is released.
+    pub fn bypass(&mut self, hold: Hold) {
+        self.world.dams.get_mut(&hold.0).expect("it is still held").from.clear();
+    }
+
+    /// What was held arrives now.
+    pub fn release(&mut self, hold: Hold) {
+        let dam = self.world.dams.remove(&hold.0).expect("it is still held");
+        self.world.send_on(dam.held);
+    }
+
+    /// What was held never arrives.
+    pub fn lose(&mut self, hold: Hold) {
+        self.world.dams.remove(&hold.0);
+    }
+
+    pub fn pause(&mut self, host: HostId, threads: &[Thread]) {
+        self.world.hold(host, threads, Time::NEVER);
+    }
+
+    pub fn hang_disk(&mut self, node: HostId) {
+        self.world.hang_disk(node, Time::NEVER);
+    }
+
+    /// Ends a pause, or a hang of the disk.
+    pub fn resume(&mut self, host: HostId) {
+        self.world.hold(host, Thread::ALL, self.world.now());
+        self.world.hang_disk(host, self.world.now());
+    }
+
+    /// Returns once the process has ended.
+    pub fn stop(&mut self, host: HostId, ending: Ending) {
+        self.world.stop(host, ending);
+        self.wait_until(|cluster| !cluster.world.host(host).is_running());
+    }
+
+    /// Does not wait for the process to do anything.
+    #[track_caller]
+    pub fn launch(&mut self, host: HostId) {
+        self.world.start(host).unwrap_or_else(|violation| panic!("{violation}"));
+    }
+
+    /// Starts a node, and waits until it has returned and takes requests.
+    #[track_caller]
+    pub fn start(&mut self, node: HostId) {
+        self.launch(node);
+        self.wait_until(|cluster| {
+            let process = cluster.world.host(node).process.as_ref();
+            process.and_then(|process| process.replica.as_ref()).is_some_and(|replica| replica.is_admitted())
+        });
+    }
+
+    /// Restarts a node with a store of this size.
+    pub fn set_capacity(&mut self, node: HostId, bytes: u64) {
+        self.world.totals.suffered(Fault::SmallStores);
+        let usual = std::mem::replace(&mut self.world.setup.capacity_bytes, bytes);
+        self.stop(node, Ending::Kill);
+        self.start(node);
+        self.world.setup.capacity_bytes = usual;
+    }
+
+    /// Cuts the node's power, and empties its data folder.
+    pub fn wipe(&mut self, node: HostId) {
+        let blank = Media::blank(&mut self.world.dice);
+        self.restore(node, Backup(blank));
+    }
+
+    pub fn back_up(&self, node: HostId) -> Backup {
+        Backup(self.world.host(node).media.after_power_loss())
+    }
+
+    /// Cuts the node's power, and puts an older data folder in place of its own.
+    #[track_caller]
+    pub fn restore(&mut self, node: HostId, backup: Backup) {
+        assert!(self.world.replace_media(node, backup.0, true), "no mark that the seats know is later than that");
+    }
+
+    /// Garbles the node's copy of the block, and restarts it so that no cache hides that.
+    #[track_caller]
+    pub fn rot_block(&mut self, node: HostId, block: Block) {
+        self.stop(node, Ending::PowerLoss);
+        let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
+        let mut device = self.world.host(node).media.device.clone();
+        let mut store = Inspection::open(device.clone()).expect("the store opens");
+        let found = store.blocks(object, range).ok().flatten().and_then(|blocks| blocks[0].offset);
+        device.damage(found.expect("the node has data for the block"), &[0xff; BLOCK_BYTES]);
+        self.world.put_rotten(node, device);
+        self.start(node);
+    }
+
+    /// Garbles the page that has the block's stamp, behind the running node's back.
+    #[track_caller]
+    pub fn rot_stamps(&mut self, node: HostId, block: Block) {
+        let (sound, disk) = (&self.world.host(node).media.device, self.state().disk(block.disk).expect("the disk exists"));
+        let mut trials = sound.pages().into_iter().map(|page| {
+            let mut device = sound.clone();
+            device.damage(page, &[0xff; BLOCK_BYTES]);
+            device
+        });
+        let loses_stamps = |device: &_| {
+            let copy = self.world.inspect_device(node, device).ok();
+            copy.is_some_and(|mut copy| copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none())
+        };
+        let rotten = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
+        self.world.put_rotten(node, rotten);
+    }
+
+    pub fn scrub(&mut self, node: HostId) {
+        self.world.hand(node, Input::Data(ToData::Scrub));
+    }
+}

@@ -1,0 +1,153 @@
+//! What the guests of a story do. They write a word to a block, and read one back; zeroes read as "".
+
+use paddock_gateway::{ClientId, IoError, OpenError};
+use paddock_membership::Command;
+use paddock_types::Epoch;
+use paddock_wire::{Answer, Ask, Fence, Refusal, Request, RequestId, Target};
+
+use super::{Block, Cluster, HostId, Traffic};
+use crate::guest::{Kind, Value};
+use crate::host::{Link, locate};
+use crate::network::Lane;
+
+/// A client with a disk open.
+#[derive(Clone, Copy, Debug)]
+pub struct Guest {
+    client: ClientId,
+    pub gateway: HostId,
+}
+
+/// An operation that has begun.
+#[derive(Clone, Copy, Debug)]
+pub struct Pending(u64);
+
+impl Cluster {
+    #[track_caller]
+    pub fn open(&mut self, gateway: HostId, block: Block) -> Guest {
+        self.try_open(gateway, block).expect("the disk opens")
+    }
+
+    #[track_caller]
+    pub fn try_open(&mut self, gateway: HostId, block: Block) -> Result<Guest, OpenError> {
+        let name = self.state().disk(block.disk).expect("the disk exists").name.clone();
+        self.wait_until(|cluster| cluster.world.takes_guests(gateway));
+        let client = self.world.open(gateway, block.disk, &name);
+        self.wait_until(|cluster| cluster.opened.contains_key(&client));
+        self.opened[&client].clone().map(|()| Guest { client, gateway })
+    }
+
+    /// Opens the disk by force. Whoever had it is not told, and finds out when it can.
+    #[track_caller]
+    pub fn take_over(&mut self, gateway: HostId, block: Block) -> Guest {
+        self.command(Command::TakeOver { disk: block.disk });
+        self.wait_until(|cluster| cluster.state().disk(block.disk).is_some_and(|disk| disk.attachment.is_none()));
+        self.open(gateway, block)
+    }
+
+    pub fn close(&mut self, guest: Guest) {
+        self.world.close(guest.client);
+    }
+
+    pub fn is_swept(&self, block: Block) -> bool {
+        self.state().disk(block.disk).is_some_and(|disk| !disk.unswept)
+    }
+
+    #[track_caller]
+    pub fn write(&mut self, guest: Guest, block: Block, word: &'static str) {
+        let write = self.begin_write(guest, block, word);
+        self.finish(write).expect("the write is acknowledged");
+    }
+
+    #[track_caller]
+    pub fn read(&mut self, guest: Guest, block: Block) -> &'static str {
+        let read = self.begin_read(guest, block);
+        self.finish(read).expect("the read is answered")
+    }
+
+    /// A write that only these nodes get.
+    #[track_caller]
+    pub fn write_to(&mut self, nodes: &[HostId], guest: Guest, block: Block, word: &'static str) {
+        let others = self.hold(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
+        self.write(guest, block, word);
+        self.lose(others);
+    }
+
+    /// A read that only these nodes hear of.
+    #[track_caller]
+    pub fn read_from(&mut self, nodes: &[HostId], guest: Guest, block: Block) -> &'static str {
+        let others = self.hold(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
+        let word = self.read(guest, block);
+        self.lose(others);
+        word
+    }
+
+    pub fn begin_write(&mut self, guest: Guest, block: Block, word: &'static str) -> Pending {
+        let tag = self.world.submit(guest.client, Kind::Write, block.number..block.number + 1);
+        self.words.insert(tag, word);
+        Pending(tag)
+    }
+
+    pub fn begin_read(&mut self, guest: Guest, block: Block) -> Pending {
+        Pending(self.world.submit(guest.client, Kind::Read, block.number..block.number + 1))
+    }
+
+    /// Waits for the answer: the word that a read found, or "" for a write.
+    #[track_caller]
+    pub fn finish(&mut self, operation: Pending) -> Result<&'static str, IoError> {
+        self.wait_until(|cluster| cluster.has_ended(operation));
+        let values = self.answers[&operation.0].clone()?;
+        Ok(values.first().map_or("", |&value| self.word(value)))
+    }
+
+    pub fn has_ended(&self, operation: Pending) -> bool {
+        self.answers.contains_key(&operation.0)
+    }
+
+    /// Waits long enough for any retry, and too short for any lease to end. Says whether that was in vain.
+    #[track_caller]
+    pub fn stalls(&mut self, operation: Pending) -> bool {
+        !self.comes_within(self.lease() / 4, |cluster| cluster.has_ended(operation))
+    }
+
+    /// What the node would have of the block after a loss of power. `None` if that is damaged.
+    pub fn copy_on(&self, node: HostId, block: Block) -> Option<&'static str> {
+        let disk = self.state().disk(block.disk).expect("the disk exists");
+        let found = self.world.inspect(node).ok()?.read_block(disk, block.number)?;
+        self.world.values(block.number, &found).map(|values| self.word(values[0]))
+    }
+
+    /// Lets time pass until the node has this word on its disk.
+    #[track_caller]
+    pub fn wait_for_copy(&mut self, node: HostId, block: Block, word: &'static str) {
+        let began = self.age();
+        while self.copy_on(node, block) != Some(word) {
+            assert!(self.age() < began + super::PATIENCE, "the copy never came");
+            self.run_for((self.age() - began).max(self.lease() / 1000) / 4);
+        }
+    }
+
+    /// Asks one node for the block, as a gateway at this epoch would, and takes its word alone.
+    #[track_caller]
+    pub fn read_at(&mut self, node: HostId, block: Block, epoch: Epoch) -> Result<&'static str, Refusal> {
+        let disk = self.state().disk(block.disk).expect("the disk exists");
+        let (object, range) = locate(disk, block.number);
+        let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
+        let ask = Ask::Read { target, index: object.index, range, with_data: true };
+        let request = Request { id: RequestId(0), epoch, position: self.state().position(), ask };
+        self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
+        self.wait_until(|cluster| cluster.world.probed.is_some());
+        match self.world.probed.take().expect("it has come").answer {
+            Answer::Blocks(found) => Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0]))),
+            Answer::Refused(refusal) => Err(refusal),
+            answer => panic!("a read was answered with {answer:?}"),
+        }
+    }
+
+    fn word(&self, value: Value) -> &'static str {
+        match value {
+            Value::Zero => "",
+            Value::Tagged(tag) => self.words[&tag],
+            Value::Garbage => "garbage",
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! Directed tests: a cluster that does what a test tells it to, under every check of a seeded run.
+//!
+//! Time passes only while a method waits for something. A broken promise, or a wait in vain, panics.
+//! Set `PADDOCK_TRACE` to `events`, `guests`, `data` or `everything` to see what happens.
+//!
+//! ```
+//! use paddock_sim::story::{Ending, Sim};
+//!
+//! let mut cluster = Sim::new().start();
+//! let block = cluster.create_disk("web-1");
+//! let guest = cluster.open(cluster.gateway(1), block);
+//! cluster.write(guest, block, "monday");
+//!
+//! let [holder, ..] = cluster.holders(block);
+//! cluster.stop(holder, Ending::PowerLoss);
+//! assert_eq!(cluster.read(guest, block), "monday");
+//! ```
+
+mod faults;
+mod guests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use paddock_gateway::{ClientId, IoError, OpenError};
+use paddock_group::Census;
+use paddock_membership::{Command, Member, Slot, State};
+use paddock_replica::Counters;
+use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
+
+pub use self::faults::{Backup, Hold};
+pub use self::guests::{Guest, Pending};
+use crate::dice::Dice;
+use crate::guest::Value;
+pub use crate::host::{HostId, Thread};
+use crate::host::{Input, ToControl};
+use crate::run::unrest;
+use crate::setup::Setup;
+pub use crate::setup::Tunings;
+use crate::trace::{Detail, Trace};
+use crate::world::{Sighting, World};
+pub use crate::world::{Ending, Traffic};
+
+/// How long anything may take.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Describes a cluster. Unless told otherwise it has three nodes in three zones, two gateways of their
+/// own, and the production settings.
+#[derive(Clone, Debug)]
+pub struct Sim(Setup);
+
+pub struct Cluster {
+    world: World,
+    /// What each write wrote, by its tag.
+    words: BTreeMap<u64, &'static str>,
+    answers: BTreeMap<u64, Result<Vec<Value>, IoError>>,
+    opened: BTreeMap<ClientId, Result<(), OpenError>>,
+    holds: u64,
+}
+
+/// One block of one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Block {
+    pub disk: DiskId,
+    pub number: u64,
+}
+
+impl Sim {
+    #[expect(clippy::new_without_default, reason = "a story begins with a new simulation")]
+    pub fn new() -> Self {
+        Self(Setup { gateways: 2, zones: 0, ..Setup::default() })
+    }
+
+    /// Each in a zone of its own, unless [`Self::zones`] says otherwise.
+    #[must_use]
+    pub fn nodes(self, nodes: usize) -> Self {
+        Self(Setup { nodes, ..self.0 })
+    }
+
+    #[must_use]
+    pub fn zones(self, zones: usize) -> Self {
+        Self(Setup { zones, ..self.0 })
+    }
+
+    #[must_use]
+    pub fn grace(mut self, grace: Duration) -> Self {
+        self.0.settings.grace = grace;
+        self
+    }
+
+    /// Stores that reach their checkpoints, and evict their tables, within a few writes.
+    #[must_use]
+    pub fn tiny_stores(self) -> Self {
+        Self(Setup { tiny_stores: true, ..self.0 })
+    }
+
+    #[must_use]
+    pub fn tune(mut self, change: impl FnOnce(&mut Tunings)) -> Self {
+        change(&mut self.0.tunings);
+        self
+    }
+
+    /// Returns once the cluster has formed and filled its seats.
+    pub fn start(self) -> Cluster {
+        let detail = std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
+        let trace = detail.map(|detail| Trace::new(std::io::stdout(), detail));
+        let world = World::new(self.0, Dice::new(0), trace).unwrap_or_else(|violation| panic!("{violation}"));
+        let (words, answers, opened) = Default::default();
+        let mut cluster = Cluster { world, words, answers, opened, holds: 0 };
+        cluster.settle();
+        cluster.run_for(cluster.lease());
+        cluster
+    }
+}
+
+impl Cluster {
+    /// The newest state that any process has installed.
+    pub fn state(&self) -> &State {
+        self.world.head()
+    }
+
+    pub fn lease(&self) -> Duration {
+        self.world.lease()
+    }
+
+    /// How long the cluster has existed.
+    pub fn age(&self) -> Duration {
+        Duration::from_micros(self.world.now().as_micros())
+    }
+
+    pub fn everyone(&self) -> Vec<HostId> {
+        self.world.all().collect()
+    }
+
+    pub fn nodes(&self) -> Vec<HostId> {
+        self.world.nodes().map(|(host, _)| host).collect()
+    }
+
+    pub fn nodes_but(&self, excepted: &[HostId]) -> Vec<HostId> {
+        self.nodes().into_iter().filter(|node| !excepted.contains(node)).collect()
+    }
+
+    /// Counts from 1.
+    pub fn gateway(&self, number: usize) -> HostId {
+        HostId(self.world.setup.nodes + number - 1)
+    }
+
+    pub fn id(&self, node: HostId) -> NodeId {
+        self.world.host(node).node().expect("it is a node")
+    }
+
+    pub fn member(&self, node: HostId) -> &Member {
+        self.state().member(self.id(node)).expect("the node has joined")
+    }
+
+    pub fn seats(&self) -> Vec<HostId> {
+        self.state().seats().map(|seat| self.world.host_of(seat)).collect()
+    }
+
+    pub fn leader(&self) -> Option<HostId> {
+        self.nodes().into_iter().find(|&node| self.control(node).is_some_and(|control| control.leader() == Some(self.id(node))))
+    }
+
+    /// `None` unless the host runs.
+    pub fn control(&self, host: HostId) -> Option<&paddock_group::Control> {
+        self.world.host(host).process.as_ref().map(|process| &process.control)
+    }
+
+    /// What a running node has counted since it started.
+    pub fn counters(&self, node: HostId) -> Counters {
+        let process = self.world.host(node).process.as_ref();
+        process.and_then(|process| process.replica.as_ref()).expect("the node runs").counters()
+    }
+
+    pub fn slot_id(&self, block: Block) -> SlotId {
+        self.state().disk(block.disk).expect("the disk exists").slot_of(block.object())
+    }
+
+    pub fn slot(&self, block: Block) -> Slot {
+        self.state().slot(self.slot_id(block)).expect("a disk's slots are in use")
+    }
+
+    /// The old holders.
+    pub fn holders(&self, block: Block) -> [HostId; 3] {
+        self.slot(block).old_holders().map(|node| self.world.host_of(node))
+    }
+
+    pub fn newcomer(&self, block: Block) -> Option<HostId> {
+        self.slot(block).moving.map(|moving| self.world.host_of(moving.newcomer))
+    }
+
+    /// Makes a disk of one object, and returns its first block.
+    pub fn create_disk(&mut self, name: &str) -> Block {
+        self.create_disk_of(name, OBJECT_BYTES)
+    }
+
+    pub fn create_disk_of(&mut self, name: &str, size: u64) -> Block {
+        self.command(Command::CreateDisk { name: name.into(), size });
+        self.wait_until(|cluster| cluster.state().disk_named(name).is_some());
+        Block { disk: self.state().disk_named(name).expect("it was just made").id, number: 0 }
+    }
+
+    /// Gives a command to the leader, and does not wait for it.
+    pub fn command(&mut self, command: Command) {
+        self.wait_until(|cluster| cluster.leader().is_some());
+        self.world.command(self.leader().expect("there is one"), command);
+    }
+
+    pub fn census(&mut self, through: HostId) -> Census {
+        self.world.census = None;
+        self.world.hand(through, Input::Control(ToControl::Census));
+        self.wait_until(|cluster| cluster.world.census.is_some());
+        self.world.census.as_deref().expect("it has come").clone()
+    }
+
+    pub fn vouch(&mut self, through: HostId) {
+        self.world.hand(through, Input::Control(ToControl::Vouch));
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.comes_within(span, |_| false);
+    }
+
+    /// Stops at the very step that makes the condition hold.
+    #[track_caller]
+    pub fn wait_until(&mut self, holds: impl FnMut(&Self) -> bool) {
+        assert!(self.comes_within(PATIENCE, holds), "waited in vain; {}", unrest(&self.world).unwrap_or_default());
+    }
+
+    /// Waits until every node is `Up` and every slot has three equal copies at its target, and audits them.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.wait_until(|cluster| unrest(&cluster.world).is_none());
+        self.audit();
+    }
+
+    /// Checks that every acknowledged write would be on two holders if the power failed everywhere now.
+    #[track_caller]
+    pub fn audit(&mut self) {
+        self.world.review_rot();
+        self.world.audit_everything().unwrap_or_else(|violation| panic!("{violation}"));
+    }
+
+    #[track_caller]
+    pub fn comes_within(&mut self, span: Duration, mut holds: impl FnMut(&Self) -> bool) -> bool {
+        let limit = self.world.now() + span;
+        while !holds(self) {
+            match self.world.step(limit) {
+                Ok(true) => self.take_sightings(),
+                Ok(false) => return false,
+                Err(violation) => panic!("{violation}"),
+            }
+        }
+        true
+    }
+
+    fn take_sightings(&mut self) {
+        for sighting in self.world.sightings.drain(..) {
+            match sighting {
+                Sighting::Opened(client, result) => drop(self.opened.insert(client, result)),
+                Sighting::Done { tag, result, .. } => drop(self.answers.insert(tag, result)),
+                Sighting::Dropped(_) | Sighting::Stopped(_) | Sighting::NewHead(_) => {}
+            }
+        }
+    }
+}
+
+impl Block {
+    #[must_use]
+    pub fn plus(self, blocks: u64) -> Self {
+        Self { number: self.number + blocks, ..self }
+    }
+
+    fn object(self) -> ObjectIndex {
+        ObjectIndex::containing(self.number * BLOCK_BYTES as u64)
+    }
+}

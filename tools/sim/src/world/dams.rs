@@ -1,0 +1,88 @@
+//! Holds chosen traffic back, so that a story can decide what arrives when.
+
+use paddock_wire::{Answer, Ask};
+
+use super::World;
+use crate::host::{HostId, Input, Packet, ToControl};
+use crate::network::Lane;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    Everything,
+    Heartbeats,
+    /// The order of events: proposals, Raft, and the entries themselves.
+    Events,
+    /// Requests of gateways, and their replies.
+    Io,
+    /// Of those, only the writes, and only the first step of a sweep.
+    Writes,
+    Sweeps,
+    /// Requests of replicas, and their replies.
+    Merges,
+    /// Of those, only the replies that carry data.
+    MergeData,
+    /// What a replica proposes: that it has caught up, rebuilt or filled.
+    Notices,
+}
+
+#[derive(Debug)]
+pub(crate) struct Dam {
+    pub(crate) traffic: Traffic,
+    pub(crate) from: Vec<HostId>,
+    pub(crate) to: Vec<HostId>,
+    pub(crate) held: Vec<Held>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Held {
+    Packet { from: HostId, to: HostId, packet: Packet },
+    Notice(HostId, Input),
+}
+
+impl World {
+    /// Gives the packet back unless a dam takes it.
+    pub(super) fn pass_dams(&mut self, from: HostId, to: HostId, packet: Packet) -> Option<Packet> {
+        let takes = |dam: &&mut Dam| dam.from.contains(&from) && dam.to.contains(&to) && dam.traffic.includes(&packet);
+        let Some(dam) = self.dams.values_mut().find(takes) else { return Some(packet) };
+        dam.held.push(Held::Packet { from, to, packet });
+        None
+    }
+
+    /// Hands an input from one thread to another, unless it is a notice that a dam takes.
+    pub(super) fn hand_past_dams(&mut self, host: HostId, input: Input) {
+        let is_notice = matches!(&input, Input::Control(ToControl::Notice(_)));
+        match self.dams.values_mut().find(|dam| is_notice && dam.traffic == Traffic::Notices && dam.from.contains(&host)) {
+            Some(dam) => dam.held.push(Held::Notice(host, input)),
+            None => self.hand(host, input),
+        }
+    }
+
+    pub(crate) fn send_on(&mut self, held: Vec<Held>) {
+        for held in held {
+            match held {
+                Held::Packet { from, to, packet } => self.post(from, to, packet),
+                Held::Notice(host, input) => self.hand(host, input),
+            }
+        }
+    }
+}
+
+impl Traffic {
+    fn includes(self, packet: &Packet) -> bool {
+        match (self, packet) {
+            (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, Ask::Write { .. }),
+            (Self::Sweeps, Packet::Request(_, request)) => matches!(request.ask, Ask::Survey { .. }),
+            (Self::MergeData, Packet::Reply(link, reply)) => {
+                link.lane == Lane::Merge && matches!(&reply.answer, Answer::Blocks(blocks) if !blocks.data.is_empty())
+            }
+            _ => matches!(
+                (self, packet.lane()),
+                (Self::Everything, _)
+                    | (Self::Heartbeats, Lane::Pulse)
+                    | (Self::Events, Lane::Control)
+                    | (Self::Io, Lane::Guest)
+                    | (Self::Merges, Lane::Merge)
+            ),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! A bounded number of seeded runs. `cargo sim` runs as many as there is time for.
+
+use std::cell::RefCell;
+use std::io::{self, Write};
+use std::rc::Rc;
+use std::thread;
+
+use paddock_sim::{Detail, Fault, Totals, Trace, Work, run};
+use strum::IntoEnumIterator;
+
+const SEEDS: u64 = 400;
+
+#[test]
+fn every_promise_holds_through_every_kind_of_fault() {
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let share = |first| (first..SEEDS).step_by(threads).map(|seed| run(seed, None)).collect::<Vec<_>>();
+    let outcomes: Vec<_> = thread::scope(|scope| {
+        let shares: Vec<_> = (0..threads as u64).map(|first| scope.spawn(move || share(first))).collect();
+        shares.into_iter().flat_map(|share| share.join().unwrap()).collect()
+    });
+    let mut totals = Totals::default();
+    for outcome in outcomes {
+        totals += outcome.unwrap_or_else(|failure| panic!("{failure}"));
+    }
+
+    // A simulator that has quietly stopped doing something would pass for ever.
+    for fault in Fault::iter() {
+        assert!(totals.faults.contains_key(&fault), "no run had {fault:?}");
+    }
+    for work in [Work::Reads, Work::Writes, Work::Sweeps, Work::Handovers, Work::SlotsRebuilt, Work::HungHolderTrials] {
+        assert!(totals.work[&work] > SEEDS / 4, "too few {work:?}");
+    }
+}
+
+#[test]
+fn the_same_seed_gives_the_same_run() {
+    let account = |seed| {
+        let text = Text::default();
+        let totals = run(seed, Some(Trace::new(text.clone(), Detail::Data))).unwrap_or_else(|failure| panic!("{failure}"));
+        (totals, text.0.take())
+    };
+    for seed in 0..4 {
+        let (first, second) = (account(seed), thread::spawn(move || account(seed)).join().unwrap());
+        assert!(first == second, "seed {seed} ran in two ways");
+        assert_eq!(run(seed, None).unwrap(), first.0, "tracing changed the run of seed {seed}");
+    }
+    for seed in 4..40 {
+        assert_eq!(run(seed, None).unwrap(), run(seed, None).unwrap(), "seed {seed} ran in two ways");
+    }
+}
+
+#[derive(Clone, Default)]
+struct Text(Rc<RefCell<Vec<u8>>>);
+
+impl Write for Text {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.borrow_mut().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

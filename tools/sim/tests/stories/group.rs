@@ -1,0 +1,108 @@
+//! One order of events, leases, and restarted seats (R1 to R3).
+
+use paddock_group::SeatState;
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+use paddock_wire::Refusal;
+
+use crate::{MOMENT, minutes, monday, seven_nodes};
+
+#[test]
+fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(4).tune(|tuning| tuning.group.log_entries = 4));
+    let [sleeper, other, _] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Goodbye);
+    for number in 0..20 {
+        cluster.create_disk(&format!("disk-{number}"));
+    }
+    cluster.write(guest, block, "tuesday");
+
+    cluster.start(sleeper);
+    cluster.settle();
+    cluster.run_for(MOMENT);
+    let epochs = |node| cluster.control(node).unwrap().epochs();
+    assert_eq!(epochs(sleeper).last(), epochs(other).last());
+    assert_eq!(cluster.control(sleeper).unwrap().view().unwrap().disks().count(), 21);
+    assert_eq!(cluster.copy_on(sleeper, block), Some("tuesday"));
+}
+
+#[test]
+fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let ([lonely, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
+    cluster.hold(Traffic::Everything, &[lonely], &cluster.everyone());
+    cluster.hold(Traffic::Everything, &cluster.everyone(), &[lonely]);
+    assert_eq!(cluster.read_at(lonely, block, epoch), Ok("monday"));
+
+    cluster.wait_until(|cluster| cluster.member(lonely).state == MemberState::Away);
+    assert_eq!(cluster.read_at(lonely, block, epoch), Err(Refusal::NotServing));
+}
+
+#[test]
+fn a_node_whose_disk_hangs_is_reported_gone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sick, ..] = cluster.holders(block);
+    cluster.hang_disk(sick);
+    cluster.write(guest, block, "tuesday");
+    cluster.wait_until(|cluster| cluster.member(sick).state == MemberState::Away);
+
+    cluster.resume(sick);
+    cluster.settle();
+}
+
+#[test]
+fn an_election_disturbs_no_lease_and_no_guest() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let (leader, began) = (cluster.leader().unwrap(), cluster.age());
+    cluster.pause(leader, Thread::ALL);
+    while cluster.age() < began + cluster.lease() * 3 {
+        let asked = cluster.age();
+        cluster.write(guest, block, "tuesday");
+        assert!(cluster.age() < asked + MOMENT / 3);
+        cluster.run_for(MOMENT);
+    }
+    assert!(cluster.nodes_but(&[leader]).iter().all(|&node| cluster.member(node).absence.is_none()));
+    assert_eq!(cluster.member(leader).state, MemberState::Away);
+}
+
+#[test]
+fn a_seat_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let leader = cluster.leader().unwrap();
+    let [forgetful, ignorant] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
+    let backup = cluster.back_up(forgetful);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(cluster.lease() * 2);
+
+    let deaf = cluster.hold(Traffic::Everything, &cluster.everyone(), &[ignorant]);
+    cluster.create_disk("ledger");
+    cluster.pause(leader, Thread::ALL);
+    cluster.stop(cluster.gateway(1), Ending::Kill);
+    cluster.stop(cluster.gateway(2), Ending::Kill);
+    cluster.restore(forgetful, backup);
+    cluster.lose(deaf);
+    cluster.launch(forgetful);
+    cluster.run_for(minutes(1));
+    assert_eq!(cluster.census(ignorant).leader, None);
+
+    cluster.resume(leader);
+    cluster.settle();
+    assert!(cluster.control(forgetful).unwrap().view().unwrap().disk_named("ledger").is_some());
+}
+
+#[test]
+fn seats_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [first, second, _missing] = cluster.holders(block);
+    cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
+    [first, second, cluster.gateway(1)].into_iter().for_each(|host| cluster.launch(host));
+    cluster.run_for(minutes(1));
+    let census = cluster.census(first);
+    assert_eq!(census.leader, None);
+    assert!(census.seats.contains(&(cluster.id(second), SeatState::Waiting)));
+
+    cluster.vouch(first);
+    cluster.command(Command::PauseRecovery(false));
+    let guest = cluster.open(cluster.gateway(1), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+}

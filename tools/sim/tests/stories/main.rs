@@ -1,0 +1,78 @@
+//! Directed tests of rules R1 to R12. Each stages an interleaving that seeded runs meet only rarely.
+
+mod group;
+mod merging;
+mod moving;
+mod reading;
+mod returning;
+mod writing;
+
+use std::time::Duration;
+
+use paddock_membership::{Command, Intent};
+use paddock_sim::story::{Block, Cluster, Guest, Hold, HostId, Sim, Traffic};
+
+/// Seven nodes and seven seats, so that events are still ordered while three nodes hear nothing.
+fn seven_nodes() -> Sim {
+    Sim::new().nodes(7)
+}
+
+/// A cluster with one disk, open on the first gateway, whose first block says "monday" on every holder.
+fn monday(sim: Sim) -> (Cluster, Guest, Block) {
+    let mut cluster = sim.start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block, "monday");
+    cluster.settle();
+    (cluster, guest, block)
+}
+
+/// Begins a write of "tuesday" that only these nodes ever get, and cuts its gateway off for good.
+fn strand_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[HostId]) {
+    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(reached));
+    cluster.begin_write(guest, block, "tuesday");
+    reached.iter().for_each(|&node| cluster.wait_for_copy(node, block, "tuesday"));
+    cluster.hold(Traffic::Everything, &[guest.gateway], &cluster.everyone());
+}
+
+/// A move that stays open until `handover` is released.
+struct Moving {
+    leaver: HostId,
+    stayers: [HostId; 2],
+    newcomer: HostId,
+    handover: Hold,
+}
+
+/// Drains one of the block's holders, and returns once the move is open.
+fn begin_move(cluster: &mut Cluster, block: Block) -> Moving {
+    let [leaver, stayers @ ..] = cluster.holders(block);
+    let handover = cluster.hold_all(Traffic::Notices);
+    set_intent(cluster, leaver, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.newcomer(block).is_some());
+    Moving { leaver, stayers, newcomer: cluster.newcomer(block).unwrap(), handover }
+}
+
+impl Moving {
+    /// Waits until the newcomer has its copy, and wants to say so.
+    fn fill(&self, cluster: &mut Cluster) {
+        cluster.wait_until(|cluster| cluster.is_holding(self.handover));
+    }
+
+    fn hand_over(&self, cluster: &mut Cluster, block: Block) {
+        cluster.release(self.handover);
+        cluster.wait_until(|cluster| cluster.holders(block).contains(&self.newcomer));
+        cluster.audit();
+    }
+}
+
+fn set_intent(cluster: &mut Cluster, node: HostId, intent: Intent) {
+    cluster.command(Command::SetIntent { node: cluster.id(node), intent });
+    cluster.wait_until(|cluster| cluster.member(node).intent == intent);
+}
+
+/// Long enough for whatever can happen at once to have happened.
+const MOMENT: Duration = Duration::from_millis(300);
+
+fn minutes(count: u64) -> Duration {
+    Duration::from_secs(60 * count)
+}

@@ -1,0 +1,56 @@
+//! Merges pass the same fence as guests do (R4), and repair what scrubbing finds.
+
+use paddock_sim::story::{Sim, Traffic};
+
+use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
+
+#[test]
+fn a_late_page_of_a_merge_cannot_bring_back_what_a_former_holder_had() {
+    let patient = seven_nodes().tune(|tuning| tuning.replica.resend = minutes(5));
+    let (mut cluster, old, block) = monday(patient);
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    let page = cluster.hold(Traffic::MergeData, &[moving.leaver], &moving.stayers);
+    strand_tuesday(&mut cluster, old, block, &[moving.leaver]);
+    cluster.wait_until(|cluster| cluster.is_holding(page));
+    moving.hand_over(&mut cluster, block);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    assert_eq!(cluster.read(new, block), "monday");
+    cluster.release(page);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_from(&moving.stayers, new, block), "monday");
+}
+
+#[test]
+fn a_merge_stores_no_stamp_of_a_generation_that_the_holder_does_not_know() {
+    let eager = seven_nodes().tune(|tuning| (tuning.replica.patrol_step, tuning.replica.patrol_rest) = (MOMENT / 4, MOMENT / 4));
+    let (mut cluster, old, block) = monday(eager);
+    let [ahead, first, second] = cluster.holders(block);
+    cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    cluster.hold(Traffic::Io, &[old.gateway], &[ahead]);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.begin_write(new, block, "wednesday");
+    cluster.wait_for_copy(ahead, block, "wednesday");
+    cluster.run_for(MOMENT * 2);
+
+    // To these two the old gateway is still the writer, so its reads must follow its writes.
+    assert_eq!(cluster.read(old, block), "monday");
+    cluster.write(old, block, "tuesday");
+    assert_eq!(cluster.read(old, block), "tuesday");
+}
+
+#[test]
+fn a_damaged_block_is_never_returned_and_is_repaired() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, sound, _] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::MergeData);
+    cluster.rot_block(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+    assert_eq!(cluster.read_from(&[sound, rotten], guest, block), "monday");
+
+    cluster.release(merges);
+    cluster.scrub(rotten);
+    cluster.wait_for_copy(rotten, block, "monday");
+}

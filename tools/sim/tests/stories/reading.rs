@@ -1,0 +1,129 @@
+//! Reads never go back, and never change their mind about a dead writer's write (R6, R8).
+
+use paddock_gateway::IoError;
+use paddock_sim::story::{Sim, Thread, Traffic};
+
+use crate::{MOMENT, begin_move, monday, seven_nodes, strand_tuesday};
+
+#[test]
+fn a_read_does_not_wait_for_a_holder_that_has_stopped_dead() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    for holder in cluster.holders(block) {
+        cluster.pause(holder, Thread::ALL);
+        let asked = cluster.age();
+        assert_eq!(cluster.read(guest, block), "monday");
+        assert!(cluster.age() < asked + MOMENT / 6);
+        cluster.resume(holder);
+        cluster.run_for(MOMENT);
+    }
+}
+
+#[test]
+fn a_dead_writers_write_that_was_read_once_stays() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [lucky, first, second] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &[lucky]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(new, block), "tuesday");
+    assert_eq!(cluster.read_from(&[first, second], new, block), "tuesday");
+}
+
+#[test]
+fn a_dead_writers_write_that_was_missed_once_never_appears() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [lucky, first, second] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &[lucky]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
+    assert_eq!(cluster.read_from(&[lucky, first], new, block), "monday");
+}
+
+#[test]
+fn a_dead_writers_write_cannot_hide_on_a_newcomer() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    cluster.hold_all(Traffic::Sweeps);
+    strand_tuesday(&mut cluster, old, block, &[moving.newcomer]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read_from(&cluster.holders(block), new, block), "monday");
+    moving.hand_over(&mut cluster, block);
+    assert_eq!(cluster.read_from(&[moving.newcomer, moving.stayers[0]], new, block), "monday");
+}
+
+#[test]
+fn what_two_old_holders_agree_on_is_written_back_to_the_new_ones() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &[moving.leaver, moving.stayers[0]]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read(new, block), "tuesday");
+    moving.hand_over(&mut cluster, block);
+    assert_eq!(cluster.read_from(&[moving.newcomer, moving.stayers[1]], new, block), "tuesday");
+}
+
+#[test]
+fn two_holders_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    cluster.run_for(MOMENT);
+    let (behind, ahead) = ([moving.leaver, moving.stayers[0]], [moving.newcomer, moving.stayers[1]]);
+    cluster.hold(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
+    let refusals = cluster.hold(Traffic::Io, &[old.gateway], &ahead);
+    moving.hand_over(&mut cluster, block);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.write_to(&ahead, new, block, "tuesday");
+
+    let read = cluster.begin_read(old, block);
+    assert!(cluster.stalls(read));
+    cluster.release(refusals);
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+}
+
+#[test]
+fn a_sweep_ends_only_when_no_holder_can_still_take_a_dead_writers_write() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [behind, first, second] = cluster.holders(block);
+    cluster.hold_all(Traffic::Merges);
+    let late = cluster.hold(Traffic::Writes, &[old.gateway], &[behind]);
+    cluster.hold(Traffic::Everything, &[old.gateway], &cluster.nodes_but(&[behind]));
+    cluster.begin_write(old, block, "tuesday");
+    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[behind]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.run_for(MOMENT);
+    cluster.release(late);
+    cluster.wait_for_copy(behind, block, "tuesday");
+    cluster.release(news);
+    let seen = cluster.read_from(&[first, second], new, block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    assert_eq!(cluster.read_from(&[behind, first], new, block), seen);
+}
+
+#[test]
+fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [lucky, first, second] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    cluster.rot_block(lucky, block);
+    cluster.lose(merges);
+    cluster.run_for(crate::minutes(1));
+    assert_eq!([first, second].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.settle();
+    assert_eq!(cluster.read(new, block), "monday");
+}

@@ -1,0 +1,175 @@
+//! A node that comes back catches up first, and is trusted only with what it still has (R9, R10, R12).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Thread, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+use paddock_wire::Refusal;
+
+use crate::{MOMENT, begin_move, minutes, monday, seven_nodes};
+
+fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
+    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
+}
+
+#[test]
+fn a_rebooted_node_never_serves_what_it_slept_through() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(6).zones(3).grace(minutes(10)));
+    let [sleeper, ..] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::PowerLoss);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(minutes(4));
+
+    // Catch-up is held back so that the read arrives while the stale copy is still there.
+    let catch_up = cluster.hold_all(Traffic::Merges);
+    cluster.start(sleeper);
+    assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Err(Refusal::NotReady));
+
+    cluster.release(catch_up);
+    cluster.settle();
+    assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Ok("tuesday"));
+    assert!(cluster.nodes().iter().all(|&node| cluster.counters(node).merge_received_bytes.moves == 0));
+}
+
+#[test]
+fn a_returning_node_does_not_wait_for_a_holder_that_hangs_unreported() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sleeper, hung, _] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.pause(hung, &[Thread::Data]);
+
+    cluster.start(sleeper);
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_node_that_stays_away_past_grace_is_replaced_and_another_can_then_be_lost() {
+    let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
+    let [lost, next, _] = cluster.holders(block);
+    cluster.stop(lost, Ending::PowerLoss);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.newcomer(block).is_some()));
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&lost));
+
+    cluster.stop(next, Ending::PowerLoss);
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(9));
+    let victim = cluster.holders(block)[0];
+    let backup = cluster.back_up(victim);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(cluster.lease() / 2);
+
+    cluster.hold_all(Traffic::Merges);
+    cluster.restore(victim, backup);
+    cluster.start(victim);
+    assert!(!is_trusted(&cluster, victim, block));
+}
+
+#[test]
+fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [wiped, other, behind] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[wiped, other], guest, block, "tuesday");
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    cluster.stop(wiped, Ending::Kill);
+    cluster.stop(other, Ending::Kill);
+    cluster.lose(merges);
+    cluster.start(wiped);
+
+    // The only copy of "tuesday" is away, and the other two must not agree on "monday".
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    assert_eq!(cluster.copy_on(behind, block), Some("monday"));
+    cluster.start(other);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_node_that_went_out_is_still_checked_when_it_returns() {
+    let (mut cluster, _, block) = monday(Sim::new().grace(minutes(1)));
+    let [wiped, ..] = cluster.holders(block);
+    cluster.wipe(wiped);
+    cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Out);
+
+    cluster.hold_all(Traffic::Merges);
+    cluster.start(wiped);
+    assert!(!is_trusted(&cluster, wiped, block));
+}
+
+#[test]
+fn a_newcomer_is_no_source_for_a_wiped_holder() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [leaver, wiped, _] = cluster.holders(block);
+    cluster.hold(Traffic::Merges, &[leaver], &cluster.everyone());
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[leaver, wiped], guest, block, "tuesday");
+    let moving = begin_move(&mut cluster, block);
+    cluster.wipe(wiped);
+    cluster.lose(merges);
+    cluster.lose(moving.handover);
+    cluster.hold(Traffic::Notices, &[moving.newcomer], &[]);
+
+    cluster.start(wiped);
+    cluster.run_for(cluster.lease());
+    cluster.audit();
+    assert!(!is_trusted(&cluster, wiped, block));
+}
+
+#[test]
+fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
+    let mut cluster = Sim::new().tiny_stores().start();
+    let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [rotten, late, _] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
+    let write = cluster.begin_write(guest, block, "tuesday");
+    // Other writes push the stamp out of the journal, and out of the cache.
+    for object in 1..64 {
+        cluster.begin_write(guest, block.plus(object * u64::from(OBJECT_BLOCKS)), "filler");
+    }
+    cluster.run_for(MOMENT);
+
+    cluster.hold(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[late]));
+    cluster.rot_stamps(rotten, block);
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
+    cluster.lose(merges);
+    cluster.run_for(cluster.lease());
+    cluster.audit();
+    cluster.lose(rest);
+    cluster.wait_for_copy(late, block, "tuesday");
+    assert!(cluster.stalls(write));
+}
+
+#[test]
+fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, _] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    for node in [first, second] {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.lose(merges);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+    assert_eq!(cluster.member(first).state, MemberState::Up);
+
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.settle();
+}

@@ -1,0 +1,138 @@
+//! The fence, and what it takes to acknowledge a write (R4, R5, R7).
+
+use paddock_gateway::{IoError, OpenError};
+use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+use paddock_wire::Refusal;
+
+use crate::{MOMENT, begin_move, minutes, monday, seven_nodes};
+
+#[test]
+fn a_request_of_an_older_epoch_is_refused_with_the_events_that_it_lacks() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let ([leaver, asked, _], epoch) = (cluster.holders(block), cluster.state().epoch());
+    cluster.stop(leaver, Ending::Goodbye);
+    cluster.run_for(MOMENT);
+
+    assert!(matches!(cluster.read_at(asked, block, epoch), Err(Refusal::Stale(_))));
+    assert_eq!(cluster.counters(asked).stale_epoch_refusals, 1);
+    assert_eq!(cluster.read_at(asked, block, cluster.state().epoch()), Ok("monday"));
+}
+
+#[test]
+fn a_write_that_reaches_one_holder_waits_for_a_second() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, _] = cluster.holders(block);
+    cluster.stop(first, Ending::PowerLoss);
+    cluster.stop(second, Ending::PowerLoss);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(write));
+
+    cluster.start(second);
+    assert_eq!(cluster.finish(write), Ok(""));
+}
+
+#[test]
+fn a_second_writer_is_refused_and_a_fenced_one_never_writes_again() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
+
+    cluster.pause(old.gateway, Thread::ALL);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(new, block, "tuesday");
+    let late = cluster.begin_write(old, block, "wednesday");
+    cluster.resume(old.gateway);
+    assert_eq!(cluster.finish(late), Err(IoError::Fenced));
+    assert_eq!(cluster.read(new, block), "tuesday");
+}
+
+#[test]
+fn a_holder_serves_a_new_generation_only_once_it_refuses_the_old_one() {
+    let (mut cluster, old, block) = monday(seven_nodes());
+    let [first, second, _] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[first, second]));
+    let new = cluster.take_over(cluster.gateway(2), block);
+
+    let read = cluster.begin_read(new, block);
+    cluster.run_for(MOMENT);
+    cluster.write(old, block, "tuesday");
+    cluster.release(news);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn answers_under_different_epochs_are_no_quorum() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [early, late, _] = cluster.holders(block);
+    cluster.hold_all(Traffic::Merges);
+    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[early]));
+    let write = cluster.begin_write(guest, block, "tuesday");
+    cluster.wait_for_copy(early, block, "tuesday");
+    cluster.run_for(MOMENT);
+
+    // The holder that has answered loses the write, and an epoch says so.
+    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[late]));
+    cluster.wipe(early);
+    cluster.start(early);
+    cluster.lose(rest);
+    cluster.wait_for_copy(late, block, "tuesday");
+    assert!(cluster.stalls(write));
+}
+
+#[test]
+fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [roomy, first, second] = cluster.holders(block);
+    for node in [first, second] {
+        cluster.set_capacity(node, 256 << 10);
+        cluster.settle();
+    }
+    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Sweeps);
+    let mut blocks = (1..).map(|number| block.plus(number));
+    let refused = blocks.find(|&block| {
+        let write = cluster.begin_write(guest, block, "tuesday");
+        cluster.finish(write) == Err(IoError::NoSpace)
+    });
+    let refused = refused.unwrap();
+    cluster.wait_for_copy(roomy, refused, "tuesday");
+
+    assert_eq!(cluster.read_from(&[first, second], guest, refused), "");
+    assert_eq!(cluster.read_from(&[roomy, first], guest, refused), "");
+}
+
+#[test]
+fn a_holder_answers_a_new_generation_only_after_the_old_ones_writes_are_durable() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [slow, quick, _] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
+    cluster.hang_disk(slow);
+    cluster.begin_write(old, block, "tuesday");
+    cluster.run_for(MOMENT / 100);
+    let new = cluster.take_over(cluster.gateway(2), block);
+
+    let read = cluster.begin_read(new, block);
+    cluster.run_for(MOMENT);
+    cluster.resume(slow);
+    let first = cluster.finish(read).unwrap();
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_from(&[slow, quick], new, block), first);
+}
+
+#[test]
+fn a_write_during_a_move_waits_for_two_of_the_new_holders_too() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    cluster.hold_all(Traffic::Merges);
+
+    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.newcomer]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+    cluster.release(rest);
+    assert_eq!(cluster.finish(write), Ok(""));
+    moving.hand_over(&mut cluster, block);
+}
