@@ -27,7 +27,9 @@ fn every_promise_holds_through_every_kind_of_fault() {
     for fault in Fault::iter() {
         assert!(totals.faults.contains_key(&fault), "no run had {fault:?}");
     }
-    for work in [Work::Reads, Work::Writes, Work::Sweeps, Work::Handovers, Work::SlotsRebuilt, Work::HungHolderTrials] {
+    for work in
+        [Work::Reads, Work::Writes, Work::Sweeps, Work::Handovers, Work::SlotsRebuilt, Work::HungHolderTrials]
+    {
         assert!(totals.work[&work] > SEEDS / 4, "too few {work:?}");
     }
 }
@@ -36,7 +38,8 @@ fn every_promise_holds_through_every_kind_of_fault() {
 fn the_same_seed_gives_the_same_run() {
     let account = |seed| {
         let text = Text::default();
-        let totals = run(seed, Some(Trace::new(text.clone(), Detail::Data))).unwrap_or_else(|failure| panic!("{failure}"));
+        let totals = run(seed, Some(Trace::new(text.clone(), Detail::Data)))
+            .unwrap_or_else(|failure| panic!("{failure}"));
         (totals, text.0.take())
     };
     for seed in 0..4 {

@@ -35,7 +35,9 @@ impl World {
     pub(crate) fn values(&self, block: u64, found: &Blocks) -> Option<Vec<Value>> {
         let sectors = self.guests.sectors.of_blocks(block..block + 1);
         match found.spans[0].version.content {
-            Content::Data => Some(self.guests.sectors.decode(sectors, &found.data).map(|(_, value)| value).collect()),
+            Content::Data => {
+                Some(self.guests.sectors.decode(sectors, &found.data).map(|(_, value)| value).collect())
+            }
             Content::Zero | Content::Unwritten => Some(sectors.map(|_| Value::Zero).collect()),
             Content::Damaged => None,
         }
@@ -72,7 +74,12 @@ impl World {
     }
 
     /// What each old holder would have of a block after a loss of power.
-    fn copies(&mut self, disk: &Disk, block: u64, inspections: &mut Inspections) -> [(HostId, Option<Vec<Value>>); 3] {
+    fn copies(
+        &mut self,
+        disk: &Disk,
+        block: u64,
+        inspections: &mut Inspections,
+    ) -> [(HostId, Option<Vec<Value>>); 3] {
         let (ObjectId { slot, .. }, range) = locate(disk, block);
         let holders = self.head().slot(slot).expect("a disk's slots are in use").holders;
         self.totals.did(Work::CopiesAudited, holders.len());

@@ -77,7 +77,13 @@ impl Guests {
     }
 
     /// Records the start of an operation, and returns its tag and what to ask of the gateway.
-    pub(crate) fn begin(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>, epoch: Epoch) -> (u64, Io) {
+    pub(crate) fn begin(
+        &mut self,
+        client: ClientId,
+        kind: Kind,
+        sectors: Range<u64>,
+        epoch: Epoch,
+    ) -> (u64, Io) {
         let Client { host, disk, generation } = self.clients[&client];
         let tag = self.draw_tag();
         let rank = Rank { generation: generation.expect("the disk is open"), tag };

@@ -266,6 +266,7 @@ impl Process {
             }
             match device.step(now, replica.store_mut()) {
                 Ok(true) => {}
+                Ok(false) if replica.store().has_done() => {}
                 Ok(false) => return (replica.deadline(), device.deadline()),
                 Err(_) => {
                     out.push(Effect::SyncFailed);

@@ -20,7 +20,9 @@ impl Cluster {
     /// Holds back what these hosts send to those, from now until it is released or lost.
     pub fn hold(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Hold {
         self.holds += 1;
-        self.world.dams.insert(self.holds, Dam { traffic, from: from.into(), to: to.into(), held: Vec::new() });
+        self.world
+            .dams
+            .insert(self.holds, Dam { traffic, from: from.into(), to: to.into(), held: Vec::new() });
         Hold(self.holds)
     }
 
@@ -106,7 +108,10 @@ impl Cluster {
     /// Cuts the node's power, and puts an older data folder in place of its own.
     #[track_caller]
     pub fn restore(&mut self, node: HostId, backup: Backup) {
-        assert!(self.world.replace_media(node, backup.0, true), "no mark that the seats know is later than that");
+        assert!(
+            self.world.replace_media(node, backup.0, true),
+            "no mark that the seats know is later than that"
+        );
     }
 
     /// Garbles the node's copy of the block, and restarts it so that no cache hides that.
@@ -125,7 +130,8 @@ impl Cluster {
     /// Garbles the page that has the block's stamp, behind the running node's back.
     #[track_caller]
     pub fn rot_stamps(&mut self, node: HostId, block: Block) {
-        let (sound, disk) = (&self.world.host(node).media.device, self.state().disk(block.disk).expect("the disk exists"));
+        let (sound, disk) =
+            (&self.world.host(node).media.device, self.state().disk(block.disk).expect("the disk exists"));
         let mut trials = sound.pages().into_iter().map(|page| {
             let mut device = sound.clone();
             device.damage(page, &[0xff; BLOCK_BYTES]);
@@ -133,7 +139,9 @@ impl Cluster {
         });
         let loses_stamps = |device: &_| {
             let copy = self.world.inspect_device(node, device).ok();
-            copy.is_some_and(|mut copy| copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none())
+            copy.is_some_and(|mut copy| {
+                copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none()
+            })
         };
         let rotten = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
         self.world.put_rotten(node, rotten);

@@ -40,7 +40,9 @@ impl Cluster {
     #[track_caller]
     pub fn take_over(&mut self, gateway: HostId, block: Block) -> Guest {
         self.command(Command::TakeOver { disk: block.disk });
-        self.wait_until(|cluster| cluster.state().disk(block.disk).is_some_and(|disk| disk.attachment.is_none()));
+        self.wait_until(|cluster| {
+            cluster.state().disk(block.disk).is_some_and(|disk| disk.attachment.is_none())
+        });
         self.open(gateway, block)
     }
 
@@ -137,7 +139,9 @@ impl Cluster {
         self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
         self.wait_until(|cluster| cluster.world.probed.is_some());
         match self.world.probed.take().expect("it has come").answer {
-            Answer::Blocks(found) => Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0]))),
+            Answer::Blocks(found) => {
+                Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0])))
+            }
             Answer::Refused(refusal) => Err(refusal),
             answer => panic!("a read was answered with {answer:?}"),
         }

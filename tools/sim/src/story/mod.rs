@@ -39,8 +39,8 @@ use crate::run::unrest;
 use crate::setup::Setup;
 pub use crate::setup::Tunings;
 use crate::trace::{Detail, Trace};
-use crate::world::{Sighting, World};
 pub use crate::world::{Ending, Traffic};
+use crate::world::{Sighting, World};
 
 /// How long anything may take.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -103,7 +103,8 @@ impl Sim {
 
     /// Returns once the cluster has formed and filled its seats.
     pub fn start(self) -> Cluster {
-        let detail = std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
+        let detail =
+            std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
         let trace = detail.map(|detail| Trace::new(std::io::stdout(), detail));
         let world = World::new(self.0, Dice::new(0), trace).unwrap_or_else(|violation| panic!("{violation}"));
         let (words, answers, opened) = Default::default();
@@ -159,7 +160,9 @@ impl Cluster {
     }
 
     pub fn leader(&self) -> Option<HostId> {
-        self.nodes().into_iter().find(|&node| self.control(node).is_some_and(|control| control.leader() == Some(self.id(node))))
+        self.nodes()
+            .into_iter()
+            .find(|&node| self.control(node).is_some_and(|control| control.leader() == Some(self.id(node))))
     }
 
     /// `None` unless the host runs.
@@ -225,7 +228,11 @@ impl Cluster {
     /// Stops at the very step that makes the condition hold.
     #[track_caller]
     pub fn wait_until(&mut self, holds: impl FnMut(&Self) -> bool) {
-        assert!(self.comes_within(PATIENCE, holds), "waited in vain; {}", unrest(&self.world).unwrap_or_default());
+        assert!(
+            self.comes_within(PATIENCE, holds),
+            "waited in vain; {}",
+            unrest(&self.world).unwrap_or_default()
+        );
     }
 
     /// Waits until every node is `Up` and every slot has three equal copies at its target, and audits them.

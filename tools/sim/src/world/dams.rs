@@ -42,7 +42,9 @@ pub(crate) enum Held {
 impl World {
     /// Gives the packet back unless a dam takes it.
     pub(super) fn pass_dams(&mut self, from: HostId, to: HostId, packet: Packet) -> Option<Packet> {
-        let takes = |dam: &&mut Dam| dam.from.contains(&from) && dam.to.contains(&to) && dam.traffic.includes(&packet);
+        let takes = |dam: &&mut Dam| {
+            dam.from.contains(&from) && dam.to.contains(&to) && dam.traffic.includes(&packet)
+        };
         let Some(dam) = self.dams.values_mut().find(takes) else { return Some(packet) };
         dam.held.push(Held::Packet { from, to, packet });
         None
@@ -51,7 +53,11 @@ impl World {
     /// Hands an input from one thread to another, unless it is a notice that a dam takes.
     pub(super) fn hand_past_dams(&mut self, host: HostId, input: Input) {
         let is_notice = matches!(&input, Input::Control(ToControl::Notice(_)));
-        match self.dams.values_mut().find(|dam| is_notice && dam.traffic == Traffic::Notices && dam.from.contains(&host)) {
+        match self
+            .dams
+            .values_mut()
+            .find(|dam| is_notice && dam.traffic == Traffic::Notices && dam.from.contains(&host))
+        {
             Some(dam) => dam.held.push(Held::Notice(host, input)),
             None => self.hand(host, input),
         }
@@ -73,7 +79,8 @@ impl Traffic {
             (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, Ask::Write { .. }),
             (Self::Sweeps, Packet::Request(_, request)) => matches!(request.ask, Ask::Survey { .. }),
             (Self::MergeData, Packet::Reply(link, reply)) => {
-                link.lane == Lane::Merge && matches!(&reply.answer, Answer::Blocks(blocks) if !blocks.data.is_empty())
+                link.lane == Lane::Merge
+                    && matches!(&reply.answer, Answer::Blocks(blocks) if !blocks.data.is_empty())
             }
             _ => matches!(
                 (self, packet.lane()),

@@ -150,7 +150,11 @@ impl World {
         };
         self.totals.did(work, 1);
         // A write that has lived through an epoch is the likeliest to have been counted wrong.
-        let gap = if operation.epoch == self.head().epoch() { self.setup.audit_gap } else { self.setup.audit_gap.min(2) };
+        let gap = if operation.epoch == self.head().epoch() {
+            self.setup.audit_gap
+        } else {
+            self.setup.audit_gap.min(2)
+        };
         if matches!(work, Work::Writes | Work::Zeroings) && self.dice.one_in(gap) {
             self.audit(operation.disk, operation.sectors.clone())?;
         }

@@ -28,7 +28,10 @@ impl World {
 
     /// Delivers a request past every obstacle. Its link must be of a life that never was.
     pub(crate) fn probe(&mut self, to: HostId, link: Link, request: Request) {
-        self.agenda.at(self.now(), Happening::Arrival { from: link.host, to, packet: Packet::Request(link, request) });
+        self.agenda.at(
+            self.now(),
+            Happening::Arrival { from: link.host, to, packet: Packet::Request(link, request) },
+        );
     }
 
     pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {

@@ -25,7 +25,8 @@ fn a_late_page_of_a_merge_cannot_bring_back_what_a_former_holder_had() {
 
 #[test]
 fn a_merge_stores_no_stamp_of_a_generation_that_the_holder_does_not_know() {
-    let eager = seven_nodes().tune(|tuning| (tuning.replica.patrol_step, tuning.replica.patrol_rest) = (MOMENT / 4, MOMENT / 4));
+    let eager = seven_nodes()
+        .tune(|tuning| (tuning.replica.patrol_step, tuning.replica.patrol_rest) = (MOMENT / 4, MOMENT / 4));
     let (mut cluster, old, block) = monday(eager);
     let [ahead, first, second] = cluster.holders(block);
     cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);

@@ -56,7 +56,8 @@ fn a_move_whose_target_changes_leaves_the_old_holders_in_place() {
 
 #[test]
 fn a_newcomer_that_restarts_takes_no_slot_without_the_data() {
-    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.steward.pace = minutes(1)));
+    let (mut cluster, guest, block) =
+        monday(seven_nodes().tune(|tuning| tuning.group.steward.pace = minutes(1)));
     let [leaver, stayer, behind] = cluster.holders(block);
     cluster.hold(Traffic::Merges, &[behind], &[leaver, stayer]);
     cluster.write_to(&[leaver, stayer], guest, block, "tuesday");
@@ -73,7 +74,8 @@ fn a_newcomer_that_restarts_takes_no_slot_without_the_data() {
 
 #[test]
 fn a_node_that_gets_a_slot_back_begins_it_empty() {
-    let (mut cluster, old, block) = monday(seven_nodes().tune(|tuning| tuning.replica.reclaim_delay = minutes(1)));
+    let (mut cluster, old, block) =
+        monday(seven_nodes().tune(|tuning| tuning.replica.reclaim_delay = minutes(1)));
     let away = begin_move(&mut cluster, block);
     away.fill(&mut cluster);
     let merges = cluster.hold_all(Traffic::Merges);

@@ -137,6 +137,8 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
         cluster.begin_write(guest, block.plus(object * u64::from(OBJECT_BLOCKS)), "filler");
     }
     cluster.run_for(MOMENT);
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
 
     cluster.hold(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[late]));
     cluster.rot_stamps(rotten, block);

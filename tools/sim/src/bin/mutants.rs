@@ -1,0 +1,162 @@
+//! `cargo sim-mutants`: shows that the simulator has teeth.
+//!
+//! It breaks a scratch copy of the code in each of the ways that `mutants.toml` lists, and prints
+//! which story and which seed notice. No broken code is ever part of the real build.
+
+use std::error::Error;
+use std::path::Path;
+use std::process::ExitCode;
+
+use clap::Parser;
+use regex::{NoExpand, Regex};
+use serde::Deserialize;
+use xshell::{Shell, cmd};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// Breaks a copy of the code in known ways, and shows that the simulator catches each.
+#[derive(Parser)]
+#[command(name = "cargo sim-mutants")]
+struct Arguments {
+    /// Defaults to all of them.
+    names: Vec<String>,
+    /// How many seeds to try on each.
+    #[arg(long, default_value_t = 2000)]
+    seeds: u64,
+    /// Where to keep the copy and its build.
+    #[arg(long, default_value = "target/mutants")]
+    scratch: String,
+}
+
+#[derive(Deserialize)]
+struct Table {
+    mutant: Vec<Mutant>,
+}
+
+#[derive(Deserialize)]
+struct Mutant {
+    name: String,
+    breaks: String,
+    /// A file under `core/`, the code to find, and what to put in its place.
+    edits: Vec<[String; 3]>,
+}
+
+fn main() -> Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let shell = Shell::new()?;
+    shell.change_dir(ROOT);
+    copy_sources(&shell, &arguments.scratch)?;
+    shell.change_dir(&arguments.scratch);
+    shell.set_var("CARGO_TARGET_DIR", "target");
+    shell.set_var("CARGO_PROFILE_SIM_LTO", "off");
+    shell.set_var("CARGO_PROFILE_SIM_DEBUG", "false");
+    shell.set_var("CARGO_PROFILE_SIM_INCREMENTAL", "true");
+    if let (Some(failure), _) | (_, Some(failure)) = (failed_story(&shell)?, failed_seed(&shell, 100)?) {
+        return Err(format!("the code fails before it is broken: {failure}").into());
+    }
+
+    println!("| Mutant | Breaks | First story to fail | First seed to fail |\n| --- | --- | --- | --- |");
+    let mut survivors = 0;
+    for mutant in mutants()?
+        .iter()
+        .filter(|mutant| arguments.names.is_empty() || arguments.names.contains(&mutant.name))
+    {
+        let (story, seed) =
+            mutant.applied(&shell, || Ok((failed_story(&shell)?, failed_seed(&shell, arguments.seeds)?)))?;
+        survivors += usize::from(story.is_none() && seed.is_none());
+        let [story, seed] = [story, seed].map(|catch| catch.unwrap_or_else(|| "none".into()));
+        println!("| `{}` | {} | {story} | {seed} |", mutant.name, mutant.breaks);
+    }
+    eprintln!("{survivors} survived");
+    Ok(if survivors == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn mutants() -> Result<Vec<Mutant>> {
+    Ok(toml::from_str::<Table>(include_str!("../../mutants.toml"))?.mutant)
+}
+
+/// Leaves files that have not changed alone, so that the last build is still of use.
+fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
+    for file in cmd!(shell, "git ls-files --cached --others --exclude-standard").quiet().read()?.lines() {
+        let copy = Path::new(scratch).join(file);
+        if let Ok(bytes) = shell.read_binary_file(file)
+            && shell.read_binary_file(&copy).ok().as_ref() != Some(&bytes)
+        {
+            shell.write_file(copy, bytes)?;
+        }
+    }
+    Ok(())
+}
+
+fn failed_story(shell: &Shell) -> Result<Option<String>> {
+    cmd!(shell, "cargo build --quiet --profile sim --package paddock-sim --bin paddock-sim --test stories")
+        .quiet()
+        .env("RUSTFLAGS", "-Awarnings")
+        .run()?;
+    let tests = cmd!(shell, "cargo test --profile sim --package paddock-sim --test stories")
+        .env("RUSTFLAGS", "-Awarnings");
+    let report = tests.ignore_status().ignore_stderr().read()?;
+    let mut failed: Vec<_> =
+        report.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED")).collect();
+    failed.sort_unstable();
+    Ok(failed.first().map(|first| match failed.len() - 1 {
+        0 => format!("`{first}`"),
+        more => format!("`{first}` and {more} more"),
+    }))
+}
+
+fn failed_seed(shell: &Shell, count: u64) -> Result<Option<String>> {
+    let seeds = format!("0..{count}");
+    let report = cmd!(shell, "target/sim/paddock-sim --max-failures 1 --seeds {seeds}")
+        .ignore_status()
+        .read_stderr()?;
+    let failures = report.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(" failed: "));
+    let first = failures.min_by_key(|(seed, _)| seed.parse::<u64>().ok());
+    Ok(first.map(|(seed, violation)| format!("{seed}: {violation}")))
+}
+
+impl Mutant {
+    /// Runs `trial` on the broken code, and then mends it.
+    fn applied<T>(&self, shell: &Shell, trial: impl FnOnce() -> Result<T>) -> Result<T> {
+        let mut originals = Vec::new();
+        for [file, find, replacement] in &self.edits {
+            let file = format!("core/{file}");
+            let original = shell.read_file(&file)?;
+            shell.write_file(&file, self.edit(&original, find, replacement)?)?;
+            originals.push((file, original));
+        }
+        let outcome = trial();
+        originals.into_iter().rev().try_for_each(|(file, original)| shell.write_file(file, original))?;
+        outcome
+    }
+
+    fn edit(&self, code: &str, find: &str, replacement: &str) -> Result<String> {
+        let tokens: Vec<_> =
+            Regex::new(r"\w+|\S")?.find_iter(find).map(|token| regex::escape(token.as_str())).collect();
+        let pattern = Regex::new(&tokens.join(r"\s*(?:,\s*)?"))?;
+        match pattern.find_iter(code).count() {
+            1 => Ok(pattern.replace(code, NoExpand(replacement)).into_owned()),
+            count => Err(format!(
+                "{}: `{find}` occurs {count} times; make mutants.toml follow the code",
+                self.name
+            )
+            .into()),
+        }
+    }
+}
+
+#[test]
+fn every_mutant_still_fits_the_code() {
+    let misfits: Vec<_> = mutants()
+        .unwrap()
+        .iter()
+        .flat_map(|mutant| mutant.edits.iter().map(move |edit| (mutant, edit)))
+        .filter_map(|(mutant, [file, find, replacement])| {
+            let code = std::fs::read_to_string(format!("{ROOT}/core/{file}")).unwrap_or_default();
+            mutant.edit(&code, find, replacement).err().map(|misfit| misfit.to_string())
+        })
+        .collect();
+    assert!(misfits.is_empty(), "{}", misfits.join("\n"));
+}
