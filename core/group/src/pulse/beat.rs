@@ -23,7 +23,7 @@ impl Beat {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     Answer(Answer),
 }
 

@@ -103,7 +103,7 @@ impl Pulse {
         let Some(view) = self.wake(now) else { return };
         match (body, from) {
             (Body::Heartbeat(heartbeat), _) => {
-                if self.listener.hear(now, from, heartbeat, &view, self.is_leased(now)) {
+                if self.listener.hear(now, from, *heartbeat, &view, self.is_leased(now)) {
                     self.roll_soon(now);
                 }
                 self.answer(now, from, &view);
@@ -211,7 +211,7 @@ impl Pulse {
         let Self { session, standing, report, .. } = *self;
         for &seat in seats {
             let heartbeat = Heartbeat { session, sent: now, standing, report, silent: silent.to_vec() };
-            self.send(now, Peer::Node(seat), Body::Heartbeat(heartbeat));
+            self.send(now, Peer::Node(seat), Body::Heartbeat(Box::new(heartbeat)));
         }
     }
 

@@ -59,7 +59,8 @@ impl Workload {
             (1..=dice.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut dice, world, number)).collect();
         let depth = dice.pick(&[1, 1, 2, 4, 8]);
         let operations = dice.pick(&[40, 100, 250])
-            * u32::try_from(storm.div_duration_f32(world.lease() * 10).ceil() as u64).unwrap_or(1);
+            * u32::try_from(storm.as_micros().div_ceil(world.lease().as_micros() * 10))
+                .expect("storms are short");
         let mix = [
             (Kind::Read, dice.pick(&[2, 8, 24])),
             (Kind::Write, 8),
