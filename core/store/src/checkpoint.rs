@@ -26,6 +26,8 @@ pub(crate) struct Checkpoint {
     /// The first is under way.
     steps: &'static [Step],
     in_flight: usize,
+    /// How many pages it had to write at its start.
+    pages: u64,
     next_data_page: u64,
     next_table_page: u64,
     /// Reusable once the checkpoint is over.
@@ -79,10 +81,16 @@ impl Checkpoint {
             root_frame,
             steps: STEPS,
             in_flight: 0,
+            pages: contents.frozen_pages(),
             next_data_page: 0,
             next_table_page: 0,
             freed,
         }
+    }
+
+    /// The share of an amount that matches the share of its pages that it has yet to write.
+    pub(crate) fn outstanding_share(&self, amount: u64, contents: &Contents) -> u64 {
+        amount * contents.frozen_pages() / self.pages.max(1)
     }
 
     pub(crate) fn next(&mut self, contents: &Contents) -> Option<(Action, Saving)> {

@@ -169,6 +169,10 @@ impl Contents {
         self.tables.dirty_pages() + self.catalogue.pending_pages() + self.holes / HOLES_PER_PAGE
     }
 
+    pub(crate) fn frozen_pages(&self) -> u64 {
+        (self.frozen.len() + self.tables.frozen.len()) as u64
+    }
+
     pub(crate) fn has_space_to_give_back(&self) -> bool {
         !self.freed.is_empty() || self.holes >= HOLES_WORTH_A_CHECKPOINT
     }

@@ -156,7 +156,7 @@ impl Store {
         if checkpoint.finished(saving, &mut self.contents) {
             self.space.release(std::mem::take(&mut checkpoint.freed));
             self.checkpoint = None;
-            self.queue.stirred = true;
         }
+        self.queue.stirred = true;
     }
 }

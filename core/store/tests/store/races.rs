@@ -6,9 +6,10 @@ use paddock_store::{
     Action, Device, Done, Inspection, Io, Losses, MemoryDevice, Op, OpError, Outcome, Store,
 };
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{Epoch, SlotId};
+use paddock_types::{BlockRange, Epoch, SlotId, Time};
 
 use crate::bench::{Bench, FIRST, MIB, read, settings, version, write};
+use crate::crashes::Dying;
 use crate::model::{build, object};
 
 const ROOTS: [u64; 2] = [4096, 17 * 4096];
@@ -71,6 +72,56 @@ fn a_loss_outlives_a_boot_submitted_before_it_was_found_and_any_compaction() {
     assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
 }
 
+#[test]
+fn a_commit_found_in_the_page_cache_is_not_sealed_before_it_is_durable() {
+    for seed in 0..200 {
+        let mut bench = Bench::on(MemoryDevice::new(seed), settings(64 * MIB));
+        bench.store.submit(0, write(object(0, 0, 0), 0..4, version(1, Data)));
+        bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        bench.device.kill();
+        let changes_left = usize::try_from(seed % 4).unwrap();
+        Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings).unwrap_err();
+        bench.lose_power();
+        assert!(bench.contents(SlotId(0)).unwrap().blocks.values().all(|version| version.has_data()));
+    }
+}
+
+#[test]
+fn a_journal_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
+    for steps in 2..16 {
+        let mut bench = one_block();
+        bench.store.submit(0, write(object(0, 0, 0), 0..20, version(2, Data)));
+        bench.store.submit(1, write(object(0, 0, 0), 0..20, version(3, Data)));
+        for _ in 0..steps {
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        }
+        bench.device.kill();
+        let journal = bench.device.pages().into_iter().filter(|page| (32 * 4096..12 * MIB).contains(page));
+        journal.for_each(|page| bench.device.damage(page, &[0xFF; 4096]));
+        bench.reopen();
+        bench.apply(Op::Boot { epoch: Epoch(2) });
+        bench.contents(SlotId(0)).unwrap();
+    }
+}
+
+#[test]
+fn replaying_a_zero_does_not_punch_out_what_was_then_written_in_place() {
+    for steps in 0..16 {
+        let mut bench = one_block();
+        bench.store.submit(0, write(object(0, 0, 0), 1..400, version(2, Zero)));
+        for _ in 0..steps {
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        }
+        bench.store.submit(1, write(object(0, 0, 0), 1..5, version(3, Data)));
+        while bench.store.poll_done().is_none_or(|(token, _)| token != 1) {
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        }
+        bench.lose_power();
+        let range = BlockRange::new(1, 5);
+        assert_eq!(bench.read(object(0, 0, 0), range), Ok(build(range, true, |_| version(3, Data))));
+    }
+}
+
 /// A large store's root has several sectors, so a torn one is no root at all.
 #[test]
 fn the_power_never_tears_both_roots() {
@@ -94,7 +145,10 @@ fn the_power_never_tears_both_roots() {
         }
     }
     let Bench { device, settings, .. } = one_block();
-    let mut watcher = Watcher(device, Vec::new());
-    Store::open(&mut watcher, settings).unwrap();
-    assert!(watcher.1.is_empty(), "the journal is reused while a root that points to it may come back");
+    for rotten in ROOTS {
+        let mut watcher = Watcher(device.clone(), Vec::new());
+        watcher.0.damage(rotten, &[0x55; 64]);
+        Store::open(&mut watcher, settings).unwrap();
+        assert!(watcher.1.is_empty(), "the journal is reused while a root that points to it may come back");
+    }
 }

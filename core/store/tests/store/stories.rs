@@ -4,7 +4,7 @@ use paddock_store::{
     Action, Device, Done, Losses, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store,
 };
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{BlockRange, Epoch, LayerId, NodeId, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectIndex, SlotId, Time};
 
 use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
 use crate::crashes::Dying;
@@ -99,6 +99,32 @@ fn discarding_a_whole_disk_takes_next_to_no_space() {
     let expected =
         build(BlockRange::OBJECT, true, |block| if block == 1 { version(8, Data) } else { version(7, Zero) });
     assert_eq!(bench.read(object(7, 0, 7), BlockRange::OBJECT), Ok(expected));
+}
+
+#[test]
+fn a_read_through_many_layers_follows_every_change_below_the_top() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let layers: Vec<_> = (0..32).rev().map(LayerId).collect();
+    let through = Op::Read {
+        slot: SlotId(0),
+        layers: layers.into(),
+        index: ObjectIndex(0),
+        range: FIRST,
+        with_data: true,
+    };
+    let changes = [
+        (write(object(0, 3, 0), 0..1, version(1, Data)), 1),
+        (write(object(0, 9, 0), 0..1, version(2, Data)), 2),
+        (Op::DropLayer { slot: SlotId(0), layer: LayerId(9) }, 1),
+        (write(object(0, 31, 0), 0..1, version(3, Data)), 3),
+    ];
+    for (change, winner) in changes {
+        bench.apply(change);
+        assert_eq!(
+            bench.attempt(through.clone()),
+            Ok(Done::Blocks(build(FIRST, true, |_| version(winner, Data))))
+        );
+    }
 }
 
 #[test]
