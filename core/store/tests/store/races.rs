@@ -38,7 +38,8 @@ fn finish(bench: &mut Bench, io: &Io) -> (u64, Result<Done, OpError>) {
 fn a_checkpoint_does_not_write_under_a_slow_read() {
     let mut bench = one_block();
     let slow = begin_slow_read(&mut bench);
-    bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
+    // The first goes mostly in place. The second fills the journal, and so starts a checkpoint.
+    bench.apply(write(object(0, 0, 0), 0..20, version(2, Data)));
     bench.apply(write(object(0, 0, 0), 0..20, version(3, Data)));
     let old = build(FIRST, true, |_| version(1, Data));
     assert_eq!(finish(&mut bench, &slow), (7, Ok(Done::Blocks(old))));
