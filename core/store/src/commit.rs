@@ -21,7 +21,7 @@ use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
 use crate::journal::LARGEST_COMMIT_PAGES;
 use crate::label::Label;
-use crate::layout::{PAGE_BYTES, SECTOR_BYTES};
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::parity::Sector;
 use crate::table::Entry;
 
@@ -32,7 +32,7 @@ pub(crate) struct Commit {
     pub(crate) header: Header,
     pub(crate) parity: Sector,
     pub(crate) items: Vec<Item>,
-    frame_pages: u64,
+    frame: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -104,14 +104,25 @@ impl Commit {
     pub(crate) fn find_all(device: &mut dyn Device, label: &Label, round: u64) -> io::Result<Vec<Self>> {
         let (mut commits, mut area) = (Vec::new(), label.journal(round));
         while let Some(commit) = Self::find(device, key(label, round), area.start, area.end)? {
-            area.start = commit.first_data_page() + commit.header.data_pages + commit.frame_pages;
+            area.start = commit.frame_pages()[1] + pages_in(&commit.frame);
             commits.push(commit);
         }
         Ok(commits)
     }
 
     pub(crate) fn first_data_page(&self) -> u64 {
-        self.header.first_page + self.frame_pages
+        self.header.first_page + pages_in(&self.frame)
+    }
+
+    /// What to write where, so that both frames are on the device.
+    pub(crate) fn missing_frames(&self, device: &mut dyn Device) -> io::Result<Vec<(u64, Bytes)>> {
+        let mut missing = Vec::new();
+        for page in self.frame_pages() {
+            if read_pages(device, page, self.frame.len() / PAGE_BYTES)? != self.frame {
+                missing.push((page, self.frame.clone()));
+            }
+        }
+        Ok(missing)
     }
 
     fn find(device: &mut dyn Device, key: Key, start: u64, end: u64) -> io::Result<Option<Self>> {
@@ -126,10 +137,10 @@ impl Commit {
                 let Some(count) = key.pages(bytes).filter(|&count| count as u64 <= end - page) else {
                     continue;
                 };
-                let commit = Self::decode(key, &read_pages(device, page, count)?, count as u64);
-                if let Some(commit) =
-                    commit.filter(|commit| commit.header.first_page >= start && commit.has_frame_at(page))
-                {
+                let commit = Self::decode(key, read_pages(device, page, count)?);
+                if let Some(commit) = commit.filter(|commit| {
+                    commit.header.first_page >= start && commit.frame_pages().contains(&page)
+                }) {
                     return Ok(Some(commit));
                 }
             }
@@ -137,13 +148,14 @@ impl Commit {
         Ok(None)
     }
 
-    fn decode(key: Key, frame: &[u8], frame_pages: u64) -> Option<Self> {
-        let (header, rest) = postcard::take_from_bytes(key.unwrap(frame)?).ok()?;
+    fn decode(key: Key, frame: Bytes) -> Option<Self> {
+        let (header, rest) = postcard::take_from_bytes(key.unwrap(&frame)?).ok()?;
         let (&parity, items) = rest.split_first_chunk()?;
-        Some(Self { header, parity, items: frame::split(items)?, frame_pages })
+        Some(Self { header, parity, items: frame::split(items)?, frame })
     }
 
-    fn has_frame_at(&self, page: u64) -> bool {
-        page == self.header.first_page || page == self.first_data_page() + self.header.data_pages
+    /// Where each of the two frames starts.
+    fn frame_pages(&self) -> [u64; 2] {
+        [self.header.first_page, self.first_data_page() + self.header.data_pages]
     }
 }

@@ -87,8 +87,12 @@ impl Recovered {
                 break;
             }
             let mut blocks = read_blocks(device, &commit, sequence > whole)?;
-            if sequence > whole && !self.is_whole(&commit, &mut blocks) {
-                break;
+            if sequence > whole {
+                if !self.is_whole(&commit, &mut blocks) {
+                    break;
+                }
+                // It is about to be sealed, and from then on must be as safe as any other.
+                self.repairs.extend(commit.missing_frames(device)?);
             }
             self.apply(device, commit, blocks)?;
             self.end.sequence = sequence;

@@ -123,6 +123,21 @@ fn replaying_a_zero_does_not_punch_out_what_was_then_written_in_place() {
     }
 }
 
+#[test]
+fn a_commit_that_counts_although_one_frame_was_torn_gets_it_back() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    bench.store.submit(0, write(object(0, 0, 0), 0..1, version(1, Data)));
+    bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+    bench.device.perform(&Action::Sync).unwrap();
+    let data = bench.offset_of(object(0, 0, 0));
+    bench.device.damage(data + 4096, &[0xFF; 512]);
+    // Recovery gets as far as the seal, and then the other frame rots.
+    Store::open(&mut Dying { device: &mut bench.device, changes_left: 4 }, bench.settings).unwrap_err();
+    bench.device.damage(data - 4096, &[0xFF; 512]);
+    bench.lose_power();
+    assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(1, Data))));
+}
+
 /// A large store's root has several sectors, so a torn one is no root at all.
 #[test]
 fn the_power_never_tears_both_roots() {
