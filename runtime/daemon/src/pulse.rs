@@ -1,10 +1,11 @@
 //! The pulse thread: heartbeats and the lease, on links of their own, so that load cannot starve them (R2).
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use paddock_group::{Beat, Notice, Pulse, PulseOutput};
-use paddock_net::{Accepted, Lane, LinkEvent, Links};
+use paddock_net::{Accepted, Lane, LinkEvent, Links, Loss};
 use paddock_types::{Peer, Time};
 
 use crate::handle::Shared;
@@ -62,8 +63,8 @@ impl PulseThread {
         let (from, frame) = match event {
             LinkEvent::Request { from, frame, .. } => (from, frame),
             LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
-            LinkEvent::Lost { peer, hung_up: true } => return self.pulse.closed(now, peer),
-            LinkEvent::Lost { hung_up: false, .. } | LinkEvent::Down(_) => return,
+            LinkEvent::Lost { peer, loss } => return self.lose(now, peer, loss),
+            LinkEvent::Down(_) => return,
         };
         match Beat::decode(&frame) {
             Ok(beat) => self.pulse.receive(now, from, beat),
@@ -71,12 +72,25 @@ impl PulseThread {
         }
     }
 
+    /// A seat may later vouch for the disk of a node that it saw stop (R3), so a hang-up is not proof
+    /// enough: a live node hangs up too, after a partition or a revocation. A refused dial is.
+    fn lose(&mut self, now: Time, peer: Peer, loss: Loss) {
+        match (loss, peer) {
+            (Loss::Refused, _) | (Loss::HungUp, Peer::Gateway(_)) => self.pulse.closed(now, peer),
+            (Loss::HungUp, Peer::Node(node)) => self.links.probe(node, self.address_of(peer)),
+            (Loss::Unexplained, _) => {}
+        }
+    }
+
+    fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
+        self.pulse.address_of(peer)?.parse().ok()
+    }
+
     fn act(&mut self, now: Time) {
         while let Some(output) = self.pulse.poll(now) {
             match output {
                 PulseOutput::Send { to, beat } => {
-                    let address = self.pulse.address_of(to).and_then(|address| address.parse().ok());
-                    self.links.tell(to, address, |frame| {
+                    self.links.tell(to, self.address_of(to), |frame| {
                         beat.encode(frame);
                         Bytes::new()
                     });

@@ -20,6 +20,6 @@ mod socket;
 pub use endpoint::{Directory, Endpoint};
 pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
-pub use link::LinkError;
+pub use link::{LinkError, Loss};
 pub use links::{LinkEvent, LinkId, Links};
 pub use listener::{Accepted, AdminStream, Doors, Listener};

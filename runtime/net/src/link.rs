@@ -52,13 +52,25 @@ pub enum LinkError {
     Crowded,
 }
 
+/// What the end of a link shows about the process at its other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Its host says that nobody listens: it is not running.
+    Refused,
+    /// It may have ended. It may also be alive, and have given the link up.
+    HungUp,
+    /// It may be dead, paused or cut off.
+    Unexplained,
+}
+
 impl LinkError {
-    /// Whether the peer's host ended the link, rather than fell silent.
-    pub(crate) fn is_hang_up(&self) -> bool {
+    pub(crate) fn loss(&self) -> Loss {
         use io::ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
         match self {
-            Self::Socket(error) => matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset),
-            _ => matches!(self, Self::Closed),
+            Self::Socket(error) if error.kind() == ConnectionRefused => Loss::Refused,
+            Self::Socket(error) if matches!(error.kind(), BrokenPipe | ConnectionReset) => Loss::HungUp,
+            Self::Closed => Loss::HungUp,
+            _ => Loss::Unexplained,
         }
     }
 

@@ -26,7 +26,7 @@ use tracing::{debug, warn};
 use self::dial::{Route, Target};
 use self::entry::{Entry, Phase, Side};
 use crate::link::Buffers;
-use crate::{Accepted, Endpoint, Lane, LinkError};
+use crate::{Accepted, Endpoint, Lane, LinkError, Loss};
 
 /// An open link is looked at this often, to give back its buffers and to see whether it is in use.
 const REVIEW: Duration = Duration::from_secs(15);
@@ -65,8 +65,7 @@ pub enum LinkEvent {
     /// A link to the node failed or could not be made. Frames sent before this event may be lost.
     Down(NodeId),
     /// The link on which the peer was last heard is gone, whichever side dialed it, or a dial failed.
-    /// If `hung_up`, the peer's host closed or refused it, as it does when a process ends.
-    Lost { peer: Peer, hung_up: bool },
+    Lost { peer: Peer, loss: Loss },
 }
 
 impl Links {
@@ -342,7 +341,7 @@ impl Links {
             self.events.push_back(LinkEvent::Down(node));
         }
         if let Some(peer) = entry.peer().filter(|peer| !self.last_heard_on.contains_key(peer)) {
-            self.events.push_back(LinkEvent::Lost { peer, hung_up: error.is_hang_up() });
+            self.events.push_back(LinkEvent::Lost { peer, loss: error.loss() });
         }
     }
 

@@ -1,7 +1,8 @@
 //! A stolen credential, in the hands of a program that keeps none of the rules.
 //!
-//! Each story is told twice: it works with a node's credential, and does not with a gateway's.
+//! Where a gateway's is refused, the same attempt is shown to work with a node's.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,9 +13,9 @@ use paddock_api::types::Location;
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_group::{Config, Control, Message, Output, Tuning};
 use paddock_membership::{Command, Event, Session};
-use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links};
-use paddock_types::{Epoch, NodeId, ObjectId, Peer, Position, SlotId, Time};
-use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId};
+use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links, Loss};
+use paddock_types::{BlockRange, Digest, Epoch, LayerId, NodeId, ObjectId, Peer, Position, SlotId, Time};
+use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId, Summary};
 
 use super::Site;
 use crate::rig::PATIENCE;
@@ -37,13 +38,38 @@ fn a_gateway_cannot_read_by_way_of_a_merge() {
     let site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.client("n1", "web-1").write(0, b"private").unwrap();
-    let location: Location = serde_json::from_str(&site.run("disk locate web-1 0 --json")).unwrap();
-    let object = ObjectId { slot: SlotId(location.slot), ..ObjectId::default() };
-    let ask = Ask::Merge(Query::Runs { object });
-    let request = Request { id: RequestId(1), epoch: Epoch(location.epoch), position: Position(0), ask };
+    let (object, request) = first_of_slot(&site, "web-1");
+    let request = request(Query::Runs { object });
 
     assert!(matches!(Rogue::new(&site, Role::Node, Lane::Data).ask(&request), Answer::Runs(_)));
     assert_eq!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn a_flood_of_large_reads_cannot_fill_a_node_s_memory() {
+    let site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    site.client("n1", "web-1").write(0, &vec![7; 1 << 20]).unwrap();
+    site.run("wait --timeout 120s");
+    let (first, request) = first_of_slot(&site, "web-1");
+    let last = ObjectId { layer: LayerId(u64::MAX), ..first };
+    let summary = request(Query::Summary { first, last, digest: Digest::EMPTY });
+    let Answer::Summary(Summary::Objects(parts)) = Rogue::new(&site, Role::Node, Lane::Data).ask(&summary)
+    else {
+        panic!("n1 does not list the object");
+    };
+    let object = ObjectId { layer: parts[0].layer, ..first };
+    let mebibyte = request(Query::Blocks { object, range: BlockRange::new(0, 256), with_data: true });
+
+    let mut rogue = Rogue::new(&site, Role::Node, Lane::Data);
+    (0..2000).for_each(|_| rogue.links.contact(site.founder, |head| mebibyte.encode(head)));
+    while rogue.turn().is_empty() {}
+    site.run("wait --timeout 120s");
+
+    let status = fs::read_to_string(format!("/proc/{}/status", site.pid("n1").as_raw_nonzero())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    let peak_mib = peak.unwrap().parse::<u64>().unwrap() >> 10;
+    assert!(peak_mib < 400, "n1 grew to {peak_mib} MiB");
 }
 
 #[test]
@@ -54,11 +80,20 @@ fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
     for lane in [Lane::Control, Lane::Pulse, Lane::Data] {
         let mut rogue = Rogue::new(&site, Role::Gateway, lane);
         rogue.links.tell(Peer::Node(NodeId::of("n1")), Some(site.founder), |_| vec![0xff; 100].into());
-        while !rogue.turn().iter().any(|event| matches!(event, LinkEvent::Lost { hung_up: true, .. })) {}
+        while !rogue.turn().iter().any(|event| matches!(event, LinkEvent::Lost { loss: Loss::HungUp, .. })) {}
     }
 
     site.run("wait --timeout 120s");
     assert_eq!(site.status().epoch, epoch);
+}
+
+/// The lowest object id in the slot of the disk's first byte, and a way to ask about it under the current epoch.
+fn first_of_slot(site: &Site, disk: &str) -> (ObjectId, impl Fn(Query) -> Request) {
+    let location: Location =
+        serde_json::from_str(&site.run(&format!("disk locate {disk} 0 --json"))).unwrap();
+    let (epoch, position) = (Epoch(location.epoch), Position(0));
+    let request = move |query| Request { id: RequestId(1), epoch, position, ask: Ask::Merge(query) };
+    (ObjectId { slot: SlotId(location.slot), ..ObjectId::default() }, request)
 }
 
 struct Rogue {

@@ -50,6 +50,17 @@ struct Failure {
 }
 
 impl Links {
+    /// Dials a node with nothing to say, to learn whether it still listens.
+    /// It does nothing after several failures in a row, so it may be called at every one.
+    pub fn probe(&mut self, node: NodeId, address: Option<SocketAddr>) {
+        let failure = self.routes.get(&Target::Node(node)).and_then(|route| route.last_failure);
+        if failure
+            .is_none_or(|failure| failure.backoff < MAX_BACKOFF || failure.at.elapsed() >= FORGIVEN_AFTER)
+        {
+            self.link_to(Target::Node(node), address);
+        }
+    }
+
     pub(super) fn link_to(&mut self, target: Target, address: Option<SocketAddr>) -> LinkId {
         let route = self.routes.entry(target).or_default();
         route.address = address;

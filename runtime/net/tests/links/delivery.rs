@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use paddock_credentials::Role;
-use paddock_net::{LinkEvent, MAX_FRAME_BYTES};
+use paddock_net::{LinkEvent, Loss, MAX_FRAME_BYTES};
 use paddock_types::Peer;
 
 use crate::harness::{Cluster, wait_until};
@@ -42,7 +42,10 @@ fn a_node_that_ends_is_reported_at_once_and_reached_again_once_it_is_back() {
         events = gateway.turn();
         !events.is_empty()
     });
-    assert_eq!(events, [LinkEvent::Down(id), LinkEvent::Lost { peer: Peer::Node(id), hung_up: true }]);
+    assert_eq!(events, [LinkEvent::Down(id), LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::HungUp }]);
+    gateway.links.probe(id, None);
+    let refused = LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::Refused };
+    wait_until("the host says that nobody listens", || gateway.turn().contains(&refused));
 
     // A caller that resends at every failure must not make the links spin.
     let start = Instant::now();
@@ -63,8 +66,25 @@ fn a_node_that_accepts_but_never_speaks_is_reported_down_but_not_as_ended() {
 
     gateway.links.send(id, |_| Bytes::new());
 
-    let silent = LinkEvent::Lost { peer: Peer::Node(id), hung_up: false };
+    let silent = LinkEvent::Lost { peer: Peer::Node(id), loss: Loss::Unexplained };
     wait_until("the handshake times out", || gateway.turn().contains(&silent));
+}
+
+#[test]
+fn a_node_that_hangs_up_and_lives_on_is_never_taken_for_one_that_has_ended() {
+    let cluster = Cluster::new();
+    let (node, mut gateway) = (cluster.node("n1"), cluster.gateway("g1"));
+    assert!(gateway.reaches(node.id));
+
+    gateway.links.send(node.id, |_| vec![0; MAX_FRAME_BYTES + 1].into());
+    let hung_up = LinkEvent::Lost { peer: Peer::Node(node.id), loss: Loss::HungUp };
+    wait_until("the node hangs up", || gateway.turn().contains(&hung_up));
+    gateway.links.probe(node.id, None);
+
+    wait_until("the probe gets through", || {
+        assert_eq!(gateway.turn(), []);
+        node.seen.links.load(Ordering::SeqCst) == 2
+    });
 }
 
 #[test]
