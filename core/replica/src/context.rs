@@ -14,6 +14,9 @@ use crate::merge::Local;
 use crate::service::Admitted;
 use crate::{Counters, Output, Tuning};
 
+/// Roughly what a job takes beside its data.
+const JOB_BYTES: usize = 1024;
+
 /// A node counts as serving guests for this long after the last one.
 const GUEST_MEMORY: Duration = Duration::from_secs(1);
 
@@ -28,7 +31,9 @@ pub(crate) struct Context {
     pub out: VecDeque<Output>,
     /// When a guest last read or wrote.
     pub guest_seen: Option<Time>,
-    jobs: Slab<Job>,
+    /// What the store is working on, each with the memory that it takes.
+    jobs: Slab<(Job, usize)>,
+    jobs_bytes: usize,
     heard_of: Position,
     requests: u64,
 }
@@ -58,18 +63,33 @@ impl Context {
             out,
             guest_seen: None,
             jobs,
+            jobs_bytes: 0,
             heard_of: Position(0),
             requests: 0,
         }
     }
 
     pub(crate) fn submit(&mut self, job: Job, op: Op) {
-        self.store.submit(self.jobs.insert(job) as u64, op);
+        let bytes = JOB_BYTES
+            + match &op {
+                Op::Write { blocks, .. } => blocks.data.len(),
+                Op::Read { range, with_data: true, .. } => range.bytes(),
+                _ => 0,
+            };
+        self.jobs_bytes += bytes;
+        self.store.submit(self.jobs.insert((job, bytes)) as u64, op);
+    }
+
+    /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.jobs_bytes > self.tuning.store_bytes
     }
 
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
         let (token, result) = self.store.poll_done()?;
-        Some((self.jobs.remove(token.try_into().expect("tokens are our own")), result))
+        let (job, bytes) = self.jobs.remove(token.try_into().expect("tokens are our own"));
+        self.jobs_bytes -= bytes;
+        Some((job, result))
     }
 
     /// This node's tenure of the slot, as an old or new holder.

@@ -168,6 +168,9 @@ fn admit(Parts { cx, standing, merge }: &mut Parts, caller: Caller, request: &Re
     if !standing.has_lease(cx) {
         return Err(Halt::Refuse(Refusal::NotServing));
     }
+    if cx.is_overloaded() {
+        return Err(NOT_READY);
+    }
     let to = Address::of(caller, request);
     let Plan { slot, fence, shape, op } = match &request.ask {
         Ask::Ping => {

@@ -6,6 +6,8 @@ pub struct Tuning {
     /// A request that cannot be answered yet is held this long, if fewer than this many bytes are.
     pub hold: Duration,
     pub hold_bytes: usize,
+    /// While the store has this much to read and write, further requests are refused.
+    pub store_bytes: usize,
     /// The most objects in one page of a survey.
     pub survey_objects: usize,
     /// The most parts in one summary. At least 2.
@@ -41,6 +43,7 @@ impl Default for Tuning {
         Self {
             hold: Duration::from_secs(1),
             hold_bytes: 64 << 20,
+            store_bytes: 96 << 20,
             survey_objects: 256,
             summary_parts: 48,
             page_blocks: 32,

@@ -124,8 +124,7 @@ fn exchange(
         StreamOwned::new(ClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?, socket);
     stream.write_all(&postcard::to_stdvec(question).map_err(io::Error::other)?)?;
     stream.conn.send_close_notify();
-    // A node that refuses the credential may have hung up already. Its alert, read next, says why.
-    let _ = stream.flush();
+    stream.flush()?;
     let mut answer = Vec::new();
     stream.take(MAX_ANSWER_BYTES).read_to_end(&mut answer)?;
     postcard::from_bytes(&answer).map_err(io::Error::other)

@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use paddock_credentials::Identity;
 use paddock_types::Peer;
-use rustls::server::Acceptor;
+use rustls::ServerConfig;
+use rustls::server::{Accepted as Hello, Acceptor};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
@@ -29,6 +30,7 @@ use crate::{Endpoint, Lane, LinkError, socket};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HANDSHAKES: usize = 512;
 const MAX_HELLO_BYTES: usize = 8 << 10;
+const MAX_IGNORED_BYTES: u64 = 1 << 20;
 const READ_BYTES: usize = 2 << 10;
 
 pub struct Listener {
@@ -127,11 +129,10 @@ async fn greet(
         doors.link(lane, shake_hands(stream, session, bytes, lane).await?);
     } else if offers(enrolment::ENROL) || offers(enrolment::RENEW) {
         let config = if offers(enrolment::RENEW) { &tls.renewing } else { &tls.enrolling };
-        let stream = StartHandshake::from_parts(hello, stream).into_stream(config.clone()).await?;
-        enrolment::answer(stream, doors.as_ref()).await?;
+        enrolment::answer(secure(stream, hello, config.clone()).await?, doors.as_ref()).await?;
     } else {
         // Also where a lane of another version ends up, to be told that there is no protocol in common.
-        let stream = StartHandshake::from_parts(hello, stream).into_stream(tls.admin.clone()).await?;
+        let stream = secure(stream, hello, tls.admin.clone()).await?;
         let admin = identity_of(stream.get_ref().1)?;
         doors.admin(stream, admin);
     }
@@ -139,7 +140,7 @@ async fn greet(
 }
 
 /// Reads the client's first message, and returns it both parsed and as it came.
-async fn read_hello(stream: &mut TcpStream) -> Result<(rustls::server::Accepted, Vec<u8>), LinkError> {
+async fn read_hello(stream: &mut TcpStream) -> Result<(Hello, Vec<u8>), LinkError> {
     let (mut acceptor, mut bytes) = (Acceptor::default(), Vec::new());
     while bytes.len() < MAX_HELLO_BYTES {
         let part = read_some(stream).await?;
@@ -152,6 +153,28 @@ async fn read_hello(stream: &mut TcpStream) -> Result<(rustls::server::Accepted,
     Err(LinkError::Garbled)
 }
 
+/// The handshake of a connection that stays on this thread.
+async fn secure(
+    stream: TcpStream,
+    hello: Hello,
+    config: Arc<ServerConfig>,
+) -> Result<AdminStream, LinkError> {
+    match StartHandshake::from_parts(hello, stream).into_stream(config).into_fallible().await {
+        Ok(stream) => Ok(stream),
+        Err((error, stream)) => Err(see_off(stream, error.into()).await),
+    }
+}
+
+/// A client speaks before it learns that it was refused. Closing on unread bytes would reset the
+/// connection, and the client would report a broken pipe instead of the alert that says why.
+async fn see_off(mut stream: TcpStream, error: LinkError) -> LinkError {
+    if stream.shutdown().await.is_ok() {
+        _ = tokio::io::copy(&mut stream.take(MAX_IGNORED_BYTES), &mut tokio::io::sink()).await;
+    }
+    error
+}
+
+/// The handshake of a connection that goes to another thread.
 async fn shake_hands(
     mut stream: TcpStream,
     mut session: Session,
@@ -167,7 +190,9 @@ async fn shake_hands(
         });
         drop(buffer);
         stream.write_all(&std::mem::take(&mut session.unsent)).await?;
-        outcome?;
+        if let Err(error) = outcome {
+            return Err(see_off(stream, error).await);
+        }
         if !session.is_handshaking() {
             break;
         }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use paddock_credentials::Role;
-use paddock_net::Lane;
+use paddock_net::{Lane, enrolment};
 
 use crate::harness::{Cluster, PATIENCE, hang_up, wait_until};
 
@@ -77,6 +77,18 @@ fn revoking_a_credential_cuts_its_open_links_and_no_others() {
     assert!(!stolen.reaches(node.id));
     assert!(honest.reaches(node.id));
     assert_eq!(node.seen.links.load(Ordering::SeqCst), 2);
+}
+
+#[test]
+fn whoever_is_refused_learns_why_every_time() {
+    let cluster = Cluster::new();
+    let (node, revoked) = (cluster.node("n1"), cluster.issue(Role::Gateway, "g1"));
+    cluster.revoke("g1");
+
+    for _ in 0..100 {
+        let refusal = enrolment::renew(&revoked, node.address).unwrap_err().to_string();
+        assert!(refusal.contains("CertificateRevoked"), "{refusal}");
+    }
 }
 
 #[test]
