@@ -94,7 +94,7 @@ fn a_revoked_admin_is_refused_and_the_authority_s_file_lets_an_admin_back_in() {
     let site = Site::with_nodes(1);
 
     site.run("credential revoke admin admin --yes");
-    assert!(site.refusal("", "disk list").contains("evoked"));
+    assert!(site.refusal("", "disk list").contains("credential was revoked"));
 
     site.run("credential issue admin admin n1/admin.pem --authority n1/authority.pem");
     site.run("disk list");

@@ -133,6 +133,10 @@ impl Transport {
     ) -> Result<Result<Bytes, Problem>, Miss> {
         let (head, body) = match timeout(ATTEMPT_LIMIT, self.exchange(address, request)).await {
             Ok(Ok(response)) => response.into_parts(),
+            Ok(Err(error)) if is_revoked(&*error) => {
+                let problem = Problem::new(Kind::Failed, "revoked", "this admin's credential was revoked");
+                return Ok(Err(problem.next("have another admin run `paddock token create --role admin`")));
+            }
             Ok(Err(error)) => return Err(Miss::Silent(format!("{address}: {}", root_cause(&*error)))),
             Err(_) => return Err(Miss::Silent(format!("{address} is silent"))),
         };
@@ -181,6 +185,13 @@ fn unanswered(best_miss: Option<Miss>) -> Problem {
     }
 }
 
-fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+/// Every node would say the same, so there is no use in asking the next.
+fn is_revoked(error: &(dyn Error + 'static)) -> bool {
+    let tls =
+        root_cause(error).downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+    tls == Some(&rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked))
+}
+
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
     error.source().map_or(error, root_cause)
 }
