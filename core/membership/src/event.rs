@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, Epoch, GatewayId, Generation, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Command, Session, Transfer};
+use crate::{Attachment, Command, Disk, Session, State, Transfer};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +154,22 @@ impl Event {
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,
         }
+    }
+
+    /// Whether a gateway is saying what only another could know: that a disk is drained, swept or in use.
+    /// A generation that `state` has not reached counts as another's. Its true holder will try again.
+    pub fn speaks_for_another(&self, peer: Peer, state: &State) -> bool {
+        let Peer::Gateway(proposer) = peer else { return false };
+        let (Self::Detach { disk, generation }
+        | Self::Drained { disk, generation }
+        | Self::Keep { disk, generation, .. }
+        | Self::Swept { disk, generation }) = *self
+        else {
+            return false;
+        };
+        let held_by_another = |disk: &Disk| disk.attachment.is_some_and(|holder| holder.gateway != proposer);
+        generation.position() > state.position()
+            || state.disk(disk).is_some_and(|disk| disk.generation == generation && held_by_another(disk))
     }
 
     /// An upper estimate of its size on the wire.

@@ -12,7 +12,7 @@ use mio::{Events, Poll};
 use paddock_api::types::Location;
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_group::{Config, Control, Message, Output, Tuning};
-use paddock_membership::{Command, Event, Session};
+use paddock_membership::{Command, Event, Session, View};
 use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links, Loss};
 use paddock_types::{BlockRange, Digest, Epoch, LayerId, NodeId, ObjectId, Peer, Position, SlotId, Time};
 use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId, Summary};
@@ -26,11 +26,32 @@ fn a_gateway_cannot_have_an_operator_s_command_ordered() {
 
     for role in [Role::Gateway, Role::Node] {
         let command = Command::CreateDisk { name: format!("by-{role}"), size: 1 << 20 };
-        Rogue::new(&site, role, Lane::Control).propose(Event::Command(command));
+        Rogue::new(&site, role, Lane::Control).propose(|_| Event::Command(command));
     }
 
     let disks = site.run("disk list");
     assert!(disks.contains("by-node") && !disks.contains("by-gateway"), "{disks}");
+}
+
+#[test]
+fn a_gateway_cannot_detach_a_disk_that_another_holds() {
+    let site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    let _guest = site.client("n1", "web-1");
+
+    for (role, stays_attached) in [(Role::Gateway, true), (Role::Node, false)] {
+        let mut generation = None;
+        let after = Rogue::new(&site, role, Lane::Control).propose(|view| {
+            let disk = view.disk_named("web-1").unwrap();
+            Event::Detach { disk: disk.id, generation: *generation.insert(disk.generation) }
+        });
+        let disk = after.disk_named("web-1").unwrap();
+        assert_eq!(
+            disk.attachment.is_some() && Some(disk.generation) == generation,
+            stays_attached,
+            "{role}"
+        );
+    }
 }
 
 #[test]
@@ -46,7 +67,7 @@ fn a_gateway_cannot_read_by_way_of_a_merge() {
 }
 
 #[test]
-fn a_flood_of_large_reads_cannot_fill_a_node_s_memory() {
+fn a_flood_of_large_reads_on_one_link_takes_bounded_memory() {
     let site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.client("n1", "web-1").write(0, &vec![7; 1 << 20]).unwrap();
@@ -144,26 +165,35 @@ impl Rogue {
     }
 
     /// Speaks as a node would, whatever its credential, until barriers sent with and after the event are ordered.
-    fn propose(mut self, event: Event) {
+    fn propose(mut self, word: impl FnOnce(&View) -> Event) -> Arc<View> {
         let role =
             paddock_group::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
         let contacts = vec![self.contact.to_string()];
         let session = Session(rand::random());
         let config = Config { name: "rogue".into(), role, session, contacts, tuning: Tuning::default() };
         let mut control = Control::new(config, &[], Time::ZERO).unwrap();
-        control.propose(Time::ZERO, event);
-        for _ in 0..3 {
-            let barrier = control.propose(Time::ZERO + self.began.elapsed(), Event::Barrier);
-            while !self
-                .drive(&mut control)
-                .iter()
-                .any(|output| matches!(output, Output::Ordered { id, .. } if *id == barrier))
-            {}
+        while control.view().is_none() {
+            self.drive(&mut control);
         }
+        self.order_barrier(&mut control);
+        let event = word(control.view().unwrap());
+        control.propose(self.now(), event);
+        (0..3).for_each(|_| self.order_barrier(&mut control));
+        control.view().unwrap().clone()
+    }
+
+    fn order_barrier(&mut self, control: &mut Control) {
+        let barrier = control.propose(self.now(), Event::Barrier);
+        let is_ordered = |output: &Output| matches!(output, Output::Ordered { id, .. } if *id == barrier);
+        while !self.drive(control).iter().any(is_ordered) {}
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.began.elapsed()
     }
 
     fn drive(&mut self, control: &mut Control) -> Vec<Output> {
-        let now = Time::ZERO + self.began.elapsed();
+        let now = self.now();
         for event in self.turn() {
             if let LinkEvent::Reply { from, frame } = event {
                 control.receive(now, Peer::Node(from), Message::decode(&frame).unwrap());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Proposal};
+use paddock_membership::{Entry, Event, Proposal};
 use paddock_types::{NodeId, Peer, Time};
 
 use super::Control;
@@ -71,7 +71,9 @@ impl Control {
         self.feed.proposed(now, from);
         // An entry that no message can carry would stop the cluster.
         let fits = |proposal: &Proposal| size_of(proposal) < MAX_MESSAGE_BYTES * 3 / 4;
-        for proposal in proposals.into_iter().filter(|each| each.event.is_allowed_from(from) && fits(each)) {
+        let state = self.ledger.state();
+        let allowed = |event: &Event| event.is_allowed_from(from) && !event.speaks_for_another(from, state);
+        for proposal in proposals.into_iter().filter(|each| allowed(&each.event) && fits(each)) {
             seat.chair.submit(now, proposal);
         }
     }
