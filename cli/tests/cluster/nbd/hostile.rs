@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use paddock_api::types::NewDisk;
 
@@ -46,6 +46,7 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
     rig.client("big").write(0, &vec![9; 32 << 20]).unwrap();
     let report = load.stop();
     report.assert_clean();
+    println!("longest stall {:?}, peak memory {} MiB", report.longest_stall, peak_memory_bytes(&rig) >> 20);
     assert!(report.longest_stall < Duration::from_secs(2), "{report}");
     assert!(peak_memory_bytes(&rig) < 768 << 20, "the gateway grew to {} bytes", peak_memory_bytes(&rig));
 
@@ -108,8 +109,14 @@ fn two_thousand_disks_are_attached_at_once() {
     let disks: Vec<_> = names.iter().map(|name| NewDisk { name: name.clone(), size: 4 << 20 }).collect();
     paddock_api::Client::open(&rig.admin_config()).unwrap().create_disks(&disks).unwrap();
 
+    let started = Instant::now();
     let mut clients: Vec<UnixStream> = names.iter().map(|name| raw::ask_for(&rig, name)).collect();
     clients.iter_mut().for_each(raw::await_export);
+    println!(
+        "attached in {:?}, with a peak memory of {} MiB",
+        started.elapsed(),
+        peak_memory_bytes(&rig) >> 20
+    );
     for client in &mut clients {
         client.write_all(&[request(WRITE, 0, 4096), vec![1; 4096]].concat()).unwrap();
     }
