@@ -23,13 +23,17 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
     let load = disks.start(&steady()).unwrap();
 
     let mut hostile: Vec<UnixStream> = (0..200).map(|_| raw::connect(&rig)).collect();
-    for number in 0..12 {
-        let disk = format!("evil-{number}");
+    let targets: Vec<String> = (0..12).map(|number| format!("evil-{number}")).collect();
+    for disk in &targets {
         rig.run(&format!("disk create {disk} 1G"));
+        // A read of a hole would take no memory.
+        rig.client(disk).write(0, &vec![1; 16 << 20]).unwrap();
+    }
+    for disk in &targets {
         // Together these ask for terabytes, and read none of it.
-        hostile.push(flood(raw::open(&rig, &disk), &request(READ, 0, 32 * MIB)));
-        hostile.push(flood(raw::open(&rig, &disk), &request(FLUSH, 0, 0)));
-        let mut never_finishes = raw::open(&rig, &disk);
+        hostile.push(flood(raw::open(&rig, disk), &request(READ, 0, 32 * MIB)));
+        hostile.push(flood(raw::open(&rig, disk), &request(FLUSH, 0, 0)));
+        let mut never_finishes = raw::open(&rig, disk);
         never_finishes.write_all(&[request(WRITE, 0, 32 * MIB), vec![1; 1000]].concat()).unwrap();
         hostile.push(never_finishes);
     }

@@ -1,6 +1,7 @@
 //! qemu-img, qemu-io, nbdinfo, nbdcopy and fio against a real cluster.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::iter;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use super::{complaint_of, small_cluster, tool};
+use super::{complaint_of, raw, small_cluster, tool};
 use crate::rig::{Rig, succeed, until};
 
 const MIB: u64 = 1 << 20;
@@ -31,6 +32,22 @@ fn nbdinfo_finds_every_feature_and_lists_every_disk() {
         complaint_of(&mut tool(&format!("qemu-img info {}", rig.uri("web-3"))))
             .contains("no disk named web-3")
     );
+}
+
+#[test]
+fn a_gateway_that_lags_lists_a_disk_that_was_created_before_it_was_asked() {
+    let rig = small_cluster(1);
+    for count in 1..=5 {
+        rig.pause(&["g1"]).unwrap();
+        rig.run(&format!("disk create vm-{count} 64M"));
+        // The question is waiting when the gateway wakes, and so races with the news.
+        let mut asker = raw::connect(&rig);
+        asker.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x03\0\0\0\0IHAVEOPT\0\0\0\x02\0\0\0\0").unwrap();
+        rig.resume(&["g1"]).unwrap();
+        let mut answer = Vec::new();
+        asker.read_to_end(&mut answer).unwrap();
+        assert_eq!(String::from_utf8_lossy(&answer).matches("vm-").count(), count);
+    }
 }
 
 #[test]

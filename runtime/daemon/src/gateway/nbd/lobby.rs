@@ -13,6 +13,7 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use rustls::ServerConfig;
 
+use super::barrier::Barrier;
 use super::socket::Socket;
 use super::visitor::{Progress, Visitor};
 use crate::Handle;
@@ -28,7 +29,7 @@ const ACCEPTS_PER_TURN: usize = 64;
 /// A list of 40,000 disks is a megabyte, so only a few visitors may leave so much unread.
 const LONG_ANSWER_BYTES: usize = 32 << 10;
 const MAX_LONG_ANSWERS: usize = 16;
-/// How often to look again, while a visitor hopes for its disk or a door cannot be opened.
+/// How often to look again, while a visitor waits for news or a door cannot be opened.
 const RETRY: Duration = Duration::from_millis(10);
 const TIDY: Duration = Duration::from_secs(1);
 
@@ -43,6 +44,7 @@ pub(in crate::gateway) struct Lobby {
     poll: Poll,
     doors: Doors,
     handle: Handle,
+    barrier: Barrier,
     crew: Arc<Crew>,
     mailbox: Arc<Mailbox<Mail>>,
     /// In order of arrival.
@@ -83,6 +85,7 @@ impl Lobby {
         Ok(Self {
             poll,
             doors,
+            barrier: Barrier::new(handle.clone()),
             handle,
             crew,
             mailbox,
@@ -175,7 +178,7 @@ impl Lobby {
 
     fn serve(&mut self, token: Token, now: Instant) {
         let Some(visitor) = self.visitors.get_mut(&token) else { return };
-        let progress = visitor.step(&self.handle.view(), now).and_then(|progress| {
+        let progress = visitor.step(&self.handle, &mut self.barrier, now).and_then(|progress| {
             visitor.socket.watch(self.poll.registry())?;
             Ok(progress)
         });

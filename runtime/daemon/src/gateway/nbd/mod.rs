@@ -1,5 +1,6 @@
 //! The NBD front end: handshakes in the lobby, then a connection on the disk's worker.
 
+mod barrier;
 mod connection;
 mod lobby;
 mod socket;

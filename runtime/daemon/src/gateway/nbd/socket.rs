@@ -78,7 +78,7 @@ impl Socket {
     }
 
     /// Asks for an event when there is room to write, but only while there is none: a unix socket
-    /// would otherwise wake this thread each time that the client reads a reply.
+    /// would otherwise report room each time that the client reads a reply.
     pub(super) fn watch(&mut self, registry: &Registry) -> io::Result<()> {
         if self.watches_room == self.congested {
             return Ok(());

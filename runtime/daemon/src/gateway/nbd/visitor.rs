@@ -11,23 +11,25 @@ use paddock_membership::State;
 use paddock_nbd::{Handshake, Question, Refusal, Security};
 use rustls::ServerConfig;
 
+use super::barrier::Barrier;
 use super::connection::Connection;
 use super::lobby::Mail;
 use super::socket::Socket;
+use crate::Handle;
 use crate::gateway::front::{Applicant, Front, Gone};
 use crate::mailbox::Mailbox;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-/// A disk may be opened the moment that it was created, before the news has reached this gateway.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// While the cluster orders no events, a client is told what is known after this long.
+const PATIENCE: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 4096;
 
 pub(in crate::gateway) struct Visitor {
     pub(super) socket: Socket,
     handshake: Handshake,
     tls: Option<Arc<ServerConfig>>,
-    /// Waits for what is unsent to leave, or for its disk to be heard of.
-    question: Option<(Question, Instant)>,
+    /// Waits for what is unsent to leave, or for the latest news of the disks.
+    question: Option<Question>,
     pub(super) arrived: Instant,
     /// Where it goes back to if its disk is refused.
     lobby: Arc<Mailbox<Mail>>,
@@ -37,7 +39,7 @@ pub(super) enum Progress {
     /// It has had its turn, and wants another.
     Busy,
     Waiting,
-    /// It asked for a disk that is not known, or not yet.
+    /// Its answer waits for the latest news of the disks.
     Hopeful,
     Opens(String),
 }
@@ -57,14 +59,26 @@ impl Visitor {
     }
 
     /// Does one small thing. Nothing is read or answered while an answer is unsent, which bounds memory.
-    pub(super) fn step(&mut self, state: &State, now: Instant) -> Result<Progress, Gone> {
+    pub(super) fn step(
+        &mut self,
+        handle: &Handle,
+        barrier: &mut Barrier,
+        now: Instant,
+    ) -> Result<Progress, Gone> {
         if !self.send()? {
             return Ok(if self.socket.is_congested() { Progress::Waiting } else { Progress::Busy });
         }
-        if let Some((question, asked)) = self.question.take() {
-            return self.answer(question, asked, state, now);
+        if let Some(question) = self.question.take() {
+            if needs_news(&question, &handle.view())
+                && !barrier.has_passed(self.arrived)
+                && now < self.arrived + PATIENCE
+            {
+                self.question = Some(question);
+                return Ok(Progress::Hopeful);
+            }
+            return self.answer(&question, &handle.view());
         }
-        self.question = self.handshake.poll()?.map(|question| (question, now));
+        self.question = self.handshake.poll()?;
         if self.question.is_none() && self.unsent_bytes() == 0 {
             if !self.socket.is_readable() {
                 return Ok(Progress::Waiting);
@@ -84,14 +98,8 @@ impl Visitor {
         Ok(self.unsent_bytes() == 0 && !self.socket.is_congested())
     }
 
-    fn answer(
-        &mut self,
-        question: Question,
-        asked: Instant,
-        state: &State,
-        now: Instant,
-    ) -> Result<Progress, Gone> {
-        match &question {
+    fn answer(&mut self, question: &Question, state: &State) -> Result<Progress, Gone> {
+        match question {
             Question::Abort => return Err(Gone::Left),
             Question::StartTls => {
                 self.socket.start_tls(self.tls.clone().expect("TLS is offered only if set up"))?
@@ -100,10 +108,6 @@ impl Visitor {
             Question::Describe(name) | Question::Open(name) => match Export::of(state, name) {
                 Some(_) if matches!(question, Question::Open(_)) => return Ok(Progress::Opens(name.clone())),
                 Some(export) => self.handshake.describe(as_nbd(export)),
-                None if now < asked + PATIENCE && !name.is_empty() => {
-                    self.question = Some((question, asked));
-                    return Ok(Progress::Hopeful);
-                }
                 None => self.handshake.refuse(as_refusal(&OpenError::NotFound { name: name.clone() }))?,
             },
         }
@@ -134,6 +138,15 @@ impl Applicant for Visitor {
             self.arrived = Instant::now();
             self.lobby.clone().post(Mail::Refused(self));
         }
+    }
+}
+
+/// Opening a disk that is known needs none: its worker follows the events from there.
+fn needs_news(question: &Question, state: &State) -> bool {
+    match question {
+        Question::List | Question::Describe(_) => true,
+        Question::Open(name) => Export::of(state, name).is_none(),
+        Question::StartTls | Question::Abort => false,
     }
 }
 
