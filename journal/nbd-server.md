@@ -1,0 +1,62 @@
+# The NBD server and the gateway's threads
+
+**The problem.** Every guest operation passes through here, a host may have thousands of disks open, and the
+clients belong to customers. Waking another CPU cost 84 µs a round trip in our measurements of other systems,
+as much as a whole read should take. So: no hand-offs, and no client may hurt another.
+
+Figures below are from three or six nodes on a 32-core machine that was busy with other work. Counts and
+memory can be trusted; times are upper bounds.
+
+## Our own protocol code
+The Rust NBD servers that exist are blocking, or GPL and without structured replies. The protocol is small, and
+as a state machine it can be fuzzed without sockets: 20,000 seeded streams, mangled, cut at random and held back
+at random, must give the same commands and replies as the same stream in one piece.
+
+## One loop for each disk, and a lobby in front
+A worker owns its clients' sockets, a gateway core and its own links. The alternative, tasks for connections and
+channels to a core, costs two wake-ups an operation and was not built. A turn reads what is ready and writes once
+to each socket, so batching comes by itself: 2.7 turns a read at depth 1, and 16 reads a turn at depth 64.
+
+Handshakes run on another thread, because a TLS handshake or a list of 40,000 disks would stop a worker's guests.
+
+A name keeps its worker for good, because each worker draws its own stamps. The first plan forgot removed disks,
+to bound the table. But a client that still waits at the old worker can then attach a new disk of that name while
+another worker does too. The table is now keyed by 16 bits of the name's hash and never shrinks.
+
+## Memory is admitted before it is taken
+The decoder asks before it takes a payload, and a request that is not admitted stays in its socket. One bound for
+the whole worker is not enough: eight clients that ask for 32 MiB and never read would stop every other disk. So
+each disk has 2 MiB of its own, and a worker that has run out hangs up on those that have kept it waiting 5 s.
+Nobody is hung up on merely for being slow, since a paused VM looks just the same.
+
+The plan was to slice payloads out of a shared receive buffer, with no copy. We dropped it on paper: one stalled
+4 KiB write would pin its whole buffer, and the books would be wrong by up to 16 times. Each write has its own
+allocation; what arrives with the header is copied, and the rest of a large one is received in place. In return an
+idle connection has no buffer: 2,000 disks attach in 0.21 to 0.25 s, and the gateway then has 27 MiB.
+
+With 236 hostile connections on one worker, the gateway peaked at 109 MiB and a healthy disk's longest stall
+was 95 ms. The first version of that test peaked at 51 MiB and proved little: it read holes, which take no memory.
+
+## A dead connection's writes
+Back-pressure makes an old hazard likely: a write waits in a connection that has died, the client reconnects and
+writes newer data, and then the old write gets its turn. Waiting for the old connection's close event would be a
+race, so each new client makes the worker ask the kernel about the disk's other connections, and drop the dead
+ones. With that check taken out, its test reads "old" where it wrote "new".
+
+## What we got wrong
+- **Waiting 500 ms for an unknown name** was meant to cover a disk created a moment ago. It did nothing for a
+  listing, which came back empty in a loaded test run. A client's first such question now waits for an empty
+  event to be ordered. One is under way at a time, however many clients ask.
+- **We expected that watching sockets for room all the time would cost a wake-up for each reply.** It cost
+  0.09 turns a read at depth 1 (2.78 against 2.69) and nothing at depth 64: the next request usually comes with it.
+  We still watch only while a socket is full.
+- **A test expected a trimmed range to be a hole at once.** Block status never writes, so while the third holder
+  lags it may say "data", which the protocol allows. The test now checks at every look that data is never a hole.
+
+## Restarts
+A restart costs QEMU 1.005 s after SIGTERM and 1.010 s after SIGKILL (the longest of three each). All but a few
+milliseconds of that is QEMU, which tries once at once and again a second later. Keeping the listening socket open
+across the restart, as systemd can, should remove it; that is not built.
+
+`NO_HOLE` zeroing really writes zeroes. Treating it as a trim would be faster, but the flag is a client's way to
+say that it does not want that.
