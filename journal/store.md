@@ -40,7 +40,7 @@ the digests exact in memory, which is what makes a catch-up cost what was missed
   carries one sector of parity over its data, and its frame twice. One bad sector is mended, whether it
   was torn or rotten, so the question does not arise.
 
-Tables have a parity sector a page too; the label, root and catalogue have two copies.
+Tables have a parity sector a page too. The label, root, catalogue and a checkpoint's seal have two copies.
 
 | Damage | Cost |
 | --- | --- |
@@ -109,6 +109,11 @@ and has no table. That doubled the record, to 40 bytes; the memory figure above 
 **A torn commit could be accepted with one frame, and stay so.** Recovery sealed it, a second crash cut
 the checkpoint short, one page rotted, and the whole store was given up: safe, but far too wide. Seed
 22736 of the test that joins a crash to a ruined page found it. Recovery now writes the missing frame first.
+
+**One seal for a checkpoint was one too few.** Seed 39106 of the same test ruined it halfway through. The
+last commit then had to prove itself by its data, which the checkpoint had already written over, so it
+passed for torn: an acknowledged commit was dropped, and a digest no longer matched its table. The seal
+now has two copies, and with both gone a doubtful commit is never dropped in silence.
 
 **Passing tests proved less than we thought.** The seeded crash test passed at its first run, so we broke
 the code on purpose in 29 ways, such as a missing sync or space reused too early. It and its neighbours

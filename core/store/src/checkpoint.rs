@@ -11,7 +11,7 @@ use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
 use crate::frame::Kind;
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEAL, EXTENT_PAGES, PAGE, PAGE_BYTES, ROOT_PAGES, ROOTS};
+use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, ROOT_PAGES, ROOTS};
 use crate::space::{Place, Space};
 
 /// Keeps the device's queue short for the commits and reads that guests wait for.
@@ -21,7 +21,7 @@ const LONGEST_WRITE_PAGES: usize = 64;
 #[derive(Debug)]
 pub(crate) struct Checkpoint {
     pub(crate) seal: Seal,
-    seal_frame: Bytes,
+    seal_frames: [Bytes; 2],
     root_frame: Bytes,
     /// The first is under way.
     steps: &'static [Step],
@@ -47,15 +47,24 @@ pub(crate) struct Root {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     /// From here on the round's last commit has left traces, so recovery must not take it for torn.
-    Seal,
+    Seal(usize),
     Pages,
     /// The two copies go one after the other, so that one is always whole.
     Root(usize),
     Sync,
 }
 
-const STEPS: &[Step] =
-    &[Step::Seal, Step::Sync, Step::Pages, Step::Sync, Step::Root(0), Step::Sync, Step::Root(1), Step::Sync];
+const STEPS: &[Step] = &[
+    Step::Seal(0),
+    Step::Seal(1),
+    Step::Sync,
+    Step::Pages,
+    Step::Sync,
+    Step::Root(0),
+    Step::Sync,
+    Step::Root(1),
+    Step::Sync,
+];
 
 /// What an operation of a checkpoint saves.
 #[derive(Clone, Debug)]
@@ -74,10 +83,10 @@ impl Checkpoint {
         contents.freeze(catalogue);
         let root_frame = label.key(Kind::Root).encode(&root);
         assert!(root_frame.len() <= ROOT_PAGES * PAGE_BYTES, "the catalogue outgrew the root");
-        let seal_frame = label.key(Kind::Seal).and(CHECKPOINT_SEAL).encode(&seal);
+        let seal_frames = CHECKPOINT_SEALS.map(|page| label.key(Kind::Seal).and(page).encode(&seal));
         Self {
             seal,
-            seal_frame,
+            seal_frames,
             root_frame,
             steps: STEPS,
             in_flight: 0,
@@ -102,7 +111,9 @@ impl Checkpoint {
                     None => None,
                 },
                 _ if self.in_flight > 0 => return None,
-                Step::Seal => Some(Action::write(CHECKPOINT_SEAL, self.seal_frame.clone())),
+                Step::Seal(copy) => {
+                    Some(Action::write(CHECKPOINT_SEALS[copy], self.seal_frames[copy].clone()))
+                }
                 Step::Root(copy) => Some(Action::write(ROOTS[copy], self.root_frame.clone())),
                 Step::Sync => Some(Action::Sync),
             };

@@ -1,7 +1,7 @@
 //! Where things lie on the device, counted in pages of 4 KiB.
 //!
 //! ```text
-//! | label, root, seal | label, root, seal | journal of even rounds | of odd rounds | extents ...
+//! | label, root, seals | label, root, seal | journal of even rounds | of odd rounds | extents ...
 //! ```
 //!
 //! An extent is 4 MiB. It holds one object's data, or many objects' tables, or part of the catalogue.
@@ -22,7 +22,7 @@ pub(crate) const LABELS: [u64; 2] = [0, 16];
 pub(crate) const ROOTS: [u64; 2] = [1, 17];
 pub(crate) const ROOT_PAGES: usize = 4;
 pub(crate) const JOURNAL_SEAL: u64 = 8;
-pub(crate) const CHECKPOINT_SEAL: u64 = 24;
+pub(crate) const CHECKPOINT_SEALS: [u64; 2] = [9, 24];
 
 pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;
 pub(crate) const TABLE_PAGES: u8 = 7;

@@ -16,7 +16,7 @@ use crate::device::read_pages;
 use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEAL, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table};
+use crate::layout::{CHECKPOINT_SEALS, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table};
 use crate::table::checksum;
 use crate::table_cache::Presence;
 use crate::{Device, Losses, OpenError, parity};
@@ -76,7 +76,8 @@ impl Recovered {
     fn replay(&mut self, device: &mut dyn Device, label: &Label, round: u64) -> Result<(), OpenError> {
         let mut commits = Commit::find_all(device, label, round)?;
         commits.extend(Commit::find_all(device, label, round + 1)?);
-        let checkpointed = read_seal(device, label, CHECKPOINT_SEAL, round)?;
+        let [first, second] = CHECKPOINT_SEALS.map(|page| read_seal(device, label, page, round));
+        let checkpointed = first?.max(second?);
         let followed = commits.last().map(|last| last.header.sequence - 1);
         let whole =
             checkpointed.max(read_seal(device, label, JOURNAL_SEAL, round)?).max(followed).unwrap_or(0);
@@ -89,7 +90,8 @@ impl Recovered {
             let mut blocks = read_blocks(device, &commit, sequence > whole)?;
             if sequence > whole {
                 if !self.is_whole(&commit, &mut blocks) {
-                    break;
+                    // It was torn, unless a checkpoint that we cannot see has written over its data.
+                    return checkpointed.map(drop).ok_or(OpenError::Ruined);
                 }
                 // It is about to be sealed, and from then on must be as safe as any other.
                 self.repairs.extend(commit.missing_frames(device)?);

@@ -12,6 +12,7 @@ use crate::bench::{Bench, FIRST, MIB, read, settings, version, write};
 use crate::crashes::Dying;
 use crate::model::{build, object};
 
+const CHECKPOINT_SEALS: [u64; 2] = [9 * 4096, 24 * 4096];
 const ROOTS: [u64; 2] = [4096, 17 * 4096];
 
 /// A tiny store with one block at rest in its extent, and its table page in the cache.
@@ -132,10 +133,27 @@ fn a_commit_that_counts_although_one_frame_was_torn_gets_it_back() {
     let data = bench.offset_of(object(0, 0, 0));
     bench.device.damage(data + 4096, &[0xFF; 512]);
     // Recovery gets as far as the seal, and then the other frame rots.
-    Store::open(&mut Dying { device: &mut bench.device, changes_left: 4 }, bench.settings).unwrap_err();
+    Store::open(&mut Dying { device: &mut bench.device, changes_left: 5 }, bench.settings).unwrap_err();
     bench.device.damage(data - 4096, &[0xFF; 512]);
     bench.lose_power();
     assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(1, Data))));
+}
+
+#[test]
+fn a_commit_that_its_checkpoint_has_written_over_is_not_taken_for_torn() {
+    for (changes_left, rotten) in (1..10).flat_map(|changes| CHECKPOINT_SEALS.map(|seal| (changes, seal))) {
+        let mut bench = Bench::new(settings(64 * MIB));
+        bench.store.submit(0, write(object(0, 0, 0), 0..16, version(1, Data)));
+        bench.store.submit(1, write(object(0, 0, 0), 0..2, version(2, Data)));
+        while !bench.store.has_done() {
+            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+        }
+        Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings).unwrap_err();
+        bench.device.perform(&Action::Sync).unwrap();
+        bench.device.damage(rotten, &[0xFF; 512]);
+        bench.lose_power();
+        assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(2, Data))));
+    }
 }
 
 /// A large store's root has several sectors, so a torn one is no root at all.
