@@ -138,6 +138,11 @@ impl MemoryDevice {
         }
     }
 
+    /// What the page at this offset is sure to hold after a loss of power, if nothing later is kept.
+    pub fn durable_page(&self, offset: u64) -> Bytes {
+        self.durable.read(offset, PAGE_BYTES)
+    }
+
     /// The offsets of the 4 KiB pages that take space.
     pub fn pages(&self) -> Vec<u64> {
         self.current.0.keys().map(|page| page * PAGE).collect()

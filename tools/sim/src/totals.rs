@@ -56,6 +56,8 @@ pub enum Fault {
     MessageReordered,
     LinkReset,
     SlowLinks,
+    /// One kind of message is held back for a while, and then arrives all at once, or never.
+    HeldTraffic,
     Partition,
     OneWayPartition,
     /// Only the heartbeats are lost.

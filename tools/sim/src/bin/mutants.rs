@@ -39,6 +39,7 @@ struct Table {
 struct Mutant {
     name: String,
     breaks: String,
+    story: String,
     /// A file under `core/`, the code to find, and what to put in its place.
     edits: Vec<[String; 3]>,
 }
@@ -49,24 +50,27 @@ fn main() -> Result<ExitCode> {
     shell.change_dir(ROOT);
     copy_sources(&shell, &arguments.scratch)?;
     shell.change_dir(&arguments.scratch);
+    shell.set_var("RUSTFLAGS", "--allow warnings");
     shell.set_var("CARGO_TARGET_DIR", "target");
     shell.set_var("CARGO_PROFILE_SIM_LTO", "off");
     shell.set_var("CARGO_PROFILE_SIM_DEBUG", "false");
     shell.set_var("CARGO_PROFILE_SIM_INCREMENTAL", "true");
-    if let (Some(failure), _) | (_, Some(failure)) = (failed_story(&shell)?, failed_seed(&shell, 100)?) {
+    if let (Some(failure), _) | (_, Some(failure)) = (failed_story(&shell, "")?, failed_seed(&shell, 100)?) {
         return Err(format!("the code fails before it is broken: {failure}").into());
     }
 
-    println!("| Mutant | Breaks | First story to fail | First seed to fail |\n| --- | --- | --- | --- |");
+    println!("| Mutant | Breaks | What its story says | First seed to fail |\n| --- | --- | --- | --- |");
     let mut survivors = 0;
     for mutant in mutants()?
         .iter()
         .filter(|mutant| arguments.names.is_empty() || arguments.names.contains(&mutant.name))
     {
+        let (story, seed) = mutant.applied(&shell, || {
+            Ok((failed_story(&shell, &mutant.story)?, failed_seed(&shell, arguments.seeds)?))
+        })?;
+        survivors += usize::from(story.is_none());
         let (story, seed) =
-            mutant.applied(&shell, || Ok((failed_story(&shell)?, failed_seed(&shell, arguments.seeds)?)))?;
-        survivors += usize::from(story.is_none() && seed.is_none());
-        let [story, seed] = [story, seed].map(|catch| catch.unwrap_or_else(|| "none".into()));
+            (story.unwrap_or_else(|| "SURVIVED".into()), seed.unwrap_or_else(|| "none".into()));
         println!("| `{}` | {} | {story} | {seed} |", mutant.name, mutant.breaks);
     }
     eprintln!("{survivors} survived");
@@ -90,27 +94,19 @@ fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
     Ok(())
 }
 
-fn failed_story(shell: &Shell) -> Result<Option<String>> {
-    cmd!(shell, "cargo build --quiet --profile sim --package paddock-sim --bin paddock-sim --test stories")
-        .quiet()
-        .env("RUSTFLAGS", "-Awarnings")
-        .run()?;
-    let tests = cmd!(shell, "cargo test --profile sim --package paddock-sim --test stories")
-        .env("RUSTFLAGS", "-Awarnings");
-    let report = tests.ignore_status().ignore_stderr().read()?;
-    let mut failed: Vec<_> =
-        report.lines().filter_map(|line| line.strip_prefix("test ")?.strip_suffix(" ... FAILED")).collect();
-    failed.sort_unstable();
-    Ok(failed.first().map(|first| match failed.len() - 1 {
-        0 => format!("`{first}`"),
-        more => format!("`{first}` and {more} more"),
-    }))
+/// Builds the copy, and runs the stories whose names contain `filter`. Returns the first one's complaint.
+fn failed_story(shell: &Shell, filter: &str) -> Result<Option<String>> {
+    let profile = ["--quiet", "--profile", "sim", "--package", "paddock-sim", "--test", "stories"];
+    cmd!(shell, "cargo build {profile...} --bin paddock-sim").quiet().run()?;
+    let report = cmd!(shell, "cargo test {profile...} -- {filter}").ignore_status().ignore_stderr().read()?;
+    Ok(report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1).map(str::to_owned))
 }
 
 fn failed_seed(shell: &Shell, count: u64) -> Result<Option<String>> {
     let seeds = format!("0..{count}");
     let report = cmd!(shell, "target/sim/paddock-sim --max-failures 1 --seeds {seeds}")
         .ignore_status()
+        .ignore_stdout()
         .read_stderr()?;
     let failures = report.lines().filter_map(|line| line.strip_prefix("seed ")?.split_once(" failed: "));
     let first = failures.min_by_key(|(seed, _)| seed.parse::<u64>().ok());

@@ -64,8 +64,11 @@ impl World {
                     self.is_hurt(*host) || values.as_ref().map_or(self.may_stay_damaged(), has_it)
                 };
                 if copies.iter().filter(keeps).count() < 2 {
-                    let holders =
-                        copies.iter().filter(keeps).map(|&(host, _)| self.host(host).name.clone()).collect();
+                    let holders = copies.each_ref().map(|(host, values)| match values {
+                        Some(values) => format!("{} with {:?}", self.host(*host).name, values[within]),
+                        None => format!("{} with a damaged copy", self.host(*host).name),
+                    });
+                    let holders = holders.join(", ");
                     return Err(Violation::TooFewCopies { disk: disk.id, sector, tag, holders });
                 }
             }

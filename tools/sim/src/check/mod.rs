@@ -22,9 +22,9 @@ pub enum Violation {
     #[error("{anomaly} (operation {tag}, sector {sector} of disk {disk})")]
     History { disk: DiskId, sector: u64, tag: u64, anomaly: Anomaly },
     #[error(
-        "promises 1 and 4: write {tag} was acknowledged, but only {holders:?} would keep sector {sector} of disk {disk} through a loss of power"
+        "promises 1 and 4: write {tag} was acknowledged, but a loss of power would leave {holders} (sector {sector} of disk {disk})"
     )]
-    TooFewCopies { disk: DiskId, sector: u64, tag: u64, holders: Vec<String> },
+    TooFewCopies { disk: DiskId, sector: u64, tag: u64, holders: String },
     #[error("promise 3: {host} has another state at position {position} than others had")]
     Disagreement { host: String, position: Position },
     #[error("promise 3: {host} went back to position {position}")]

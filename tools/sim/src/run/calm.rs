@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_types::Time;
 
 use super::workload::Pace;
@@ -40,6 +40,7 @@ impl Run {
         self.nemesis.end();
         self.workload.pace = Pace::Idle;
         world.network.calm();
+        world.dams.clear();
         let needs_space = std::mem::replace(&mut world.setup.capacity_bytes, AMPLE_BYTES) < AMPLE_BYTES;
         for host in world.all() {
             if needs_space {
@@ -226,6 +227,10 @@ fn awaits_vouching(world: &World) -> bool {
 fn is_complete(world: &World) -> bool {
     world.nodes().all(|(host, node)| match world.head().member(node) {
         Some(member) if world.retired.contains(&host) => member.state == MemberState::Out,
+        // The last node of all keeps its seat, although it was removed, until others have joined.
+        Some(member) if member.intent == Intent::Remove && member.state == MemberState::Out => {
+            world.head().slots_of(node).next().is_none()
+        }
         Some(member) => {
             member.state.is_present() && world.host(host).sessions.last() == Some(&member.session)
         }

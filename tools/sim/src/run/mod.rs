@@ -57,12 +57,16 @@ struct Run {
 
 impl Run {
     fn new(mut dice: Dice, trace: Option<Trace>) -> Result<Self, Violation> {
-        let setup = Setup::draw(&mut dice);
-        let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, 20]) };
+        let (mut setup, duel) = (Setup::draw(&mut dice), dice.one_in(3));
+        if duel {
+            // Enough seats that events are still ordered while two holders hear nothing.
+            (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
+        }
+        let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]) };
         let storm = setup.settings.lease * leases;
         let mut world = World::new(setup, dice.fork(), trace)?;
-        let workload = Workload::draw(dice.fork(), &world, storm);
-        let nemesis = Nemesis::draw(dice.fork(), &mut world, storm);
+        let workload = Workload::draw(dice.fork(), &world, storm, duel);
+        let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
         Ok(Self { world, workload, nemesis, storm })
     }
 
@@ -73,7 +77,7 @@ impl Run {
                 |run: &Self| run.workload.is_running(&run.world) && run.world.head().seats().len() >= 3;
             self.wait(self.world.lease() * 10, formed)?;
         }
-        self.nemesis.begin(self.world.now());
+        self.nemesis.begin(&mut self.world);
         for _ in 0..2 {
             self.advance(self.world.now() + self.storm / 2)?;
             self.world.audit_everything()?;

@@ -13,12 +13,13 @@ use crate::host::{HostId, Input, Media, ToData};
 use crate::setup::AMPLE_BYTES;
 use crate::totals::Fault;
 use crate::trace::trace;
-use crate::world::{Sighting, World};
+use crate::world::{Sighting, Traffic, World};
 
 /// The faults that the nemesis picks from, with their weights in a run that has them.
 const FAULTS: &[(Fault, u32)] = &[
     (Fault::LinkReset, 4),
     (Fault::SlowLinks, 6),
+    (Fault::HeldTraffic, 8),
     (Fault::Partition, 4),
     (Fault::OneWayPartition, 12),
     (Fault::FalseDeparture, 3),
@@ -45,6 +46,18 @@ const FAULTS: &[(Fault, u32)] = &[
     (Fault::DiskRemoval, 1),
 ];
 
+/// A duel is a run about one block, its writers and its moves, in which little else happens.
+const DUEL: &[(Fault, u32)] = &[
+    (Fault::HeldTraffic, 24),
+    (Fault::StrandedWrite, 12),
+    (Fault::Takeover, 6),
+    (Fault::Reshaping, 6),
+    (Fault::HungDisk, 2),
+    (Fault::Kill, 1),
+    (Fault::Wipe, 2),
+    (Fault::BitRot, 2),
+];
+
 pub(super) struct Nemesis {
     pub(super) dice: Dice,
     pub(super) cues: Agenda<Cue>,
@@ -59,6 +72,7 @@ pub(super) struct Nemesis {
     /// Whom the next fault prefers.
     pub(super) target: Option<HostId>,
     pub(super) obstacles: u64,
+    duel: bool,
     raging: bool,
 }
 
@@ -80,22 +94,27 @@ pub(super) enum Cue {
 }
 
 impl Nemesis {
-    pub(super) fn draw(mut dice: Dice, world: &mut World, storm: Duration) -> Self {
+    pub(super) fn draw(mut dice: Dice, world: &mut World, storm: Duration, duel: bool) -> Self {
         let rarity = dice.pick(&[2, 3, 3, 5]);
-        let faults =
-            FAULTS.iter().map(|&(fault, weight)| (fault, weight * u32::from(dice.one_in(rarity)))).collect();
+        let mut is_in = |weight| if duel { weight > 6 || dice.one_in(2) } else { dice.one_in(rarity) };
+        let faults = if duel { DUEL } else { FAULTS }
+            .iter()
+            .map(|&(fault, weight)| (fault, weight * u32::from(is_in(weight))));
+        let faults = faults.collect();
         if world.setup.capacity_bytes < AMPLE_BYTES {
             world.totals.suffered(Fault::SmallStores);
         }
         let nemesis = Self {
             cues: Agenda::new(),
             faults,
-            gap: storm.min(world.lease() * 20) * 2 / dice.pick(&[4, 10, 25, 50]),
-            longest: world.lease() * dice.pick(&[1, 4, 8, 16]),
+            gap: storm.min(world.lease() * 20) * 2
+                / dice.pick(if duel { &[25, 50, 100, 200] } else { &[4, 10, 25, 50] }),
+            longest: world.lease() * dice.pick(if duel { &[1, 1, 2, 4] } else { &[1, 4, 8, 16] }),
             ambush: dice.pick(&[0, 0, 10, 3]),
             reckless: dice.one_in(10),
             target: None,
             obstacles: 0,
+            duel,
             raging: false,
             dice,
         };
@@ -110,9 +129,16 @@ impl Nemesis {
         nemesis
     }
 
-    pub(super) fn begin(&mut self, now: Time) {
+    pub(super) fn begin(&mut self, world: &mut World) {
         self.raging = true;
-        self.cues.at(now, Cue::Storm);
+        self.cues.at(world.now(), Cue::Storm);
+        // Sweeps and merges tidy up within moments, and would hide most of what can go wrong before they have.
+        for traffic in [Traffic::Sweeps, Traffic::MergeData] {
+            if self.dice.one_in(if self.duel { 2 } else { 8 }) {
+                let everyone = Vec::from_iter(world.all());
+                self.dam(world, traffic, [everyone.clone(), everyone], Time::NEVER);
+            }
+        }
     }
 
     /// No more faults, and no more mending: that is now up to the caller.
@@ -147,6 +173,8 @@ impl Nemesis {
             Some(Cue::Clear(obstacle)) => {
                 trace!(world, Events, "obstacle {obstacle} is cleared");
                 world.network.clear(obstacle);
+                let held = world.dams.remove(&obstacle).filter(|_| !self.dice.one_in(3));
+                world.send_on(held.map(|dam| dam.held).unwrap_or_default());
             }
             Some(Cue::Start(host)) => world.start(host)?,
             Some(Cue::TrueClock(host)) => world.set_pace(host, TRUE_PACE),

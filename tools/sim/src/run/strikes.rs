@@ -1,7 +1,7 @@
 //! What each fault does. One that finds nothing to strike, or would pass the design's limits, yields `None`.
 
 use paddock_membership::{Command, Intent};
-use paddock_types::{BLOCK_BYTES, ObjectIndex, Time};
+use paddock_types::{DiskId, ObjectIndex, Time};
 
 use super::nemesis::{Cue, Nemesis};
 use super::workload::Workload;
@@ -11,7 +11,7 @@ use crate::host::{HostId, Media, Thread};
 use crate::network::{Lane, Obstacle};
 use crate::totals::Fault;
 use crate::trace::trace;
-use crate::world::{Ending, World};
+use crate::world::{Dam, Ending, Traffic, World};
 
 const MOST_NODES: usize = 20;
 const DATA_LANES: &[Lane] = &[Lane::Guest, Lane::Merge];
@@ -39,6 +39,7 @@ impl Nemesis {
             Fault::GatewayCrash | Fault::Takeover | Fault::StrandedWrite | Fault::DiskRemoval => {
                 self.strike_guest(fault, world, workload)
             }
+            Fault::HeldTraffic => self.hold_traffic(world, workload),
             Fault::JoinStorm | Fault::Removal | Fault::Reshaping => self.strike_membership(fault, world),
             _ => unreachable!("{fault:?} comes about by itself"),
         }
@@ -88,6 +89,48 @@ impl Nemesis {
             }
         }
         Some(())
+    }
+
+    /// Aims at the holders of a block in use, and at its gateway.
+    fn hold_traffic(&mut self, world: &mut World, workload: &Workload) -> Option<()> {
+        let plan = &workload.disks[self.dice.below(workload.disks.len())];
+        let mut holders = holders(world, plan.id?, self.dice.pick(&plan.patches).start)?;
+        let spared = self.dice.pick(&[1, 2, 2]).min(holders.len() - 1);
+        (0..spared).for_each(|_| drop(holders.swap_remove(self.dice.below(holders.len()))));
+        let (everyone, until) = (Vec::from_iter(world.all()), self.later(world));
+        let gateways = Vec::from_iter(self.dice.any(world.guests.clients.values().map(|client| client.host)));
+        let (traffic, ends) = match self.dice.below(10) {
+            0 | 1 => (Traffic::Io, [gateways, holders]),
+            2 => (Traffic::Io, [holders, gateways]),
+            3 => (Traffic::Writes, [gateways, holders]),
+            4 => (Traffic::Events, [everyone, holders]),
+            5 => (Traffic::Events, [everyone, [holders, gateways].concat()]),
+            6 => (Traffic::Merges, [holders, everyone]),
+            7 => (Traffic::MergeData, [holders, everyone]),
+            _ => (Traffic::Notices, [everyone, Vec::new()]),
+        };
+        self.dam(world, traffic, ends, until);
+        Some(())
+    }
+
+    pub(super) fn dam(
+        &mut self,
+        world: &mut World,
+        traffic: Traffic,
+        [from, to]: [Vec<HostId>; 2],
+        until: Time,
+    ) {
+        self.obstacles += 1;
+        trace!(
+            world,
+            Events,
+            "obstacle {}: {} to {}, {traffic:?} held",
+            self.obstacles,
+            names(world, &from),
+            names(world, &to)
+        );
+        world.dams.insert(self.obstacles, Dam { traffic, from, to, held: Vec::new() });
+        self.cues.at(until, Cue::Clear(self.obstacles));
     }
 
     fn strike_timing(&mut self, fault: Fault, world: &mut World) -> Option<()> {
@@ -196,7 +239,7 @@ impl Nemesis {
             Fault::DiskRemoval => world.command(self.node(world)?, Command::RemoveDisk { disk, force: true }),
             Fault::Takeover => {
                 // The old gateway is kept from hearing of it, or at least from being heard.
-                let everyone = world.all().collect();
+                let everyone: Vec<_> = world.all().collect();
                 if self.dice.one_in(3) {
                     self.obstruct(
                         world,
@@ -207,17 +250,18 @@ impl Nemesis {
                     );
                 } else {
                     world.command(self.node(world)?, Command::TakeOver { disk });
-                    world.hold(host, &[Thread::Control], until);
+                    // So are some of the holders, which then go on serving it.
+                    let plan = workload.disks.iter().find(|plan| plan.id == Some(disk))?;
+                    let mut deaf = holders(world, disk, plan.patches[0].start)?;
+                    deaf.retain(|_| self.dice.one_in(2));
+                    deaf.push(host);
+                    self.dam(world, Traffic::Events, [everyone, deaf], until);
                 }
                 workload.open_elsewhere(world, disk, Some(host));
             }
             _ => {
                 let sectors = workload.issue(world, client, Kind::Write)?;
-                let offset =
-                    world.guests.sectors.offset(sectors.start) / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
-                let slot =
-                    world.head().slot(world.head().disk(disk)?.slot_of(ObjectIndex::containing(offset)))?;
-                let mut holders: Vec<_> = slot.all_holders().map(|node| world.host_of(node)).collect();
+                let mut holders = holders(world, disk, sectors.start)?;
                 let reached: Vec<_> = (0..self.dice.pick(&[1, 1, 2]))
                     .map(|_| holders.swap_remove(self.dice.below(holders.len())))
                     .collect();
@@ -277,9 +321,6 @@ impl Nemesis {
     ) {
         self.obstacles += 1;
         let (name, delay) = (self.obstacles, slow.then(|| self.dice.any_scale(world.lease() * 2)));
-        let names = |world: &World, hosts: &[HostId]| {
-            Vec::from_iter(hosts.iter().map(|&host| world.host(host).name.clone())).join(" ")
-        };
         trace!(
             world,
             Events,
@@ -299,4 +340,15 @@ impl Nemesis {
         let hosts: Vec<_> = hosts.collect();
         self.target.filter(|target| hosts.contains(target)).or_else(|| self.dice.any(hosts))
     }
+}
+
+/// The old and new holders of a sector.
+fn holders(world: &World, disk: DiskId, sector: u64) -> Option<Vec<HostId>> {
+    let index = ObjectIndex::containing(world.guests.sectors.offset(sector));
+    let slot = world.head().slot(world.head().disk(disk)?.slot_of(index))?;
+    Some(slot.all_holders().map(|node| world.host_of(node)).collect())
+}
+
+fn names(world: &World, hosts: &[HostId]) -> String {
+    Vec::from_iter(hosts.iter().map(|&host| world.host(host).name.as_str())).join(" ")
 }

@@ -54,15 +54,19 @@ enum Cue {
 }
 
 impl Workload {
-    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration) -> Self {
-        let disks: Vec<_> =
-            (1..=dice.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut dice, world, number)).collect();
+    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration, duel: bool) -> Self {
+        let disks: Vec<_> = match duel {
+            true => vec![Plan::of_hot_blocks(&mut dice, world)],
+            false => {
+                (1..=dice.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut dice, world, number)).collect()
+            }
+        };
         let depth = dice.pick(&[1, 1, 2, 4, 8]);
-        let operations = dice.pick(&[40, 100, 250])
+        let operations = dice.pick(if duel { &[100, 250, 500] } else { &[40, 100, 250] })
             * u32::try_from(storm.as_micros().div_ceil(world.lease().as_micros() * 10))
                 .expect("storms are short");
         let mix = [
-            (Kind::Read, dice.pick(&[2, 8, 24])),
+            (Kind::Read, dice.pick(if duel { &[8, 40, 200] } else { &[2, 8, 24] })),
             (Kind::Write, 8),
             (Kind::Zero, dice.pick(&[0, 1, 4])),
             (Kind::Status, dice.pick(&[0, 1, 4])),
@@ -207,6 +211,13 @@ impl Workload {
 }
 
 impl Plan {
+    fn of_hot_blocks(dice: &mut Dice, world: &World) -> Self {
+        let patches = (0..dice.pick(&[1, 1, 3]))
+            .map(|block| world.guests.sectors.of_blocks(block..block + 1))
+            .collect();
+        Self { name: "d1".into(), size: OBJECT_BYTES, id: None, patches }
+    }
+
     fn draw(dice: &mut Dice, world: &World, number: usize) -> Self {
         let sectors = &world.guests.sectors;
         let objects: u64 = dice.pick(&[1, 1, 1, 2, 2, 3, 4, 4, 8, 64]);

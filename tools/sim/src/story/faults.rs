@@ -122,8 +122,9 @@ impl Cluster {
         let mut device = self.world.host(node).media.device.clone();
         let mut store = Inspection::open(device.clone()).expect("the store opens");
         let found = store.blocks(object, range).ok().flatten().and_then(|blocks| blocks[0].offset);
-        device.damage(found.expect("the node has data for the block"), &[0xff; BLOCK_BYTES]);
-        self.world.put_rotten(node, device);
+        let page = found.expect("the node has data for the block");
+        device.damage(page, &[0xff; BLOCK_BYTES]);
+        self.world.put_rotten(node, device, page);
         self.start(node);
     }
 
@@ -135,16 +136,16 @@ impl Cluster {
         let mut trials = sound.pages().into_iter().map(|page| {
             let mut device = sound.clone();
             device.damage(page, &[0xff; BLOCK_BYTES]);
-            device
+            (page, device)
         });
-        let loses_stamps = |device: &_| {
+        let loses_stamps = |(_, device): &(u64, _)| {
             let copy = self.world.inspect_device(node, device).ok();
             copy.is_some_and(|mut copy| {
                 copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none()
             })
         };
-        let rotten = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
-        self.world.put_rotten(node, rotten);
+        let (page, rotten) = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
+        self.world.put_rotten(node, rotten, page);
     }
 
     pub fn scrub(&mut self, node: HostId) {

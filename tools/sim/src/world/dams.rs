@@ -1,4 +1,4 @@
-//! Holds chosen traffic back, so that a story can decide what arrives when.
+//! Holds chosen traffic back, so that a story or a storm can decide what arrives when.
 
 use paddock_wire::{Answer, Ask};
 
@@ -36,7 +36,7 @@ pub(crate) struct Dam {
 #[derive(Debug)]
 pub(crate) enum Held {
     Packet { from: HostId, to: HostId, packet: Packet },
-    Notice(HostId, Input),
+    Notice { host: HostId, life: usize, input: Input },
 }
 
 impl World {
@@ -52,13 +52,14 @@ impl World {
 
     /// Hands an input from one thread to another, unless it is a notice that a dam takes.
     pub(super) fn hand_past_dams(&mut self, host: HostId, input: Input) {
+        let life = self.host(host).life();
         let is_notice = matches!(&input, Input::Control(ToControl::Notice(_)));
         match self
             .dams
             .values_mut()
             .find(|dam| is_notice && dam.traffic == Traffic::Notices && dam.from.contains(&host))
         {
-            Some(dam) => dam.held.push(Held::Notice(host, input)),
+            Some(dam) => dam.held.push(Held::Notice { host, life, input }),
             None => self.hand(host, input),
         }
     }
@@ -67,7 +68,10 @@ impl World {
         for held in held {
             match held {
                 Held::Packet { from, to, packet } => self.post(from, to, packet),
-                Held::Notice(host, input) => self.hand(host, input),
+                Held::Notice { host, life, input } if self.host(host).life() == life => {
+                    self.hand(host, input)
+                }
+                Held::Notice { .. } => {}
             }
         }
     }
@@ -76,6 +80,8 @@ impl World {
 impl Traffic {
     fn includes(self, packet: &Packet) -> bool {
         match (self, packet) {
+            // The end of a connection never comes late enough to be taken for another's.
+            (_, Packet::Closed(_)) if self != Self::Everything => false,
             (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, Ask::Write { .. }),
             (Self::Sweeps, Packet::Request(_, request)) => matches!(request.ask, Ask::Survey { .. }),
             (Self::MergeData, Packet::Reply(link, reply)) => {

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use paddock_membership::{Member, MemberState, State, View};
 use paddock_store::{Losses, MemoryDevice};
 use paddock_types::{BLOCK_BYTES, Content, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
@@ -14,7 +15,7 @@ use crate::host::{HostId, Media};
 use crate::totals::Fault;
 use crate::trace::trace;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Loss {
     host: HostId,
     harm: Harm,
@@ -28,6 +29,8 @@ pub(super) struct Loss {
     made_good: bool,
     /// Whether another copy was lost or given up before that.
     compounded: bool,
+    /// For rot: the page's offset, and what it held afterwards.
+    rotten: Option<(u64, Bytes)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,13 +105,15 @@ impl World {
             return false;
         }
         trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
-        self.put_rotten(host, device);
+        self.put_rotten(host, device, page);
         true
     }
 
-    pub(crate) fn put_rotten(&mut self, host: HostId, device: MemoryDevice) {
+    pub(crate) fn put_rotten(&mut self, host: HostId, device: MemoryDevice, page: u64) {
         self.hosts[host.0].media.device = device;
         self.record(host, Harm::Rot, false);
+        let rotten = Some((page, self.host(host).media.device.durable_page(page)));
+        self.losses.last_mut().expect("it was just recorded").rotten = rotten;
     }
 
     /// Stops the node, and flips a bit of its file.
@@ -132,8 +137,12 @@ impl World {
     /// Looks for rot that has been repaired since. This reads whole stores, so it is done only on demand.
     pub(crate) fn review_rot(&mut self) {
         for at in 0..self.losses.len() {
-            let Loss { host, harm, made_good, .. } = self.losses[at];
-            if harm == Harm::Rot && !made_good && self.is_sound(host) {
+            let Loss { host, made_good: false, rotten: Some((page, ref rotten)), .. } = self.losses[at]
+            else {
+                continue;
+            };
+            // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
+            if self.host(host).media.device.durable_page(page) != rotten && self.is_sound(host) {
                 self.losses[at].made_good = true;
             }
         }
@@ -228,8 +237,18 @@ impl World {
             self.totals.suffered(Fault::OldSeatDisk);
         }
         let life = self.host(host).life();
-        let (returned, judged, made_good, compounded) = Default::default();
-        self.losses.push(Loss { host, harm, life, takes_log, returned, judged, made_good, compounded });
+        let (returned, judged, made_good, compounded, rotten) = Default::default();
+        self.losses.push(Loss {
+            host,
+            harm,
+            life,
+            takes_log,
+            returned,
+            judged,
+            made_good,
+            compounded,
+            rotten,
+        });
         self.note_compounding();
     }
 

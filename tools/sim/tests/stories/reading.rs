@@ -1,7 +1,7 @@
 //! Reads never go back, and never change their mind about a dead writer's write (R6, R8).
 
 use paddock_gateway::IoError;
-use paddock_sim::story::{Sim, Thread, Traffic};
+use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 
 use crate::{MOMENT, begin_move, monday, seven_nodes, strand_tuesday};
 
@@ -126,4 +126,23 @@ fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.settle();
     assert_eq!(cluster.read(new, block), "monday");
+}
+
+#[test]
+fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [first, second, _] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.stop(old.gateway, Ending::Kill);
+    let new = cluster.take_over(cluster.gateway(2), block);
+
+    // A read that hears two holders rewrites what it found, which must not bury the write.
+    cluster.hold(Traffic::Io, &[new.gateway], &cluster.nodes_but(&[first, second]));
+    let writes = cluster.hold_all(Traffic::Writes);
+    let write = cluster.begin_write(new, block, "tuesday");
+    let read = cluster.begin_read(new, block);
+    cluster.run_for(MOMENT / 3);
+    cluster.release(writes);
+    assert_eq!([write, read].map(|operation| cluster.finish(operation)), [Ok(""), Ok("tuesday")]);
+    assert_eq!(cluster.read(new, block), "tuesday");
 }

@@ -136,3 +136,19 @@ fn a_write_during_a_move_waits_for_two_of_the_new_holders_too() {
     assert_eq!(cluster.finish(write), Ok(""));
     moving.hand_over(&mut cluster, block);
 }
+
+#[test]
+fn a_write_is_acknowledged_only_once_it_is_durable() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let holders = cluster.holders(block);
+    holders.into_iter().for_each(|holder| cluster.hang_disk(holder));
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+
+    holders.into_iter().for_each(|holder| cluster.resume(holder));
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
