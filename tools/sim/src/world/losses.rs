@@ -186,7 +186,11 @@ impl World {
         let doubted = head
             .distrusted_slots(node)
             .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
-        let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
+        // Until a store records its return, it looks as old at the next one.
+        let booted = head.member(node).map(|member| member.mark.boot)
+            == earlier.member(node).map(|was| was.return_epoch);
+        let explains =
+            |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot || !booted);
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
         }
