@@ -33,6 +33,10 @@ impl Context {
         Self { json, config }
     }
 
+    pub(crate) fn is_json(&self) -> bool {
+        self.json
+    }
+
     pub(crate) fn config(&self) -> &Path {
         &self.config
     }

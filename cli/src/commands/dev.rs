@@ -140,7 +140,8 @@ impl Targets {
 impl Up {
     fn run(self, context: &Context) -> Outcome {
         let Self { folder, nodes, zones, gateways, grace, lease, capacity, detach } = self;
-        let options = Options { nodes, zones, gateways, grace, lease, capacity_bytes: capacity };
+        let options =
+            Options { nodes, zones, gateways, grace, lease, capacity_bytes: capacity, ..Options::default() };
         let program = std::env::current_exe().map_err(failed("system"))?;
         let launch = || Cluster::launch(&folder.dir, &program, &options, Lifetime::Detached);
         if detach {

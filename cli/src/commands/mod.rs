@@ -4,6 +4,7 @@ mod credential;
 mod dev;
 mod disk;
 mod history;
+mod host;
 mod inspect;
 mod load;
 mod maintenance;
@@ -13,7 +14,6 @@ mod recovery;
 mod rescue;
 mod roll;
 mod scrub;
-mod serve;
 mod status;
 mod web;
 
@@ -30,12 +30,12 @@ pub(crate) enum Command {
     /// Create, snapshot, clone and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
-    /// Run, list, drain and remove storage nodes
+    /// Run, list, add, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
     /// Run a gateway, which serves disks to the VMs on its host
     #[command(subcommand)]
-    Gateway(serve::GatewayCommand),
+    Gateway(host::GatewayCommand),
     /// Stop and reboot nodes safely, in waves
     #[command(subcommand)]
     Maintenance(maintenance::Command),
@@ -53,10 +53,10 @@ pub(crate) enum Command {
     /// Measure latency and throughput, in calm and through faults
     Bench(paddock_bench::Args),
     /// Make a new cluster, with this host as its first node
-    Init(serve::Init),
+    Init(host::Init),
     /// Set this host up as a node, gateway or admin of a cluster, with a token
     #[command(subcommand)]
-    Join(serve::Join),
+    Join(host::Join),
     /// Make tokens, with which hosts join
     #[command(subcommand)]
     Token(credential::TokenCommand),
@@ -73,6 +73,8 @@ pub(crate) enum Command {
     /// Print shell completions, man pages or the API's description
     #[command(subcommand)]
     Generate(manual::Command),
+    #[command(hide = true)]
+    Prepare(host::Prepare),
 }
 
 impl Command {
@@ -83,7 +85,7 @@ impl Command {
             Self::Web(command) => command.run(context),
             Self::Disk(command) => command.run(context),
             Self::Node(command) => command.run(context),
-            Self::Gateway(command) => command.run(),
+            Self::Gateway(command) => command.run(context),
             Self::Maintenance(command) => command.run(context),
             Self::Recovery(command) => command.run(context),
             Self::Scrub(command) => command.run(context),
@@ -98,6 +100,7 @@ impl Command {
             Self::Dev(command) => command.run(context),
             Self::Vouch(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),
+            Self::Prepare(command) => command.run(),
             Self::Generate(command) => command.run(context),
         }
     }

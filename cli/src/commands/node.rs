@@ -1,7 +1,8 @@
-use paddock_api::types::{Intent, Node, NodeChange, NodeState, Seat};
+use paddock_api::types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Seat};
+use paddock_daemon::NodeConfig;
 use serde_json::json;
 
-use super::{recovery, serve};
+use super::{host, recovery};
 use crate::context::{Consent, Context, Outcome};
 use crate::words::{seconds, size, table};
 
@@ -12,12 +13,16 @@ Examples:
   paddock node drain n7 --preview    How much would move
   paddock node remove n7 --wait
 
-To reboot a node, just reboot it. To replace its disk, start it with an empty data folder.")]
+To reboot a node, just reboot it.")]
 pub(crate) enum Command {
     /// Run a storage node in the foreground, until SIGTERM
-    Run(serve::RunNode),
+    Run(host::RunNode),
     /// List every node
     List,
+    /// Show what a new node would be given, and print the token and command with which it joins
+    Add(Add),
+    /// Give this host's node a new disk, which it fills from the other copies
+    ReplaceDisk(host::ReplaceDisk),
     /// Move all data off a node, which stays a member
     Drain(Change),
     /// Put a drained node back in service, or call off its removal
@@ -54,16 +59,33 @@ pub(crate) struct Change {
     wait: bool,
 }
 
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  paddock node add n7 --zone rack-1 --wait")]
+pub(crate) struct Add {
+    #[command(flatten)]
+    change: Change,
+    /// Shared by nodes that can fail or reboot together [default: a zone of its own]
+    #[arg(long)]
+    zone: Option<String>,
+    /// Its share of the data, relative to the other nodes'
+    #[arg(long, default_value_t = NodeConfig::USUAL_WEIGHT)]
+    weight: u32,
+}
+
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         match self {
-            Self::Run(run) => run.run(),
+            Self::Run(run) => run.run(context),
             Self::List => {
                 let nodes = context.client()?.nodes()?;
                 let header = ["NAME", "ZONE", "STATE", "WEIGHT", "SLOTS", "USED", "SEAT", "ADDRESS"];
                 context.show(&nodes, table(header, nodes.iter().map(row)));
                 Ok(())
             }
+            Self::Add(add) => add.run(context),
+            Self::ReplaceDisk(replace) => replace.run(context),
             Self::Drain(change) => change.make(context, &NodeChange::Intent(Intent::Drain), None),
             Self::Undrain(change) => change.make(context, &NodeChange::Intent(Intent::Serve), None),
             Self::Remove { change, consent } => {
@@ -72,6 +94,38 @@ impl Command {
             Self::Weight { change, weight } => change.make(context, &NodeChange::Weight(weight), None),
             Self::Zone { change, zone } => change.make(context, &NodeChange::Zone(zone), None),
         }
+    }
+}
+
+impl Add {
+    fn run(self, context: &Context) -> Outcome {
+        let Self { change: Change { name, preview: only_preview, wait }, zone, weight } = self;
+        let client = context.client()?;
+        let preview = client.preview_join(&NewNode { name: name.clone(), zone: zone.clone(), weight })?;
+        let amount = format!("about {} (slot copies: {})", size(preview.bytes), preview.copies);
+        let mut result = json!({ "name": name, "copies": preview.copies, "bytes": preview.bytes });
+        if only_preview {
+            context.show(&result, format!("that would move {amount}; nothing was changed"));
+            return Ok(());
+        }
+        let token = client.create_token(&NewToken {
+            role: Role::Node,
+            name: Some(name.clone()),
+            lasts_seconds: 3600,
+        })?;
+        let zone = zone.map(|zone| format!(" --zone {zone}")).unwrap_or_default();
+        let join = format!("paddock join node --name {name}{zone} --weight {weight} --address ITS_IP");
+        eprintln!(
+            "{name} will be given {amount}. Within an hour, run this on its host, and paste the token:\n  {join}"
+        );
+        result["token"] = token.token.clone().into();
+        context.show(&result, &token.token);
+        if wait {
+            recovery::await_node(&client, |node| node.name == name)?;
+            recovery::follow(&client)?;
+            eprintln!("{name} has joined, and holds its share");
+        }
+        Ok(())
     }
 }
 

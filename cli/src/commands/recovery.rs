@@ -1,10 +1,11 @@
 use std::time::Duration;
 
 use paddock_api::Client;
-use paddock_api::types::{Settings, SettingsChange, Status};
+use paddock_api::types::{Node, Settings, SettingsChange, Status};
+use paddock_membership::Code;
 
-use crate::context::{Context, Outcome, progress_bar};
-use crate::words::{count, parse_size, size};
+use crate::context::{Context, Outcome, progress_bar, spinner};
+use crate::words::{parse_size, size};
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -61,24 +62,30 @@ impl Command {
     }
 }
 
-/// Shows a progress bar until no slot is moving.
+/// Shows a progress bar until no slot is moving, and no node is being refilled.
 pub(super) fn follow(client: &Client) -> Outcome<Status> {
     let bar = progress_bar(0);
+    let is_rebuilding =
+        |status: &Status| status.exceptions.iter().any(|it| it.code == Code::Rebuilding.name());
     client.wait_for(
         Duration::MAX,
-        |status| status.slots.moving == 0,
+        |status| status.slots.moving == 0 && !is_rebuilding(status),
         |status| {
-            let left = status.slots.moving as u64;
-            let total = bar.length().unwrap_or_default().max(left);
+            let total = bar.length().unwrap_or_default().max(status.bytes_to_move);
             bar.set_length(total);
-            bar.set_position(total - left);
-            bar.set_message(format!(
-                "{} in {}",
-                size(status.bytes_to_move),
-                count(status.slots.moving, "slot")
-            ));
+            bar.set_position(total - status.bytes_to_move);
+            bar.set_message(format!("{} to go", size(status.bytes_to_move)));
         },
     )
+}
+
+/// Waits for as long as it takes somebody to start the node.
+pub(super) fn await_node(client: &Client, is_it: impl Fn(&Node) -> bool) -> Outcome {
+    let _waiting = spinner("waiting for the node to start");
+    while !client.nodes()?.iter().any(&is_it) {
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    Ok(())
 }
 
 fn in_words(settings: &Settings) -> String {

@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, Epoch, GatewayId, Generation, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Command, Disk, Session, State, Transfer};
+use crate::{Attachment, Command, Disk, Format, Session, State, Transfer};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +117,8 @@ pub enum Event {
     /// The node takes part in ordering every later entry. Only the leading seat proposes this.
     Seat(NodeId),
     Unseat(NodeId),
+    /// Every process that follows the log has said that it understands this format.
+    RaiseFormat(Format),
     /// Like `Attach`, but by a node's own gateway, for the upkeep of a disk that no guest has.
     Adopt {
         disk: DiskId,

@@ -1,6 +1,8 @@
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
+use crate::Format;
+
 /// Why an event changed nothing. Every node reaches the same one.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 pub enum Refusal {
@@ -39,6 +41,12 @@ pub enum Refusal {
     NothingLost,
     #[error(transparent)]
     Unsafe(#[from] Unsafe),
+    #[error(
+        "that needs {needed}, and the cluster uses {current}\n  \
+         cause: some process is not upgraded yet, is away, or has `hold_format` set\n  \
+         next:  paddock status"
+    )]
+    NeedsFormat { needed: Format, current: Format },
     #[error("no such snapshot\n  next:  paddock disk info {disk}")]
     NoSuchSnapshot { disk: String },
     #[error("{name} already exists\n  next:  choose another name")]

@@ -4,7 +4,7 @@ use std::time::Duration;
 use paddock_types::{Mark, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::Traffic;
+use crate::{Format, Traffic};
 
 /// The latest that the seats have heard from each process.
 pub type Reports = BTreeMap<Peer, Heard>;
@@ -27,6 +27,8 @@ pub struct Report {
     pub store: Option<StoreReport>,
     pub gateway: GatewayReport,
     pub rates: Rates,
+    /// The latest that it understands, or is allowed to admit to.
+    pub format: Format,
 }
 
 /// Over the last few seconds. They are only shown; nothing is decided by them.

@@ -7,7 +7,7 @@ use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId}
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{Disks, Members, Outcomes, Slots};
-use crate::{Disk, EpochRecord, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
+use crate::{Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,11 +37,17 @@ pub struct Settings {
     pub lease: Duration,
     pub grace: Duration,
     pub recovery: Recovery,
+    pub format: Format,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { lease: Duration::from_secs(5), grace: Duration::from_secs(600), recovery: Recovery::default() }
+        Self {
+            lease: Duration::from_secs(5),
+            grace: Duration::from_secs(600),
+            recovery: Recovery::default(),
+            format: Format::NEWEST,
+        }
     }
 }
 

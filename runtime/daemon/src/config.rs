@@ -1,11 +1,13 @@
 //! A process's configuration file. `paddock.example.toml` explains every field.
 
-use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use bytesize::ByteSize;
+use paddock_membership::Format;
 use serde::{Deserialize, Serialize, Serializer};
+use toml_edit::{Array, DocumentMut, value};
 
 use crate::{DaemonError, GatewayConfig};
 
@@ -17,6 +19,7 @@ pub struct Config {
     pub contacts: Vec<SocketAddr>,
     pub metrics: Option<SocketAddr>,
     pub source: Option<IpAddr>,
+    pub hold_format: Option<Format>,
     pub node: Option<NodeConfig>,
     #[serde(default)]
     pub nbd: GatewayConfig,
@@ -39,6 +42,11 @@ pub struct NodeConfig {
 impl Config {
     pub const EXAMPLE: &str = include_str!("../paddock.example.toml");
 
+    pub fn new(credential: PathBuf) -> Self {
+        let (contacts, metrics, source, hold_format, node, nbd) = Default::default();
+        Self { credential, contacts, metrics, source, hold_format, node, nbd }
+    }
+
     pub fn load(path: &Path) -> Result<Self, DaemonError> {
         let text = fs::read_to_string(path).map_err(DaemonError::file(path))?;
         let malformed = |source| DaemonError::Config { path: path.into(), source: Box::new(source) };
@@ -48,9 +56,41 @@ impl Config {
         Ok(config)
     }
 
+    /// Each key is written under its explanation.
     pub fn save(&self, path: &Path) -> Result<(), DaemonError> {
-        let text = toml::to_string(self).map_err(std::io::Error::other);
-        text.and_then(|text| fs::write(path, text)).map_err(DaemonError::file(path))
+        let text = toml::to_string(self).map_err(io::Error::other);
+        text.and_then(|text| fs::write(path, explained(&text))).map_err(DaemonError::file(path))
+    }
+
+    /// Points the node at another store, and keeps the rest of the file as the operator wrote it.
+    /// A founder has no contacts, and with an empty folder it needs some.
+    pub fn move_store(
+        path: &Path,
+        data: &Path,
+        device: Option<&Path>,
+        capacity_bytes: u64,
+        contacts: &[String],
+    ) -> Result<(), DaemonError> {
+        let edit = || {
+            let mut file: DocumentMut = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
+            file["node"]["data"] = value(&*data.to_string_lossy());
+            file["node"]["capacity"] = value(i64::try_from(capacity_bytes).map_err(io::Error::other)?);
+            file["node"]["device"] =
+                device.map(|device| value(&*device.to_string_lossy())).unwrap_or_default();
+            if file.get("contacts").and_then(|listed| listed.as_array()).is_none_or(Array::is_empty) {
+                file["contacts"] = value(Array::from_iter(contacts));
+            }
+            let draft = path.with_extension("toml.new");
+            fs::write(&draft, file.to_string())?;
+            fs::File::open(&draft)?.sync_all()?;
+            fs::rename(draft, path)
+        };
+        edit().map_err(DaemonError::file(path))
+    }
+
+    /// The latest format that this process says it understands.
+    pub(crate) fn format(&self) -> Format {
+        self.hold_format.map_or(Format::NEWEST, |held| held.clamp(Format::FIRST, Format::NEWEST))
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
@@ -72,14 +112,33 @@ impl Config {
 }
 
 impl NodeConfig {
+    pub const USUAL_WEIGHT: u32 = 100;
+
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: u64) -> Self {
         let (capacity, weight) = (ByteSize(capacity_bytes), Self::default_weight());
         Self { address, data, capacity, zone: None, weight, device: None, authority: None }
     }
 
     fn default_weight() -> u32 {
-        100
+        Self::USUAL_WEIGHT
     }
+}
+
+/// Puts above each line the comment that the example has above the same key, set or not.
+fn explained(text: &str) -> String {
+    let key = |line: &'static str| {
+        line.trim_start_matches("# ").split(" = ").next().filter(|key| !key.contains(' '))
+    };
+    let example: Vec<&str> = Config::EXAMPLE.lines().collect();
+    let mut lines = vec!["# Every key that can be set is in paddock.example.toml.", ""];
+    for line in text.lines() {
+        let place = example.iter().position(|&it| !it.is_empty() && key(it) == line.split(" = ").next());
+        let above = &example[..place.unwrap_or_default()];
+        let comments = above.iter().rev().take_while(|&&it| it.starts_with('#') && key(it).is_none()).count();
+        lines.extend(&above[above.len() - comments..]);
+        lines.push(line);
+    }
+    lines.join("\n") + "\n"
 }
 
 /// A size would otherwise be written rounded.

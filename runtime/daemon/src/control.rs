@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_group::{Census, Control, Exit, Message, News, Output, Write};
-use paddock_membership::{Entry, EpochRecord, Event, Lost, MemberState, Outcome, ProposalId, View};
+use paddock_membership::{Entry, EpochRecord, Event, Format, Lost, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_types::{Mark, NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
@@ -78,6 +78,9 @@ impl ControlThread {
         loop {
             let exit = self.act();
             self.links.flush();
+            if let Some(view) = self.shared.views.latest().filter(|view| view.format() > Format::NEWEST) {
+                return Err(DaemonError::TooOld(view.format()));
+            }
             match exit {
                 Some(Exit::Goodbye) => return Ok(()),
                 Some(exit) => return Err(DaemonError::Expelled(exit)),
@@ -173,6 +176,15 @@ impl ControlThread {
         self.shared.views.install(Arc::clone(&view));
         if before.as_ref().is_none_or(|before| before.revoked().ne(view.revoked())) {
             self.shared.endpoint.revocations_changed();
+        }
+        let format = view.format();
+        match before.as_ref().map(|before| before.format()) {
+            Some(before) if before == format => {}
+            _ if format > self.shared.format => {
+                warn!("`hold_format` has no effect: the cluster uses {format}")
+            }
+            Some(_) => info!("the cluster now uses {format}"),
+            None => {}
         }
         if before.as_ref().is_none_or(|before| before.epoch() != view.epoch()) {
             self.log_epoch(before.as_deref(), &view);

@@ -42,6 +42,10 @@ pub enum DaemonError {
     Gateway(#[from] crate::GatewayError),
     #[error(transparent)]
     Expelled(paddock_group::Exit),
+    #[error(
+        "the cluster uses {0}, which this program does not understand\n  next:  upgrade Paddock on this host"
+    )]
+    TooOld(paddock_membership::Format),
     #[error("the {0} thread broke one of its own rules; please report this, with the log")]
     Panicked(&'static str),
     #[error("the operating system refused a thread, a socket or a signal: {0}")]

@@ -50,6 +50,15 @@ pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
     paddock_group::recorded_view(&log).map_err(|source| DaemonError::Log { path, source })
 }
 
+/// What a node keeps in its data folder.
+pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
+    [LOG, NEW_LOG, STORE].into_iter().map(|name| node.data.join(name))
+}
+
+pub fn is_running(node: &NodeConfig) -> bool {
+    File::open(&node.data).is_ok_and(|folder| matches!(folder.try_lock(), Err(TryLockError::WouldBlock)))
+}
+
 impl Folder {
     /// Creates the folder if it is missing.
     pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {

@@ -10,8 +10,8 @@ use mio::Registry;
 use paddock_credentials::{Authority, Identity, Usher};
 use paddock_group::Census;
 use paddock_membership::{
-    Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, Report, Session, StoreReport,
-    Traffic, View,
+    Attachment, Entry, EpochRecord, Event, Format, GatewayReport, Outcome, ProposalId, Report, Session,
+    StoreReport, Traffic, View,
 };
 use paddock_net::{Directory, Endpoint, Lane, Links};
 use paddock_replica::{Counters, ScrubProgress};
@@ -35,6 +35,7 @@ pub struct Handle(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub(crate) name: String,
     pub(crate) session: Session,
+    pub(crate) format: Format,
     pub(crate) clock: Clock,
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) authority: Option<Authority>,
@@ -206,12 +207,12 @@ impl Shared {
 }
 
 impl Reports {
-    pub(crate) fn sum(&self) -> Report {
+    pub(crate) fn sum(&self, format: Format) -> Report {
         let gateway = GatewayReport {
             hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
             operations: self.gateways.iter().map(|report| report.operations).sum(),
             traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
         };
-        Report { store: self.store, gateway, ..Report::default() }
+        Report { store: self.store, gateway, format, ..Report::default() }
     }
 }

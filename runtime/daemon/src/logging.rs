@@ -1,14 +1,32 @@
+//! A process that is well logs when it starts, when its own state changes and when it stops, and no more.
+
+use std::env;
 use std::io::{self, IsTerminal};
 
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogFormat {
+    Text,
+    /// One object a line, with `timestamp`, `level`, `message` and the event's own fields.
+    Json,
+}
+
 /// Logs what an operator should know. `PADDOCK_LOG=debug` adds links and epochs as they come and go.
-pub fn log_to_stderr() {
+pub fn log_to_stderr(format: LogFormat) {
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("PADDOCK_LOG");
-    let colour = io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none();
+    let colour = io::stderr().is_terminal() && env::var_os("NO_COLOR").is_none();
     let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_target(false);
+    let logger = logger.with_writer(io::stderr);
     // Whoever has set a logger already keeps it.
-    let _ = logger.with_writer(io::stderr).with_ansi(colour).try_init();
+    let _ = match format {
+        LogFormat::Json => logger.json().flatten_event(true).try_init(),
+        // The journal dates each line by itself.
+        LogFormat::Text if env::var_os("JOURNAL_STREAM").is_some() && !colour => {
+            logger.with_ansi(false).without_time().try_init()
+        }
+        LogFormat::Text => logger.with_ansi(colour).try_init(),
+    };
 }

@@ -135,6 +135,11 @@ impl Page<'_> {
             "The last installed entry of the event log",
             view.map_or(0, |view| view.position().0),
         )?;
+        self.gauge(
+            "format",
+            "The format that the cluster uses",
+            view.map_or(0, |view| u64::from(view.format().0)),
+        )?;
         let mut family = self.0.encode_descriptor(
             "nodes",
             "Members by state, in the installed epoch",

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use paddock_credentials::{Authority, Credential, Role};
 use paddock_group::{Control, Pulse, Tuning, Write};
-use paddock_membership::Session;
+use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
 use paddock_types::Position;
 use tokio::time::timeout;
@@ -28,6 +28,7 @@ use crate::{AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metri
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 const GOODBYE_LIMIT: Duration = Duration::from_secs(2);
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(5);
 const LONELY_AFTER: Duration = Duration::from_secs(10);
 
 /// Runs a storage node until SIGTERM or SIGINT. The caller must then end the process.
@@ -73,6 +74,16 @@ pub fn run_gateway(config: &Config) -> Result<(), DaemonError> {
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };
         process.serve(&handle, async {}).await
     })
+}
+
+/// Whoever started the process may count on its being in the cluster. But after a cold start that takes
+/// the other hosts, and they may be waiting for their turn to be started.
+async fn announce(handle: &Handle) {
+    let me = handle.attachment();
+    let has_arrived =
+        |view: &View| view.gateway(me.gateway).is_some_and(|it| it.live && it.session == me.session);
+    _ = timeout(ARRIVAL_LIMIT, handle.0.views.until(has_arrived)).await;
+    systemd::ready();
 }
 
 fn block_on(process: impl Future<Output = Result<(), DaemonError>>) -> Result<(), DaemonError> {
@@ -125,6 +136,7 @@ impl<'a> Process<'a> {
         let shared = Arc::new_cyclic(|shared| Shared {
             name: group.name.clone(),
             session: group.session,
+            format: self.config.format(),
             clock: self.clock,
             endpoint: Endpoint::new(&self.credential, source, views.clone()),
             authority: node.as_mut().and_then(|node| node.authority.take()),
@@ -206,10 +218,10 @@ impl<'a> Process<'a> {
     /// Serves until told to stop, then drains and says goodbye.
     async fn serve(mut self, handle: &Handle, admin: impl Future) -> Result<(), DaemonError> {
         let gateways = Gateways::start(&self.config.nbd, handle)?;
-        systemd::ready();
         let chores = async {
             tokio::join!(
                 admin,
+                announce(handle),
                 gateways.adopt_wards(handle),
                 systemd::feed_watchdog(|| handle.0.longest_turn())
             );

@@ -35,7 +35,7 @@ impl PulseThread {
     pub(crate) fn run(mut self) -> Result<(), DaemonError> {
         loop {
             let (now, mail) = self.turns.next(&mut self.links, self.pulse.deadline())?;
-            self.pulse.set_report(self.meter.add_rates(now, self.shared.reports().sum()));
+            self.pulse.set_report(self.meter.add_rates(now, self.shared.reports().sum(self.shared.format)));
             self.pulse.set_store_stuck(self.is_store_stuck(now));
             for mail in mail {
                 match mail {

@@ -63,8 +63,12 @@ impl Views {
     }
 
     pub(crate) async fn reach(&self, position: Position) -> Arc<View> {
+        self.until(|view| view.position() >= position).await
+    }
+
+    pub(crate) async fn until(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
         let mut latest = self.latest.subscribe();
-        let reached = latest.wait_for(|view| view.as_ref().is_some_and(|view| view.position() >= position));
+        let reached = latest.wait_for(|view| view.as_deref().is_some_and(&holds));
         reached.await.ok().and_then(|view| view.clone()).expect("the sender lives as long as `self`")
     }
 

@@ -37,6 +37,9 @@ pub enum FileError {
 impl StoreFile {
     /// Opens the file for a node, and creates it if it is missing.
     pub fn open(path: &Path) -> Result<Self, FileError> {
+        if path.metadata().is_ok_and(|found| found.file_type().is_block_device()) {
+            return Self::open_with(path, &crate::candidate::exclusively());
+        }
         let mut options = OpenOptions::new();
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
         // A new file's contents are durable only once its name is.

@@ -3,12 +3,14 @@
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
 //! [`Driver::tend`] just before it sleeps.
 
+mod candidate;
 mod driver;
 mod file;
 mod pool;
 mod progress;
 mod ring;
 
+pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine};
 pub use file::{FileError, StoreFile};
 pub use progress::Progress;

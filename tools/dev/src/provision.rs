@@ -11,7 +11,7 @@ use std::time::Duration;
 use paddock_api::AdminConfig;
 use paddock_credentials::{Authority, Role};
 use paddock_daemon::{Config, GatewayConfig, NodeConfig};
-use paddock_membership::{Recovery, Settings};
+use paddock_membership::{Format, Settings};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +36,9 @@ pub struct Options {
     pub lease: Duration,
     /// Of each node. Its files are sparse.
     pub capacity_bytes: u64,
+    /// Every process begins by admitting to no later format, like those of an older release.
+    #[serde(default)]
+    pub hold_format: Option<Format>,
 }
 
 impl Default for Options {
@@ -47,6 +50,7 @@ impl Default for Options {
             grace: Duration::from_secs(600),
             lease: Duration::from_secs(5),
             capacity_bytes: 256 << 30,
+            hold_format: None,
         }
     }
 }
@@ -92,7 +96,12 @@ pub(crate) fn cluster(
         options: options.clone(),
     };
     let founder = &manifest.nodes[0];
-    let settings = Settings { lease: options.lease, grace: options.grace, recovery: Recovery::default() };
+    let settings = Settings {
+        lease: options.lease,
+        grace: options.grace,
+        format: options.hold_format.unwrap_or(Format::NEWEST),
+        ..Settings::default()
+    };
     paddock_daemon::init(&founder.process.name, &site.node_config(1, founder), settings)?;
     site.authority.save(&dir.join(AUTHORITY))?;
     admin_config(&manifest).issue(&site.authority, dir)?;
@@ -166,6 +175,7 @@ impl Site<'_> {
             contacts: contacts.collect::<Result<_, Error>>()?,
             metrics: Some((process.address, METRICS_PORT).into()),
             source: Some(process.address.into()),
+            hold_format: self.options.hold_format,
             node,
             nbd: GatewayConfig { socket: Some(process.socket.clone()), workers, ..GatewayConfig::default() },
         };

@@ -72,7 +72,11 @@ impl Control {
         // An entry that no message can carry would stop the cluster.
         let fits = |proposal: &Proposal| size_of(proposal) < MAX_MESSAGE_BYTES * 3 / 4;
         let state = self.ledger.state();
-        let allowed = |event: &Event| event.is_allowed_from(from) && !event.speaks_for_another(from, state);
+        let allowed = |event: &Event| {
+            event.is_allowed_from(from)
+                && !event.speaks_for_another(from, state)
+                && state.admits(event).is_ok()
+        };
         for proposal in proposals.into_iter().filter(|each| allowed(&each.event) && fits(each)) {
             seat.chair.submit(now, proposal);
         }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use paddock_types::Epoch;
 
 use crate::epoch::Causes;
-use crate::{Command, Entry, EpochRecord, Event, ProposalId, Refusal, State};
+use crate::{Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, State};
 
 pub(crate) use moves::MAX_MOVES_INTO_NODE;
 
@@ -56,9 +56,17 @@ impl State {
 
     /// What the command would make of this state.
     pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
+        self.imagine(|change| change.command(command))
+    }
+
+    /// The same for a new node.
+    pub(crate) fn supposing_join(&self, arrival: &Arrival) -> Result<Self, Refusal> {
+        self.imagine(|change| change.arrive(arrival))
+    }
+
+    fn imagine(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
         let mut state = self.clone();
-        Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() }
-            .command(command)?;
+        change(&mut Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() })?;
         Ok(state)
     }
 }
@@ -98,6 +106,9 @@ impl Change<'_> {
             Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
             Event::Claim { disk, by } => self.claim(disk, by),
             Event::Barrier => Ok(()),
+            Event::RaiseFormat(format) => {
+                require(format > self.state.format()).map(|()| self.state.settings.format = format)
+            }
             Event::Seat(node) => require(self.state.seats.insert(node).is_none()),
             Event::Unseat(node) => {
                 require(self.state.seats.len() > 1 && self.state.seats.remove(&node).is_some())

@@ -62,8 +62,9 @@ codes! {
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
-    Rebalancing = "REBALANCING", Ok, "nothing; paddock wait returns when it is done";
+    Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
+    Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";
     Maintenance = "MAINTENANCE", Ok, "paddock maintenance end, when they are back";
 }
 
@@ -84,6 +85,7 @@ pub(super) fn find(
     found.in_slots(health, findings);
     found.in_members();
     found.in_space(reports, space, findings);
+    found.in_formats(reports);
     found.list.sort_by_key(|exception| exception.code);
     found.list
 }
@@ -153,6 +155,14 @@ impl Found<'_> {
         }
     }
 
+    fn in_formats(&mut self, reports: &Reports) {
+        let (state, current) = (self.state, self.state.format());
+        let offered = state.readers(reports).map(|(_, format)| format).max().unwrap_or(current);
+        let behind = state.readers(reports).filter(|&(_, format)| current < offered && format < offered);
+        let names = behind.map(|(name, _)| name.to_owned()).collect();
+        self.names(Code::Upgrading, &format!("the cluster uses {current}, and {offered} waits for"), names);
+    }
+
     fn note(&mut self, code: Code, applies: bool, message: impl FnOnce() -> String) {
         if applies {
             self.list.push(Exception {
@@ -166,7 +176,10 @@ impl Found<'_> {
 
     fn nodes(&mut self, code: Code, lead: &str, concerns: impl Fn(NodeId, &Member) -> bool) {
         let concerned = self.state.members().filter(|&(node, member)| concerns(node, member));
-        let mut nodes: Vec<_> = concerned.map(|(_, member)| member.name.clone()).collect();
+        self.names(code, lead, concerned.map(|(_, member)| member.name.clone()).collect());
+    }
+
+    fn names(&mut self, code: Code, lead: &str, mut nodes: Vec<String>) {
         nodes.sort_by_key(|name| (name.len(), name.clone()));
         if !nodes.is_empty() {
             let message = format!("{lead}: {}", list(&nodes));

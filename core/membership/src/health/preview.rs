@@ -1,7 +1,8 @@
+use paddock_types::Mark;
 use serde::{Deserialize, Serialize};
 
 use crate::space::Space;
-use crate::{Command, Refusal, Reports, State};
+use crate::{Arrival, Command, Lost, Refusal, Reports, Session, State};
 
 /// What a command would set moving, beyond what is to move anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,14 +18,39 @@ pub struct Preview {
 impl Preview {
     /// Refuses as ordering the command now would. Like [`Health::of`](crate::Health::of), it places every slot.
     pub fn of(state: &State, reports: &Reports, command: &Command) -> Result<Self, Refusal> {
-        let after = state.supposing(command)?;
+        Ok(Self::between(state, &state.supposing(command)?, reports))
+    }
+
+    /// The same for the join of a node that the cluster does not know yet.
+    pub fn of_join(
+        state: &State,
+        reports: &Reports,
+        name: &str,
+        zone: &str,
+        weight: u32,
+    ) -> Result<Self, Refusal> {
+        let arrival = Arrival {
+            name: name.into(),
+            zone: zone.into(),
+            weight,
+            address: String::new(),
+            session: Session(0),
+            follows: None,
+            found: Mark::default(),
+            heard: None,
+            lost: Lost::Nothing,
+        };
+        Ok(Self::between(state, &state.supposing_join(&arrival)?, reports))
+    }
+
+    fn between(state: &State, after: &State, reports: &Reports) -> Self {
         let mut copies = 0;
         for (slot, holders) in state.slots() {
             let target = |state: &State| state.placement().target(slot).unwrap_or(holders);
-            let newcomers = target(&after).into_iter().filter(|node| !holders.contains(node));
+            let newcomers = target(after).into_iter().filter(|node| !holders.contains(node));
             copies += newcomers.filter(|node| !target(state).contains(node)).count() as u64;
         }
-        let space = Space::of(&after, reports);
-        Ok(Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted })
+        let space = Space::of(after, reports);
+        Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted }
     }
 }

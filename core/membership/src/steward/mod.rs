@@ -26,6 +26,7 @@ pub struct Steward {
     mover: Mover,
     marks_checked: Option<Time>,
     marks_due: Time,
+    raise_not_before: Time,
 }
 
 /// Bounds and timers, which a simulation may shrink. None bears on safety.
@@ -72,6 +73,7 @@ impl Steward {
             mover: Mover::new(tuning),
             marks_checked: None,
             marks_due: Time::ZERO,
+            raise_not_before: Time::ZERO,
         }
     }
 
@@ -96,6 +98,7 @@ impl Steward {
         events.extend(self.absences.read(now, absences).map(Event::GraceUsed));
         events.extend(self.reservations.read(now, reservations).map(Event::ReservationUsed));
         events.extend(self.marks(now, state, reports));
+        events.extend(self.raise_format(now, state, reports));
         events
     }
 
@@ -105,6 +108,16 @@ impl Steward {
             .min(self.reservations.deadline())
             .min(self.mover.deadline())
             .min(self.marks_due)
+    }
+
+    /// It needs no deadline: new reports, which are all that it waits for, bring a poll.
+    fn raise_format(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
+        if now < self.raise_not_before {
+            return None;
+        }
+        self.raise_not_before = now + self.tuning.tick;
+        let understood = state.readers(reports).map(|(_, format)| format).min()?;
+        (understood > state.format()).then_some(Event::RaiseFormat(understood))
     }
 
     /// Logs the marks that have moved. The first after a return is logged at once: until then, a

@@ -21,8 +21,9 @@ use transport::{Request, Transport};
 
 use crate::DISK_BATCH;
 use crate::types::{
-    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewToken, Node, NodeChange, Page,
-    Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
+    Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewNode, NewToken, Node, NodeChange,
+    Page, Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token,
+    Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -159,6 +160,10 @@ impl Client {
 
     pub fn preview(&self, node: &str, change: &NodeChange) -> Result<Preview> {
         self.send(&Request::new(Method::POST, format!("/nodes/{}/previews", escaped(node))).with(change))
+    }
+
+    pub fn preview_join(&self, node: &NewNode) -> Result<Preview> {
+        self.send(&Request::new(Method::POST, "/join-previews").with(node))
     }
 
     pub fn change_node(&self, node: &str, change: &NodeChange) -> Result<()> {

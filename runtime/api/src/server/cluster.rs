@@ -107,7 +107,9 @@ impl Cluster {
     }
 
     pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), Problem> {
-        Ok(self.order(ProposalId(key.0), Event::Command(command)).await??)
+        let event = Event::Command(command);
+        self.handle.view().admits(&event)?;
+        Ok(self.order(ProposalId(key.0), event).await??)
     }
 
     async fn order(&self, id: ProposalId, event: Event) -> Result<Outcome, Problem> {

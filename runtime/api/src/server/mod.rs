@@ -89,6 +89,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(nodes::list))
         .routes(routes!(nodes::change))
         .routes(routes!(nodes::preview))
+        .routes(routes!(nodes::preview_join))
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))

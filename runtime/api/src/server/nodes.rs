@@ -5,7 +5,7 @@ use paddock_types::{NodeId, Peer};
 
 use super::Answer;
 use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
-use crate::types::{Intent, Node, NodeChange, NodeState, Preview, Problem};
+use crate::types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
 
 /// List every node, in order of name
 #[utoipa::path(
@@ -55,6 +55,27 @@ pub(super) async fn preview(
     let command = command(named(&survey.view, &name)?, change);
     let preview =
         at_leisure(move || membership::Preview::of(&survey.view, &survey.reports, &command)).await?;
+    Ok(Json(Preview { copies: preview.copies, bytes: preview.bytes, fits: preview.fits }))
+}
+
+/// Show how much would move if this node joined
+#[utoipa::path(post, path = "/join-previews", request_body = NewNode, responses((status = OK, body = Preview)))]
+pub(super) async fn preview_join(
+    State(cluster): State<Cluster>,
+    Json(node): Json<NewNode>,
+) -> Answer<Preview> {
+    let Survey { view, reports, .. } = cluster.survey(Freshness::default()).await?;
+    let NewNode { name, zone, weight } = node;
+    if view.member_named(&name).is_some() {
+        let problem =
+            Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
+        return Err(
+            problem.next("choose another name; to give that one a new disk, paddock node replace-disk")
+        );
+    }
+    let zone = zone.unwrap_or_default();
+    let preview =
+        at_leisure(move || membership::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
     Ok(Json(Preview { copies: preview.copies, bytes: preview.bytes, fits: preview.fits }))
 }
 

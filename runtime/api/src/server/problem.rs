@@ -46,6 +46,7 @@ impl From<Refusal> for Problem {
             Refusal::TooManySnapshots { .. } => (Kind::Conflict, "too_many_snapshots"),
             Refusal::HasClones { .. } => (Kind::Conflict, "has_clones"),
             Refusal::HasSnapshots { .. } => (Kind::Conflict, "has_snapshots"),
+            Refusal::NeedsFormat { .. } => (Kind::Conflict, "needs_format"),
             Refusal::Unsafe(_) => (Kind::Unsafe, "unsafe_to_stop"),
         };
         Self::from_error(kind, code, &refusal)

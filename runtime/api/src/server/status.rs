@@ -48,7 +48,7 @@ pub(super) async fn change_settings(
 }
 
 fn settings_in(view: &View) -> Settings {
-    let membership::Settings { lease, grace, recovery } = *view.settings();
+    let membership::Settings { lease, grace, recovery, .. } = *view.settings();
     Settings {
         lease_ms: milliseconds(lease),
         grace_ms: milliseconds(grace),
@@ -81,6 +81,7 @@ pub(crate) fn status_in(survey: &Survey) -> Status {
     let membership::SlotCounts { in_use, degraded, moving, stalled, lost } = health.slots;
     Status {
         epoch: health.epoch.0,
+        format: survey.view.format().0,
         health: match level {
             Level::Ok => Health::Ok,
             Level::Warning => Health::Warning,

@@ -11,7 +11,7 @@ mod status;
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
 pub use maintenance::{Plan, Reservation, Wave};
-pub use node::{EpochRecord, Intent, Node, NodeChange, NodeState, Page, Preview, Scrub, Seat};
+pub use node::{EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Page, Preview, Scrub, Seat};
 pub use problem::{Kind, Problem};
 pub use rescue::Loss;
 pub use status::{Exception, Health, NodeCounts, SeatHolder, Settings, SettingsChange, SlotCounts, Status};

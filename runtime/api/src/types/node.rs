@@ -55,6 +55,14 @@ super::json! {
         Zone(String),
     }
 
+    /// A node that is yet to join.
+    pub struct NewNode {
+        pub name: String,
+        /// Without one, it is a zone of its own.
+        pub zone: Option<String>,
+        pub weight: u32,
+    }
+
     /// What a change will move, on top of what is moving already.
     pub struct Preview {
         /// Copies of slots that change their holder.

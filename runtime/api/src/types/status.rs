@@ -5,6 +5,8 @@ use super::Seat;
 super::json! {
     pub struct Status {
         pub epoch: u64,
+        /// Decides which features can be used. It rises by itself once every process understands the next.
+        pub format: u16,
         pub health: Health,
         /// The health in a sentence.
         pub verdict: String,

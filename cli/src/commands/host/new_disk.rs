@@ -1,0 +1,166 @@
+//! Replacing a node's disk. The node keeps its name and its slots, and refills from the other copies.
+//!
+//! The old store is left as it is, so the operator can go back to it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use paddock_api::Client;
+use paddock_api::types::{Kind, Node, NodeState, Problem, Reservation};
+use paddock_credentials::{Credential, Role};
+use paddock_daemon::{Config, NodeConfig};
+use serde_json::json;
+
+use super::service::Service;
+use super::storage::StorageArgs;
+use super::{USUAL_NODE, absolute};
+use crate::commands::recovery;
+use crate::context::{Consent, Context, Outcome, failed};
+use crate::words::size;
+
+const RESERVED_FOR: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("new").args(["device", "data"]).multiple(true).required(true)))]
+#[command(after_help = "\
+Example:
+  paddock node replace-disk --device /dev/nvme1n1 --wait
+
+Type it on the node's own host. With an admin credential there (`paddock join admin`), it also checks
+that a running node is safe to stop, and can show the amount and the progress.")]
+pub(crate) struct ReplaceDisk {
+    #[command(flatten)]
+    storage: StorageArgs,
+    /// A new, empty data folder
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// The node's configuration
+    #[arg(long, default_value = USUAL_NODE)]
+    file: PathBuf,
+    /// Only show how much would be copied
+    #[arg(long)]
+    preview: bool,
+    /// Return only once the node is full again, showing progress
+    #[arg(long, conflicts_with = "preview")]
+    wait: bool,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl ReplaceDisk {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let file = absolute(&self.file)?;
+        let config = Config::load(&file).map_err(failed("bad_config"))?;
+        let old =
+            config.node.as_ref().ok_or_else(|| failed("bad_config")("it is not a node's configuration"))?;
+        let name =
+            Credential::load(&config.credential).map_err(failed("credential"))?.identity().name.clone();
+        let data = self.new_folder(old)?;
+        let storage = self.storage.check(&data)?;
+
+        let needs_cluster = self.preview || self.wait || context.config().exists();
+        let cluster = needs_cluster.then(|| Cluster::ask(context, &name)).transpose()?;
+        let bytes = cluster.as_ref().map(Cluster::bytes_to_copy);
+        let amount = bytes.map_or("all of its data".to_owned(), |bytes| format!("about {}", size(bytes)));
+        let result = json!({ "name": name, "bytes": bytes, "applied": !self.preview });
+        if self.preview {
+            context.show(
+                &result,
+                format!("{name} would fetch {amount} from the other copies; nothing was changed"),
+            );
+            return Ok(());
+        }
+        let risk = format!(
+            "{name} will start empty, and fetch {amount}. Until it has, that data has only two copies."
+        );
+        self.consent.ask(risk, &name)?;
+
+        let service = Service::of(Role::Node, &file);
+        stop(service.as_ref(), cluster.as_ref(), old)?;
+        let (device, capacity) = (storage.device.clone(), storage.capacity_bytes);
+        storage.take()?;
+        let contacts = cluster.as_ref().map(Cluster::addresses).unwrap_or_default();
+        Config::move_store(&file, &data, device.as_deref(), capacity, &contacts)
+            .map_err(failed("cannot_write"))?;
+        match &service {
+            Some(service) => service.start()?,
+            None => eprintln!("start it now: paddock node run {}", file.display()),
+        }
+        match cluster.filter(|_| self.wait) {
+            Some(cluster) => {
+                cluster.follow().map(|()| context.show(&result, format!("{name} is full again")))?
+            }
+            None => context.show(&result, format!("{name} has a new disk, and fetches {amount}")),
+        }
+        Ok(())
+    }
+
+    fn new_folder(&self, old: &NodeConfig) -> Outcome<PathBuf> {
+        let Some(data) = self.data.as_deref().map(absolute).transpose()? else { return Ok(old.data.clone()) };
+        if !is_unused(&data) {
+            let problem =
+                Problem::new(Kind::Conflict, "folder_not_empty", format!("{} is not empty", data.display()));
+            return Err(problem.next("name an empty folder on the new disk"));
+        }
+        Ok(data)
+    }
+}
+
+/// The cluster, as it was before the change.
+struct Cluster {
+    client: Client,
+    nodes: Vec<Node>,
+    me: Node,
+}
+
+impl Cluster {
+    fn ask(context: &Context, name: &str) -> Outcome<Self> {
+        let client = context.client()?;
+        let nodes = client.nodes()?;
+        let me =
+            nodes.iter().find(|node| node.name == name).ok_or_else(|| Problem::no_such_node(name))?.clone();
+        Ok(Self { client, nodes, me })
+    }
+
+    /// From the mean size of a slot, since a node whose disk has died says nothing of its own.
+    fn bytes_to_copy(&self) -> u64 {
+        let heard = self.nodes.iter().filter(|node| node.state == NodeState::Up);
+        let (bytes, slots) = heard.fold((0, 0), |(bytes, slots), node| {
+            (bytes + node.used_bytes.unwrap_or_default(), slots + u64::from(node.slots))
+        });
+        bytes.checked_div(slots).unwrap_or_default() * u64::from(self.me.slots)
+    }
+
+    fn addresses(&self) -> Vec<String> {
+        let seats = self.nodes.iter().filter(|node| node.seat.is_some() && node.name != self.me.name);
+        seats.map(|node| node.address.clone()).collect()
+    }
+
+    fn follow(&self) -> Outcome {
+        let has_returned =
+            |node: &Node| node.name == self.me.name && node.return_epoch > self.me.return_epoch;
+        recovery::await_node(&self.client, has_returned)?;
+        recovery::follow(&self.client).map(drop)
+    }
+}
+
+/// A running node is reserved while it stops, so that it and another never go down together.
+fn stop(service: Option<&Service>, cluster: Option<&Cluster>, old: &NodeConfig) -> Outcome {
+    let running = cluster.filter(|cluster| service.is_some() && cluster.me.state == NodeState::Up);
+    let nodes = Vec::from_iter(running.map(|cluster| cluster.me.name.clone()));
+    let reservation = Reservation { nodes, lasts_seconds: RESERVED_FOR.as_secs(), grace_seconds: None };
+    running.map(|cluster| cluster.client.begin_maintenance(&reservation)).transpose()?;
+    service.map(Service::stop).transpose()?;
+    running.map(|cluster| cluster.client.end_maintenance(&reservation.nodes)).transpose()?;
+    if paddock_daemon::is_running(old) {
+        return Err(
+            Problem::new(Kind::Conflict, "running", "the node is still running").next("stop it first")
+        );
+    }
+    Ok(())
+}
+
+fn is_unused(folder: &Path) -> bool {
+    fs::read_dir(folder).into_iter().flatten().flatten().all(|entry| entry.file_name() == "lost+found")
+}

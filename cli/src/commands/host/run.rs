@@ -1,0 +1,80 @@
+//! What a service manager runs.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use paddock_daemon::{Config, DaemonError, LogFormat};
+
+use super::{USUAL_NODE, service};
+use crate::context::{Context, Outcome, failed};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  PADDOCK_LOG=debug paddock node run /etc/paddock/node.toml
+
+It logs to stderr: as JSON lines with --json, or with PADDOCK_LOG_FORMAT=json.")]
+pub(crate) struct RunNode {
+    /// The node's configuration
+    #[arg(default_value = USUAL_NODE)]
+    file: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Example:
+  paddock gateway run /etc/paddock/gateway.toml
+
+It logs to stderr: as JSON lines with --json, or with PADDOCK_LOG_FORMAT=json.")]
+pub(crate) enum GatewayCommand {
+    /// Run a gateway with no store in the foreground, until SIGTERM
+    Run {
+        /// The gateway's configuration
+        #[arg(default_value = "/etc/paddock/gateway.toml")]
+        file: PathBuf,
+    },
+}
+
+/// The units run this as root before each start, so that a new disk or credential needs no further step.
+#[derive(clap::Args)]
+pub(crate) struct Prepare {
+    user: String,
+    file: PathBuf,
+}
+
+impl RunNode {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_api::serve))
+    }
+}
+
+impl GatewayCommand {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let Self::Run { file } = self;
+        serve(context, &file, paddock_daemon::run_gateway)
+    }
+}
+
+fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(), DaemonError>) -> Outcome {
+    let is_json =
+        context.is_json() || std::env::var_os("PADDOCK_LOG_FORMAT").is_some_and(|format| format == "json");
+    paddock_daemon::log_to_stderr(if is_json { LogFormat::Json } else { LogFormat::Text });
+    run(&Config::load(file).map_err(failed("bad_config"))?).map_err(failed("stopped"))
+}
+
+impl Prepare {
+    pub(crate) fn run(self) -> Outcome {
+        let config = Config::load(&self.file).map_err(failed("bad_config"))?;
+        let give = |option, path: &PathBuf| {
+            service::succeed(Command::new("chown").args([option, "--", &format!("{}:", self.user)]).arg(path))
+        };
+        give("--dereference", &config.credential)?;
+        let Some(node) = &config.node else { return Ok(()) };
+        std::fs::create_dir_all(&node.data).map_err(failed("cannot_write"))?;
+        let named = [Some(&node.data), node.device.as_ref(), node.authority.as_ref()];
+        named.into_iter().flatten().try_for_each(|path| give("--dereference", path))?;
+        // The user can put links into its own folder, and root must not follow those.
+        let kept = paddock_daemon::data_files(node).filter(|path| path.exists());
+        kept.into_iter().try_for_each(|path| give("--no-dereference", &path))
+    }
+}

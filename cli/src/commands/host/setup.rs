@@ -1,0 +1,279 @@
+//! Founding a cluster, and joining one.
+
+use std::fs;
+use std::net::{AddrParseError, SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use humantime::parse_duration;
+use paddock_api::AdminConfig;
+use paddock_api::types::{Kind, Problem};
+use paddock_credentials::{Authority, Role};
+use paddock_daemon::{Config, GatewayConfig, NodeConfig};
+use paddock_membership::Settings;
+use serde_json::json;
+
+use super::service::Service;
+use super::storage::{Storage, StorageArgs};
+use super::{USUAL_FOLDER, absolute};
+use crate::commands::credential::TokenSource;
+use crate::context::{Context, Outcome, failed, spinner};
+use crate::words::size;
+
+const USUAL_PORT: u16 = 7400;
+const USUAL_METRICS_PORT: u16 = 7401;
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  paddock init --address 10.0.0.1 --zone rack-1 --device /dev/nvme0n1
+
+Where Paddock's package is installed, this also starts the node, now and at every boot.")]
+pub(crate) struct Init {
+    #[command(flatten)]
+    host: Host,
+    #[command(flatten)]
+    node: NodeArgs,
+    /// How long a node may be away before its data is copied elsewhere
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
+    grace: Duration,
+    /// How long a node may go unheard before it is reported gone
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_duration)]
+    lease: Duration,
+}
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+The token comes from `paddock token create`, on standard input. The host makes its own key, and shows
+the token only to a node of the cluster that the token names. Where Paddock's package is installed,
+this also starts the node or gateway, now and at every boot.
+
+Example:
+  paddock join node --address 10.0.0.2 --zone rack-2 --device /dev/nvme0n1")]
+pub(crate) enum Join {
+    /// Store data, and serve disks too
+    Node {
+        #[command(flatten)]
+        host: Host,
+        #[command(flatten)]
+        node: NodeArgs,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+    /// Serve disks to this host's VMs, and store nothing
+    Gateway {
+        #[command(flatten)]
+        host: Host,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+    /// Run commands from this host
+    Admin {
+        #[command(flatten)]
+        home: Home,
+        #[command(flatten)]
+        token: TokenSource,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Home {
+    /// Its name in the cluster [default: the host's name]
+    #[arg(long, default_value_t = host_name(), hide_default_value = true)]
+    name: String,
+    /// Where to write the configuration and credentials
+    #[arg(long, default_value = USUAL_FOLDER, value_name = "FOLDER")]
+    dir: PathBuf,
+}
+
+/// What every process is set up with.
+#[derive(clap::Args)]
+pub(crate) struct Host {
+    #[command(flatten)]
+    home: Home,
+    /// Where to serve NBD
+    #[arg(long, default_value = AdminConfig::USUAL_SOCKET, value_name = "PATH")]
+    socket: PathBuf,
+    /// Where to serve metrics, to anybody, and a node's web page [default: port 7401 of a node on port 7400]
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+    /// Only write the configuration, and leave the service as it is
+    #[arg(long)]
+    no_start: bool,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct NodeArgs {
+    /// Where the other nodes reach this one. The usual port is 7400
+    #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
+    address: SocketAddr,
+    /// Shared by nodes that can fail or reboot together [default: a zone of its own]
+    #[arg(long)]
+    zone: Option<String>,
+    /// Its share of the data, relative to the other nodes'
+    #[arg(long, default_value_t = NodeConfig::USUAL_WEIGHT, value_parser = clap::value_parser!(u32).range(1..))]
+    weight: u32,
+    /// Where to keep the node's state
+    #[arg(long, default_value = "/var/lib/paddock", value_name = "FOLDER")]
+    data: PathBuf,
+    #[command(flatten)]
+    storage: StorageArgs,
+}
+
+impl Init {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        let Self { host, node, grace, lease } = self;
+        let Home { name, dir } = &host.home;
+        let file = host.home.unused_file(Role::Node)?;
+        let (node, storage) = node.check()?;
+        let authority = Authority::generate().map_err(failed("credential"))?;
+        let credential = authority.issue(Role::Node, name).map_err(failed("credential"))?;
+        let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
+        let settings = Settings { lease, grace, ..Settings::default() };
+        paddock_daemon::init(name, &node, settings).map_err(failed("cannot_found"))?;
+        storage.take()?;
+
+        authority.save(&dir.join("authority.pem")).map_err(failed("credential"))?;
+        credential.save(&dir.join("node.pem")).map_err(failed("credential"))?;
+        let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
+        let admin_file = admin.issue(&authority, dir)?;
+        let stores = stores(&node);
+        let started = host.settle(Role::Node, &file, Vec::new(), Some(node))?;
+
+        let next = if started { "paddock token create".into() } else { run_by_hand(Role::Node, &file) };
+        let text = format!(
+            "made a cluster, with {name} as its first node{stores}\n  \
+             keep a copy of {}: it signs every credential\n  \
+             next:  {next}",
+            dir.join("authority.pem").display(),
+        );
+        context.show(
+            &json!({ "name": name, "config": file, "admin_config": admin_file, "started": started }),
+            text,
+        );
+        Ok(())
+    }
+}
+
+impl Join {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Node { host, node, token } => host.join(context, Some(node), &token),
+            Self::Gateway { host, token } => host.join(context, None, &token),
+            Self::Admin { home, token } => {
+                let file = home.unused_file(Role::Admin)?;
+                let nodes = home.enrol(Role::Admin, &token)?.iter().map(ToString::to_string).collect();
+                let config = AdminConfig::new(nodes, AdminConfig::USUAL_SOCKET.into());
+                config.save(&file).map_err(failed("cannot_write"))?;
+                let next = format!("paddock --config {} status", file.display());
+                let text = format!("this host is set up as admin {}\n  next:  {next}", home.name);
+                context.show(&json!({ "name": home.name, "config": file }), text);
+                Ok(())
+            }
+        }
+    }
+}
+
+impl Home {
+    /// Where the process's configuration goes. One that exists is never overwritten.
+    fn unused_file(&self, role: Role) -> Outcome<PathBuf> {
+        let file = self.dir.join(format!("{role}.toml"));
+        if file.exists() {
+            let problem =
+                Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()));
+            return Err(problem.next("choose another folder with --dir"));
+        }
+        fs::create_dir_all(&self.dir).map_err(|error| {
+            let problem =
+                Problem::new(Kind::Failed, "cannot_write", format!("cannot make {}", self.dir.display()));
+            problem.because(error).next("run this as root, or choose another folder with --dir")
+        })?;
+        Ok(file)
+    }
+
+    /// Saves a new credential, and returns the addresses of some nodes.
+    fn enrol(&self, role: Role, token: &TokenSource) -> Outcome<Vec<SocketAddr>> {
+        let (credential, contacts) = token.enrol(role, &self.name)?;
+        credential.save(&self.dir.join(format!("{role}.pem"))).map_err(failed("credential"))?;
+        Ok(contacts)
+    }
+}
+
+impl Host {
+    fn join(&self, context: &Context, node: Option<NodeArgs>, token: &TokenSource) -> Outcome {
+        let role = if node.is_some() { Role::Node } else { Role::Gateway };
+        let (name, file) = (&self.home.name, self.home.unused_file(role)?);
+        let (node, storage) = node.map(NodeArgs::check).transpose()?.unzip();
+        let contacts = self.home.enrol(role, token)?;
+        storage.map(Storage::take).transpose()?;
+        let stores = node.as_ref().map(stores).unwrap_or_default();
+        let started = self.settle(role, &file, contacts, node)?;
+        let text = if started {
+            format!("{role} {name} has joined{stores}")
+        } else {
+            format!("this host is set up as {role} {name}{stores}\n  next:  {}", run_by_hand(role, &file))
+        };
+        context.show(&json!({ "name": name, "config": file, "started": started }), text);
+        Ok(())
+    }
+
+    /// Writes the configuration, and says whether a service now runs it.
+    fn settle(
+        &self,
+        role: Role,
+        file: &Path,
+        contacts: Vec<SocketAddr>,
+        node: Option<NodeConfig>,
+    ) -> Outcome<bool> {
+        let usual = node.as_ref().map(|node| node.address).filter(|address| address.port() == USUAL_PORT);
+        let config = Config {
+            contacts,
+            metrics: self.metrics.or(usual.map(|address| (address.ip(), USUAL_METRICS_PORT).into())),
+            node,
+            nbd: GatewayConfig { socket: Some(absolute(&self.socket)?), ..GatewayConfig::default() },
+            ..Config::new(format!("{role}.pem").into())
+        };
+        config.save(file).map_err(failed("cannot_write"))?;
+        let Some(service) = Service::of(role, file).filter(|_| !self.no_start) else { return Ok(false) };
+        let _waiting = spinner("starting");
+        service.start().map(|()| true)
+    }
+}
+
+impl NodeArgs {
+    fn check(self) -> Outcome<(NodeConfig, Storage)> {
+        let ip = self.address.ip();
+        if ip.is_unspecified() || UdpSocket::bind((ip, 0)).is_err() {
+            let problem =
+                Problem::new(Kind::Invalid, "bad_address", format!("{ip} is not an address of this host"));
+            return Err(problem.next("ip -brief address"));
+        }
+        let data = absolute(&self.data)?;
+        let storage = self.storage.check(&data)?;
+        let node = NodeConfig::new(self.address, data, storage.capacity_bytes);
+        Ok((
+            NodeConfig { zone: self.zone, weight: self.weight, device: storage.device.clone(), ..node },
+            storage,
+        ))
+    }
+}
+
+fn stores(node: &NodeConfig) -> String {
+    format!(
+        "\n  it stores up to {} in {}",
+        size(node.capacity.as_u64()),
+        paddock_daemon::store_path(node).display()
+    )
+}
+
+fn run_by_hand(role: Role, file: &Path) -> String {
+    format!("paddock {role} run {}", file.display())
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().split('.').next().unwrap_or_default().to_owned()
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, AddrParseError> {
+    text.parse().or_else(|_| Ok(SocketAddr::new(text.parse()?, USUAL_PORT)))
+}

@@ -1,0 +1,90 @@
+//! Where a node keeps its data. A device that holds anything is never erased unless the operator says so.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use paddock_api::types::{Kind, Problem};
+use paddock_device::{Candidate, CandidateError};
+
+use super::absolute;
+use crate::context::{Outcome, failed};
+use crate::words::parse_size;
+
+/// The rest is for the store's own records, and for whatever else lives on the file system.
+const FREE_SPACE_PERCENT: u64 = 80;
+
+#[derive(clap::Args)]
+pub(crate) struct StorageArgs {
+    /// A whole block device to store on, instead of a file in the data folder; best by its /dev/disk/by-id name
+    #[arg(long, value_name = "PATH")]
+    pub(super) device: Option<PathBuf>,
+    /// Destroy what the device holds. Without this, one that is not blank is refused
+    #[arg(long, requires = "device")]
+    erase: bool,
+    /// The most data to store, such as 10T [default: the device, or 80% of the folder's free space]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    capacity: Option<u64>,
+}
+
+/// Storage that has been checked, and not yet touched.
+pub(super) struct Storage {
+    pub(super) device: Option<PathBuf>,
+    pub(super) capacity_bytes: u64,
+    to_erase: Option<Candidate>,
+}
+
+impl StorageArgs {
+    pub(super) fn check(&self, data: &Path) -> Outcome<Storage> {
+        let Some(path) = self.device.as_deref().map(absolute).transpose()? else {
+            let capacity_bytes = self.capacity.map_or_else(|| room_in(data), Ok)?;
+            return Ok(Storage { device: None, capacity_bytes, to_erase: None });
+        };
+        let device = Candidate::open(&path).map_err(unusable)?;
+        let is_blank = device.is_blank().map_err(unusable)?;
+        if !is_blank && !self.erase {
+            return Err(Problem::new(
+                Kind::Unsafe,
+                "device_not_blank",
+                format!("refusing to format {}", path.display()),
+            )
+            .because(format!("it holds {}", contents_of(&path)))
+            .next("if that may be destroyed, repeat the command with --erase"));
+        }
+        let capacity_bytes = self.capacity.unwrap_or(device.bytes());
+        Ok(Storage { device: Some(path), capacity_bytes, to_erase: (!is_blank).then_some(device) })
+    }
+}
+
+impl Storage {
+    /// The step that cannot be undone, so it comes after all that may be refused.
+    pub(super) fn take(self) -> Outcome {
+        self.to_erase.map_or(Ok(()), |device| device.erase().map_err(unusable))
+    }
+}
+
+fn room_in(folder: &Path) -> Outcome<u64> {
+    let existing = folder.ancestors().find(|path| path.exists()).unwrap_or(folder);
+    let space = rustix::fs::statvfs(existing).map_err(failed("bad_path"))?;
+    Ok(space.f_bavail * space.f_frsize / 100 * FREE_SPACE_PERCENT)
+}
+
+/// Only for the message: the refusal does not depend on anybody recognising the contents.
+fn contents_of(device: &Path) -> String {
+    let probe = Command::new("blkid")
+        .args(["--probe", "-o", "value", "-s", "TYPE", "-s", "PTTYPE"])
+        .arg(device)
+        .output();
+    match probe.map(|probe| String::from_utf8_lossy(&probe.stdout).trim().replace('\n', " and ")) {
+        Ok(kind) if !kind.is_empty() => format!("data of the type {kind}"),
+        _ => "some data, perhaps an earlier store".to_owned(),
+    }
+}
+
+fn unusable(error: CandidateError) -> Problem {
+    let (kind, code) = match error {
+        CandidateError::InUse(_) => (Kind::Conflict, "device_in_use"),
+        CandidateError::NotADevice(_) | CandidateError::TooSmall(_) => (Kind::Invalid, "bad_device"),
+        CandidateError::Io { .. } => (Kind::Failed, "bad_device"),
+    };
+    Problem::from_error(kind, code, &error)
+}

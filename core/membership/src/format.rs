@@ -1,0 +1,128 @@
+//! Which kinds of event the cluster may use, so that its programs can be replaced one at a time.
+//!
+//! A program that meets an event it cannot decode can neither skip it (R1) nor go on. So every kind
+//! of event names the format that brought it, the state holds the cluster's format, and no seat lets
+//! an event of a later one into the log. The format only rises, and only once every process that
+//! follows the log has said that it understands the new one.
+
+use std::fmt;
+
+use paddock_types::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Event, MemberState, Refusal, Reports, State};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Format(pub u16);
+
+impl Format {
+    /// Members, slots, plain disks and their attachments.
+    pub const FIRST: Self = Self(1);
+    /// Snapshots, clones, migration, and limits on a disk's I/O.
+    pub const SNAPSHOTS: Self = Self(2);
+    /// The latest that this program understands.
+    pub const NEWEST: Self = Self::SNAPSHOTS;
+}
+
+/// What is supposed of a process that has not said more.
+impl Default for Format {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "format {}", self.0)
+    }
+}
+
+impl State {
+    pub fn format(&self) -> Format {
+        self.settings.format
+    }
+
+    /// The format only rises, so what an old state admits is safe to order at any later time.
+    pub fn admits(&self, event: &Event) -> Result<(), Refusal> {
+        let (needed, current) = (event.format(), self.format());
+        if needed <= current { Ok(()) } else { Err(Refusal::NeedsFormat { needed, current }) }
+    }
+
+    /// Every process that follows the log, or is expected back at it, with what it understands.
+    /// One that is away may come back with any program, so it counts for no more than the cluster has.
+    pub(crate) fn readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
+        let said = move |peer| reports.get(&peer).map_or(self.format(), |heard| heard.report.format);
+        // A node that is out, but whose slots have not been replaced yet, may have the only copies left.
+        let members =
+            self.members().filter(|&(node, it)| it.state != MemberState::Out || self.held_by(node) > 0);
+        let members = members.map(move |(node, member)| {
+            (
+                member.name.as_str(),
+                if member.state.is_present() { said(Peer::Node(node)) } else { self.format() },
+            )
+        });
+        let alone = self.gateways().filter(|(_, it)| it.live && self.member_named(&it.name).is_none());
+        members.chain(alone.map(move |(gateway, it)| (it.name.as_str(), said(Peer::Gateway(gateway)))))
+    }
+}
+
+impl Event {
+    /// There is no catch-all arm here, so that whoever adds a kind of event must give it a format.
+    pub fn format(&self) -> Format {
+        match self {
+            Self::CaughtUp { .. }
+            | Self::Rebuilt { .. }
+            | Self::Filled { .. }
+            | Self::Attach { .. }
+            | Self::Detach { .. }
+            | Self::Knock { .. }
+            | Self::Keep { .. }
+            | Self::Swept { .. }
+            | Self::Arrive(_)
+            | Self::Leave { .. }
+            | Self::Marks(_)
+            | Self::GraceUsed(_)
+            | Self::ReservationUsed(_)
+            | Self::Rebalance(_)
+            | Self::Retire { .. }
+            | Self::GatewayHello { .. }
+            | Self::GatewayGone { .. }
+            | Self::Barrier
+            | Self::Seat(_)
+            | Self::Unseat(_)
+            | Self::RaiseFormat(_) => Format::FIRST,
+            Self::Adopt { .. } | Self::Drained { .. } | Self::Transferred { .. } | Self::Claim { .. } => {
+                Format::SNAPSHOTS
+            }
+            Self::Command(command) => command.format(),
+        }
+    }
+}
+
+impl Command {
+    fn format(&self) -> Format {
+        match self {
+            Self::CreateDisk { .. }
+            | Self::RemoveDisk { .. }
+            | Self::GrowDisk { .. }
+            | Self::TakeOver { .. }
+            | Self::SetIntent { .. }
+            | Self::SetWeight { .. }
+            | Self::SetZone { .. }
+            | Self::SetGrace(_)
+            | Self::PauseRecovery(_)
+            | Self::CapRecovery(_)
+            | Self::AcceptLoss { .. }
+            | Self::Revoke { .. }
+            | Self::BeginMaintenance { .. }
+            | Self::EndMaintenance { .. } => Format::FIRST,
+            Self::Snapshot { .. }
+            | Self::RemoveSnapshot { .. }
+            | Self::RollBack { .. }
+            | Self::Clone { .. }
+            | Self::Flatten { .. }
+            | Self::Migrate { .. }
+            | Self::LimitDisk { .. } => Format::SNAPSHOTS,
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! A block device that is being offered to a node, before any store is on it.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rustix::fs::OFlags;
+
+/// Partition tables, file systems, RAID and volume managers all leave their marks this near an end.
+const END_BYTES: usize = 1 << 20;
+/// Enough for a store's own records and a little data.
+const LEAST_BYTES: u64 = 256 << 20;
+
+/// While it exists, nothing can mount the device and no node can open it.
+#[derive(Debug)]
+pub struct Candidate {
+    path: PathBuf,
+    file: File,
+    bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CandidateError {
+    #[error("{0} is not a block device\n  next:  to store in a file, name a folder with --data instead")]
+    NotADevice(PathBuf),
+    #[error(
+        "{0} is in use\n  cause: it is mounted, part of an array, or a running node's\n  next:  lsblk {0}"
+    )]
+    InUse(PathBuf),
+    #[error("{0} is too small\n  next:  use a device of at least 256 MiB")]
+    TooSmall(PathBuf),
+    #[error("cannot use {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+impl Candidate {
+    pub fn open(path: &Path) -> Result<Self, CandidateError> {
+        let failed = |cause: io::Error| match cause.kind() {
+            io::ErrorKind::ResourceBusy | io::ErrorKind::WouldBlock => CandidateError::InUse(path.into()),
+            _ => CandidateError::Io { path: path.into(), cause },
+        };
+        if !path.metadata().map_err(failed)?.file_type().is_block_device() {
+            return Err(CandidateError::NotADevice(path.into()));
+        }
+        let mut file = exclusively().open(path).map_err(failed)?;
+        let bytes = file.seek(SeekFrom::End(0)).map_err(failed)?;
+        if bytes < LEAST_BYTES {
+            return Err(CandidateError::TooSmall(path.into()));
+        }
+        Ok(Self { path: path.into(), file, bytes })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn is_blank(&self) -> Result<bool, CandidateError> {
+        let mut ends = [vec![0; END_BYTES], vec![0; END_BYTES]];
+        for (end, offset) in ends.iter_mut().zip(self.ends()) {
+            self.file.read_exact_at(end, offset).map_err(|cause| self.failed(cause))?;
+        }
+        Ok(ends.iter().flatten().all(|&byte| byte == 0))
+    }
+
+    /// Makes it blank. What lies between its ends stays until it is overwritten, and no store reads it.
+    pub fn erase(&self) -> Result<(), CandidateError> {
+        let zeroes = vec![0; END_BYTES];
+        let written = self.ends().into_iter().try_for_each(|offset| self.file.write_all_at(&zeroes, offset));
+        written.and_then(|()| self.file.sync_all()).map_err(|cause| self.failed(cause))
+    }
+
+    fn ends(&self) -> [u64; 2] {
+        [0, self.bytes - END_BYTES as u64]
+    }
+
+    fn failed(&self, cause: io::Error) -> CandidateError {
+        CandidateError::Io { path: self.path.clone(), cause }
+    }
+}
+
+/// The kernel refuses such an open of a block device that is mounted or opened so already.
+pub(crate) fn exclusively() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).custom_flags(OFlags::EXCL.bits().cast_signed());
+    options
+}
