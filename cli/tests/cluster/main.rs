@@ -3,12 +3,16 @@
 mod admin;
 mod bench;
 mod dev;
+mod documents;
 mod faults;
 mod guest;
 mod hosts;
 mod lifecycle;
+mod monitoring;
 mod nbd;
 mod operations;
+mod package;
 mod rig;
 mod transcripts;
+mod upgrades;
 mod web;

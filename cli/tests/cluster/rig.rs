@@ -261,3 +261,28 @@ impl Drop for Scratch {
         RUNNING.1.notify_one();
     }
 }
+
+/// A blank block device of 1 GiB, on a sparse file. It needs root.
+pub(crate) struct LoopDevice {
+    pub(crate) path: String,
+}
+
+impl LoopDevice {
+    pub(crate) fn new(folder: &Path) -> Self {
+        let file = folder.join("device");
+        fs::File::create(&file).and_then(|file| file.set_len(1 << 30)).unwrap();
+        Self { path: succeed(Command::new("losetup").args(["--find", "--show"]).arg(file)).trim().to_owned() }
+    }
+
+    /// As `mknod` wants them.
+    pub(crate) fn numbers(&self) -> String {
+        let device = rustix::fs::stat(&self.path).unwrap().st_rdev;
+        format!("{} {}", rustix::fs::major(device), rustix::fs::minor(device))
+    }
+}
+
+impl Drop for LoopDevice {
+    fn drop(&mut self) {
+        _ = Command::new("losetup").args(["--detach", &self.path]).status();
+    }
+}

@@ -18,6 +18,8 @@ enum Task {
     Lint,
     /// Run every test
     Test,
+    /// Build the Debian package, into target/debian
+    Deb,
 }
 
 fn main() -> ExitCode {
@@ -41,9 +43,16 @@ fn run(task: &Task) -> xshell::Result<()> {
             test(&shell).and(linted)
         }
         Task::Install => tools::install_missing(&shell),
+        Task::Deb => deb(&shell),
         Task::Lint => lint(&shell),
         Task::Test => test(&shell),
     }
+}
+
+fn deb(shell: &Shell) -> xshell::Result<()> {
+    let target = shell.var("CARGO_TARGET_DIR").unwrap_or_else(|_| "target".into());
+    cmd!(shell, "cargo build --release --locked --bin paddock").run()?;
+    cmd!(shell, "packaging/build-deb {target}/release/paddock {target}/debian").run()
 }
 
 fn lint(shell: &Shell) -> xshell::Result<()> {
@@ -61,5 +70,6 @@ fn test(shell: &Shell) -> xshell::Result<()> {
     // Some tests filter packets. Anybody may do that in a network of their own, where nothing can be fetched.
     cmd!(shell, "env {test...} --no-run").run()?;
     let script = r#"ip link set lo up && exec "$@""#;
-    cmd!(shell, "unshare --map-root-user --net sh -c {script} sh {test...}").run()
+    eprintln!("note: only root can run the tests that use loop devices or boot containers");
+    cmd!(shell, "unshare --map-root-user --net sh -c {script} sh {test...} -- --skip as_root").run()
 }

@@ -7,16 +7,19 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("busybox", "busybox-static"),
     ("cc", "build-essential"),
     ("chromium", "chromium"),
+    ("dpkg-shlibdeps", "dpkg-dev"),
     ("fio", "fio"),
     ("mkfs.ext4", "e2fsprogs"),
     ("ip", "iproute2"),
     ("nbdcopy", "libnbd-bin"),
     ("nbdinfo", "libnbd-bin"),
     ("nft", "nftables"),
+    ("promtool", "prometheus"),
     ("qemu-img", "qemu-utils"),
     ("qemu-io", "qemu-utils"),
     ("qemu-system-x86_64", "qemu-system-x86"),
     ("syslinux", "syslinux"),
+    ("systemd-nspawn", "systemd-container"),
 ];
 
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {

@@ -3,6 +3,7 @@
 mod daemon;
 mod rogue;
 mod security;
+mod storage;
 
 use std::fs::{self, File};
 use std::io::Write;

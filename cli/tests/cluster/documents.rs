@@ -1,0 +1,83 @@
+//! The documents say nothing that the program does not do.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use paddock_api::types::Exception;
+use paddock_membership::Code;
+
+use crate::rig::{PADDOCK, Rig, keeps_writing, steady, succeed};
+
+pub(crate) const GUIDE: &str = include_str!("../../../docs/operating.md");
+
+#[test]
+fn every_status_code_has_a_runbook() {
+    for code in Exception::codes() {
+        assert!(GUIDE.contains(&format!("\n### {code}\n\n")), "{code} has no runbook");
+    }
+}
+
+#[test]
+fn the_operator_s_guide_can_be_followed_from_top_to_bottom_under_load() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(2);
+    let load = disks.start(&steady()).unwrap();
+    rig.settle();
+
+    for line in blocks(GUIDE, "sh").flat_map(str::lines) {
+        rig.run(line.strip_prefix("paddock ").unwrap());
+    }
+
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
+fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let files =
+        [root.clone(), root.join("docs")].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
+    let pages =
+        files.map(|file| file.unwrap().path()).filter(|path| path.extension().is_some_and(|it| it == "md"));
+    let mut mentions: Vec<String> = Code::ALL.iter().map(|code| code.next_step().replace(',', ";")).collect();
+    for page in pages.map(|path| fs::read_to_string(path).unwrap()) {
+        // Between backticks are both the blocks and the words that are set as code.
+        mentions.extend(page.split('`').skip(1).step_by(2).flat_map(str::lines).map(str::to_owned));
+    }
+
+    let commands: Vec<Vec<String>> = mentions.iter().flat_map(|mention| commands_in(mention)).collect();
+    assert!(commands.len() > 50, "only {} were found", commands.len());
+    for words in commands {
+        // The words are parsed up to this one, and nothing is done.
+        succeed(Command::new(PADDOCK).args(words).arg("--help"));
+    }
+}
+
+/// The contents of a page's fenced blocks in one language.
+pub(crate) fn blocks<'a>(page: &'a str, language: &'a str) -> impl Iterator<Item = &'a str> {
+    page.split("```")
+        .skip(1)
+        .step_by(2)
+        .filter_map(move |block| block.strip_prefix(language)?.strip_prefix('\n'))
+}
+
+/// The arguments of each `paddock` in a line of shell, as far as the first placeholder.
+fn commands_in(line: &str) -> Vec<Vec<String>> {
+    let words = shell_words::split(&line.replace(';', " ; ")).unwrap_or_default();
+    let is_end = |word: &str| {
+        let is_placeholder = word.len() > 1
+            && word.chars().all(|letter| letter.is_ascii_uppercase() || "@_.".contains(letter));
+        is_placeholder || ["|", ";", "&", "&&", ">", "--", "\\"].contains(&word)
+    };
+    let is_paddock = |at: usize| words[at] == "paddock" && (at == 0 || !words[at - 1].starts_with('-'));
+    let command = |at: usize| {
+        let mut arguments: Vec<String> =
+            words[at + 1..].iter().take_while(|word| !is_end(word)).cloned().collect();
+        // An option whose value was a placeholder.
+        arguments.pop_if(|last| last.starts_with("--"));
+        arguments
+    };
+    (0..words.len()).filter(|&at| is_paddock(at)).map(command).collect()
+}

@@ -1,0 +1,100 @@
+//! Nodes on whole block devices, and nodes that are added or given a new disk. Loop devices need root.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+
+use super::{Site, free_address, node_arguments};
+use crate::rig::{LoopDevice, succeed, until};
+
+#[test]
+fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator_says_so() {
+    let mut site = Site::with_nodes(2);
+    let device = LoopDevice::new(&site.path(""));
+    succeed(Command::new("mkfs.ext4").arg("-q").arg(&device.path));
+    let is_intact = || Command::new("e2fsck").arg("-fn").arg(&device.path).output().unwrap().status.success();
+    let token = site.run("token create");
+    let join = |name| format!("join node {} --device {}", node_arguments(name, free_address()), device.path);
+
+    assert!(site.refusal(&token, &join("n3")).contains("it holds data of the type ext4"));
+    site.refusal("a bad token", &format!("{} --erase", join("n3")));
+    site.run_with(&token, &format!("join node {}", node_arguments("n9", free_address())));
+    let config = fs::read_to_string(site.path("n9/node.toml")).unwrap();
+    fs::write(
+        site.path("n9/node.toml"),
+        config.replace("[node]\n", &format!("[node]\ndevice = {:?}\n", device.path)),
+    )
+    .unwrap();
+    assert!(site.refusal("", "node run n9/node.toml").contains("not a Paddock store"));
+    assert!(is_intact());
+
+    site.run_with(&token, &format!("{} --erase", join("n3")));
+    site.start("node", "n3");
+    until("n3 has joined", || site.status().nodes.up == 3);
+    assert!(site.refusal(&token, &format!("{} --erase", join("n4"))).contains("is in use"));
+    site.run("disk create web-1 1G");
+    site.client("n1", "web-1").write(0, &vec![7; 8 << 20]).unwrap();
+    site.run("wait --timeout 120s");
+    site.stop("n3");
+
+    let copy = site.run(&format!("inspect n3/data --device {} --disk web-1 --json", device.path));
+    let original = site.stop_and_inspect("n2");
+    assert_eq!(digests(&copy), digests(&original));
+}
+
+#[test]
+fn the_first_node_gets_a_new_disk_and_is_refilled_by_as_much_as_the_preview_said() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    site.client("n2", "web-1").write(0, &vec![7; 16 << 20]).unwrap();
+    site.run("wait --timeout 120s");
+    let replace = "node replace-disk --file n1/node.toml --data n1/new";
+
+    let preview: Value = serde_json::from_str(&site.run(&format!("{replace} --preview --json"))).unwrap();
+    assert_eq!(preview["bytes"], 16 << 20);
+    assert!(site.refusal("", &format!("{replace} --yes")).contains("still running"));
+    site.stop("n1");
+    assert!(site.refusal("", replace).contains("only two copies"));
+    site.run(&format!("{replace} --yes"));
+    site.start("node", "n1");
+    site.run("wait --timeout 120s");
+
+    assert_eq!(site.status().used_bytes, 3 * (16 << 20));
+    site.stop("n3");
+    assert_eq!(site.client("n2", "web-1").read(0, 16 << 20).unwrap(), vec![7; 16 << 20]);
+}
+
+#[test]
+fn a_node_that_is_added_is_given_as_many_slots_as_the_preview_said() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create web-1 500G");
+    assert!(site.refusal("", "node add n3").contains("already"));
+    let added: Value = serde_json::from_str(&site.run("node add n4 --weight 50 --json")).unwrap();
+    let mut waiting = site.command("node add n4 --weight 50 --wait").stdout(Stdio::piped()).spawn().unwrap();
+    let token = std::io::BufRead::lines(std::io::BufReader::new(waiting.stdout.as_mut().unwrap())).next();
+
+    site.run_with(
+        &token.unwrap().unwrap(),
+        &format!("join node --weight 50 {}", node_arguments("n4", free_address())),
+    );
+    site.start("node", "n4");
+
+    assert!(waiting.wait().unwrap().success());
+    let nodes: Value = serde_json::from_str(&site.run("node list --json")).unwrap();
+    assert!(added["copies"].as_u64() > Some(0));
+    assert_eq!(nodes[3]["slots"], added["copies"]);
+}
+
+impl Site {
+    fn stop_and_inspect(&mut self, name: &str) -> String {
+        self.stop(name);
+        self.run(&format!("inspect {name}/data --disk web-1 --json"))
+    }
+}
+
+fn digests(inspection: &str) -> Vec<&str> {
+    let digests: Vec<&str> = inspection.lines().filter(|line| line.contains("sha256")).collect();
+    assert!(!digests.is_empty(), "{inspection}");
+    digests
+}

@@ -1,0 +1,119 @@
+//! The Debian package on three fresh hosts, from the quick start's first line to its removal.
+
+mod hosts;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use hosts::{Host, Hosts};
+use serde_json::Value;
+
+use crate::documents::blocks;
+use crate::rig::{LoopDevice, PADDOCK, succeed};
+
+const QUICK_START: &str = include_str!("../../../../docs/quick-start.md");
+const GREETING: &str = "Booted from Paddock";
+const DISK: &str = "'nbd+unix:///vm-1?socket=/run/paddock/nbd.sock'";
+
+#[test]
+fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_disks_and_a_purge() {
+    let folder = tempfile::tempdir().unwrap();
+    let package = build(folder.path());
+    let device = LoopDevice::new(folder.path());
+    let hosts = Hosts::boot(3);
+    for host in &hosts.all {
+        fs::copy(&package, host.path("/srv").join(package.file_name().unwrap())).unwrap();
+    }
+    let [host1, host2, host3] = &hosts.all[..] else { unreachable!() };
+
+    follow_the_quick_start(&hosts);
+    check_what_is_installed(host2);
+    host1.run(&format!("qemu-io -f raw -c 'write -P 7 1M 64M' {DISK}"));
+
+    host2.run("systemctl kill --signal KILL paddock-node");
+    host1.run("paddock wait --timeout 100s");
+
+    // The first node has no contacts, and the third has no admin credential.
+    host1.run("paddock node replace-disk --data /srv/new --capacity 1G --yes --wait");
+    host3.run(&format!("mknod -m 600 /dev/new b {}", device.numbers()));
+    host3.run("paddock node replace-disk --device /dev/new --yes");
+    host1.run("paddock wait --timeout 100s");
+
+    host2.run("apt purge --yes paddock && ! systemctl is-active paddock-node");
+    host1.run(&format!("qemu-io -f raw -c 'read -P 7 1M 64M' {DISK}"));
+    host2.run("apt install ./paddock_*.deb && systemctl enable --now paddock-node");
+    host1.run("paddock wait --timeout 100s");
+    assert_eq!(
+        host1.run("paddock epochs --node host1").matches("host2 returned with data missing").count(),
+        0
+    );
+}
+
+#[test]
+fn the_quick_start_reaches_a_vm_in_six_distinct_commands() {
+    let (to_the_vm, _) = QUICK_START.split_once("## Look around").unwrap();
+    let lines = blocks(to_the_vm, "sh").flat_map(str::lines).filter(|line| !line.starts_with('#'));
+    let commands: BTreeSet<_> = lines.map(|line| line.split(" -").next().unwrap()).collect();
+    assert!(commands.len() <= 6, "{commands:?}");
+}
+
+fn build(folder: &Path) -> PathBuf {
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../packaging/build-deb"));
+    succeed(script.arg(PADDOCK).arg(folder).env("DPKG_DEB_COMPRESSOR_TYPE", "none")).trim().into()
+}
+
+/// Types each line on the host that the comment above it names, and pastes the token where it is asked for.
+fn follow_the_quick_start(hosts: &Hosts) {
+    let (mut place, mut token, mut screen) = ("", String::new(), String::new());
+    for line in blocks(QUICK_START, "sh").flat_map(str::lines) {
+        if let Some(named) = line.strip_prefix("# On ") {
+            place = named;
+            continue;
+        }
+        for host in hosts.all.iter().filter(|host| place == "every host" || place == host.name) {
+            if line.starts_with("qemu") {
+                install_a_system(host);
+            }
+            let printed = host.run_with(line, if line.contains(" join ") { &token } else { "" });
+            screen += &printed;
+            if line.contains("token create") {
+                token = printed;
+            }
+        }
+    }
+    for shown in [GREETING, "3 up", "http://10.0.0."] {
+        assert!(screen.contains(shown), "no {shown:?} in {screen}");
+    }
+}
+
+/// What an installer would do, at its smallest: a boot sector that greets the serial port and powers off.
+fn install_a_system(host: &Host) {
+    let code: [&[u8]; 4] = [
+        &[0x31, 0xc0, 0x8e, 0xd8, 0xbe, 0x1c, 0x7c, 0xba, 0xf8, 0x03], // ds = 0; si = the text; dx = the port
+        &[0xac, 0x84, 0xc0, 0x74, 0x03, 0xee, 0xeb, 0xf8],             // send bytes until a zero
+        &[0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef, 0xf4, 0xeb, 0xfd], // ask ACPI to power off
+        GREETING.as_bytes(),
+    ];
+    let mut sector = code.concat();
+    sector.resize(510, 0);
+    sector.extend([0x55, 0xaa]);
+    fs::write(host.path("/srv/sector"), sector).unwrap();
+    host.run(&format!("truncate -s 1M installer.iso && qemu-io -f raw -c 'write -s sector 0 512' {DISK}"));
+}
+
+fn check_what_is_installed(host: &Host) {
+    let verdict =
+        host.run("systemd-analyze verify --man=no paddock-node.service paddock-gateway.service 2>&1");
+    assert!(!verdict.contains("paddock"), "{verdict}");
+    let service = host.run("systemctl show paddock-node");
+    for property in ["User=paddock", "StatusText=serving", "UnitFileState=enabled", "WatchdogUSec=1min"] {
+        assert!(service.lines().any(|line| line == property), "no {property} in {service}");
+    }
+    assert!(host.run("cat /etc/paddock/node.toml").contains("# All of the node's state.\ndata = "));
+    host.run("bash -c '. /usr/share/bash-completion/completions/paddock && complete -p paddock'");
+    assert!(host.run("dpkg --listfiles paddock").contains("/usr/share/man/man1/paddock-node-drain.1.gz"));
+    let description: Value = serde_json::from_str(&host.run("cat /usr/share/paddock/openapi.json")).unwrap();
+    assert!(description["paths"].is_object());
+}

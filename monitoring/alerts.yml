@@ -1,0 +1,161 @@
+# Prometheus alerts for one cluster. A reboot within its grace period raises none of them.
+# `critical` means that guests are affected or data is at risk now; `warning` can wait for the morning.
+groups:
+  - name: paddock-critical
+    rules:
+      - alert: PaddockNoQuorum
+        expr: max(paddock_cluster_quorum) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster has no quorum, so all I/O is waiting."
+          runbook: operating.md#no_quorum
+
+      - alert: PaddockUnseen
+        expr: absent(paddock_cluster_quorum)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node tells Prometheus how the cluster is."
+          runbook: operating.md#no_quorum
+
+      - alert: PaddockDataLost
+        expr: max(paddock_cluster_exception{code="DATA_LOST"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Some data has too few trusted copies left."
+          runbook: operating.md#data_lost
+
+      - alert: PaddockDisksStalled
+        expr: max(paddock_cluster_disks_stalled) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} disks have too few running copies, and their guests are waiting."
+          runbook: operating.md#disks_stalled
+
+      - alert: PaddockGuestWaiting
+        expr: >
+          max(paddock_cluster_longest_wait_seconds) > 10
+          unless max(paddock_cluster_disks_stalled) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A guest's request is unanswered, although its disk has enough copies."
+          runbook: operating.md#slow-or-failing-io
+
+      - alert: PaddockGuestErrors
+        expr: sum by (instance) (increase(paddock_gateway_errors_total[5m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Guests on {{ $labels.instance }} were answered with errors."
+          runbook: operating.md#slow-or-failing-io
+
+      - alert: PaddockRecoveryHeld
+        expr: max(paddock_cluster_exception{code="RECOVERY_HELD"}) == 1
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "Missing copies are not being made, for lack of room."
+          runbook: operating.md#recovery_held
+
+      - alert: PaddockStoreFull
+        expr: paddock_store_used_bytes / paddock_store_capacity_bytes > 0.93
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is about to refuse writes."
+          runbook: operating.md#near_full
+
+  - name: paddock-warning
+    rules:
+      - alert: PaddockGraceEnding
+        expr: min(paddock_cluster_grace_left_seconds) < 120
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is still away, and its data is about to be copied elsewhere."
+          runbook: operating.md#nodes_away
+
+      - alert: PaddockNodesOut
+        expr: max(paddock_cluster_exception{code="NODES_OUT"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node has run out of grace, and its copies are being made anew."
+          runbook: operating.md#nodes_out
+
+      - alert: PaddockLongDegraded
+        expr: >
+          max(paddock_cluster_slots{condition="degraded"}) > 0
+          unless max(paddock_cluster_exception{code="MAINTENANCE"}) == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Some data has lacked a copy for an hour."
+          runbook: operating.md#writes_missed
+
+      - alert: PaddockSeatSilent
+        expr: >
+          max(paddock_cluster_seats - paddock_cluster_seats_voting) > 0
+          unless max(paddock_cluster_exception{code="MAINTENANCE"}) == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "A seat has not voted for half an hour, so the quorum has less slack."
+          runbook: operating.md#seats_healing
+
+      - alert: PaddockNearFull
+        expr: max(paddock_cluster_exception{code="NEAR_FULL"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node is over 80% full."
+          runbook: operating.md#near_full
+
+      - alert: PaddockTooFewZones
+        expr: max(paddock_cluster_exception{code="TOO_FEW_ZONES"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Nodes serve in fewer than three zones."
+          runbook: operating.md#too_few_zones
+
+      - alert: PaddockRecoveryPaused
+        expr: max(paddock_cluster_exception{code="RECOVERY_PAUSED"}) == 1
+        for: 4h
+        labels: { severity: warning }
+        annotations:
+          summary: "Recovery has been paused for four hours."
+          runbook: operating.md#recovery_paused
+
+      - alert: PaddockSlowRequests
+        expr: histogram_quantile(0.99, sum by (le) (rate(paddock_gateway_request_seconds_bucket[5m]))) > 0.25
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "One request in a hundred takes over 250 ms."
+          runbook: operating.md#slow-or-failing-io
+
+      - alert: PaddockDamagedBlocks
+        expr: increase(paddock_damaged_blocks_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has returned damaged blocks."
+          runbook: operating.md#damaged-blocks
+
+      - alert: PaddockProcessDown
+        expr: up{job="paddock"} == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not answered for longer than a reboot takes."
+          runbook: operating.md#nodes_away
+
+      - alert: PaddockCredentialExpiring
+        expr: paddock_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires within 30 days."
+          runbook: operating.md#credentials
