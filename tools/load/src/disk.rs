@@ -57,6 +57,7 @@ enum Link {
 
 struct Ticket {
     due: Instant,
+    sent: Instant,
     operation: Operation,
 }
 
@@ -151,7 +152,7 @@ impl Disk {
             };
             let force_unit_access = self.options.force_unit_access && command != Command::Read;
             let request = Request { command, offset, length, force_unit_access };
-            let ticket = Ticket { due, operation: operation.clone() };
+            let ticket = Ticket { due, sent: Instant::now(), operation: operation.clone() };
             connection.send(request, ticket, |payload| history.print(&operation, payload));
         }
         self.flush(tally);
@@ -279,7 +280,9 @@ impl Ledger {
         job: &Job,
         tally: &mut Tally,
     ) {
-        let latency = ticket.due.elapsed();
+        let now = Instant::now();
+        let latency = now - ticket.due;
+        tally.report.longest_answer = tally.report.longest_answer.max(now - ticket.sent);
         tally.latencies.record(latency);
         self.waited(latency, tally);
         let Request { command, offset, length, .. } = request;

@@ -13,8 +13,8 @@ use crate::disk::{Job, Ledger};
 use crate::history::{History, Value};
 use crate::nbd::{self, Uri};
 use crate::report::{Latencies, Report, Written};
-use crate::worker::{Schedule, Shared, Worker};
-use crate::workload::{Area, Pace, Workload};
+use crate::worker::{Schedule, Shared, Team, Worker};
+use crate::workload::{Area, Workload};
 
 /// Exports, and the history of all that was done to them. They are open only while a load runs.
 pub struct Disks {
@@ -126,6 +126,7 @@ impl Disks {
                 Ok(Crew::new(Worker::new(job.clone(), self.options, workload.seed ^ (index << 32))?))
             })
             .collect::<io::Result<Vec<_>>>()?;
+        let team = Arc::new(Team::new(crews.len(), self.ledgers.len() * self.options.depth));
         for ledger in self.ledgers.drain(..) {
             let idlest =
                 crews.iter_mut().min_by(|a, b| a.share.total_cmp(&b.share)).expect("a disk has a crew");
@@ -137,7 +138,8 @@ impl Disks {
         }
         let shared = crews.iter().map(|crew| crew.worker.shared()).collect();
         let workload = matches!(job, Job::Mixed(_)).then_some(workload);
-        let threads = crews.into_iter().map(|crew| crew.spawn(workload)).collect();
+        let threads =
+            (0..).zip(crews).map(|(member, crew)| crew.spawn(member, team.clone(), workload)).collect();
         Ok(Load { disks: self, shared, threads })
     }
 
@@ -165,16 +167,18 @@ impl Crew {
         self.share += share;
     }
 
-    fn spawn(self, workload: Option<&Workload>) -> JoinHandle<Vec<Ledger>> {
+    fn spawn(self, member: usize, team: Arc<Team>, workload: Option<&Workload>) -> JoinHandle<Vec<Ledger>> {
         let Self { mut worker, weights, share } = self;
         let schedule = workload.map(|workload| Schedule {
-            per_second: if let Pace::PerSecond(rate) = workload.pace { Some(rate * share) } else { None },
+            pace: workload.pace,
+            member,
+            share,
             disks: WeightedIndex::new(weights).expect("a crew has a disk"),
             duration: workload.duration,
         });
         thread::spawn(move || {
             match schedule {
-                Some(schedule) => worker.run(&schedule),
+                Some(schedule) => worker.run(&schedule, &team),
                 None => worker.sweep(),
             }
             worker.close()

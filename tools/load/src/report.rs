@@ -25,6 +25,9 @@ pub struct Report {
     /// The longest that any operation waited from when it was due, those still waiting included.
     #[serde(rename = "longest_stall_ms", serialize_with = "as_milliseconds")]
     pub longest_stall: Duration,
+    /// The longest from sending a request to its answer. If this is much the shorter, a disk fell behind its schedule.
+    #[serde(rename = "longest_answer_ms", serialize_with = "as_milliseconds")]
+    pub longest_answer: Duration,
     /// Disks on which an operation has waited for a second or more.
     pub stalled_disks: u64,
     pub reconnects: u64,
@@ -76,6 +79,7 @@ impl Report {
         self.read_bytes += other.read_bytes;
         self.written_bytes += other.written_bytes;
         self.longest_stall = self.longest_stall.max(other.longest_stall);
+        self.longest_answer = self.longest_answer.max(other.longest_answer);
         self.stalled_disks += other.stalled_disks;
         self.reconnects += other.reconnects;
         self.errors += other.errors;

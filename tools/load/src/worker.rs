@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ use thread_priority::{
 use crate::disk::{Disk, Job, Ledger};
 use crate::load::{Options, StartError};
 use crate::report::Tally;
+use crate::workload::Pace;
 
 const ALARM: Token = Token(usize::MAX);
 /// How often a worker redials, looks for stalls, and sees whether it should stop.
@@ -54,10 +55,31 @@ impl Shared {
 
 /// When this worker's operations fall due, and on which of its disks.
 pub(crate) struct Schedule {
-    /// `None` for a closed loop.
-    pub(crate) per_second: Option<f64>,
+    pub(crate) pace: Pace,
+    /// This worker's number, and its share of the operations.
+    pub(crate) member: usize,
+    pub(crate) share: f64,
     pub(crate) disks: WeightedIndex<f64>,
     pub(crate) duration: Duration,
+}
+
+/// How far each worker of a closed loop has come, in operations of the whole load.
+pub(crate) struct Team {
+    progress: Vec<AtomicU64>,
+    in_flight: usize,
+}
+
+impl Team {
+    pub(crate) fn new(members: usize, in_flight: usize) -> Self {
+        Self { progress: (0..members).map(|_| AtomicU64::new(0)).collect(), in_flight }
+    }
+
+    /// Notes a member's progress, and returns how far all may go.
+    fn advance(&self, member: usize, progress: f64) -> f64 {
+        self.progress[member].store(progress.to_bits(), Ordering::Relaxed);
+        let all = self.progress.iter().map(|progress| f64::from_bits(progress.load(Ordering::Relaxed)));
+        all.fold(progress, f64::min) + self.in_flight as f64
+    }
 }
 
 impl Worker {
@@ -104,11 +126,11 @@ impl Worker {
     }
 
     /// Keeps the schedule until its end or a stop, then waits for what is still due.
-    pub(crate) fn run(&mut self, schedule: &Schedule) {
+    pub(crate) fn run(&mut self, schedule: &Schedule, team: &Team) {
         let end = Instant::now() + schedule.duration;
-        match schedule.per_second {
-            Some(rate) => self.run_open_loop(&schedule.disks, rate, end),
-            None => self.run_closed_loop(&schedule.disks, end),
+        match schedule.pace {
+            Pace::PerSecond(rate) => self.run_open_loop(&schedule.disks, rate * schedule.share, end),
+            Pace::Peak => self.run_closed_loop(schedule, team, end),
         }
         let deadline = Instant::now() + self.options.patience;
         while !self.disks.iter().all(Disk::is_idle) && Instant::now() < deadline {
@@ -140,14 +162,21 @@ impl Worker {
         }
     }
 
-    fn run_closed_loop(&mut self, choice: &WeightedIndex<f64>, end: Instant) {
-        let mut owed = self.disks.len() * self.options.depth;
-        let mut chosen = Vec::new();
+    /// The workers move in step. Otherwise one with quiet disks would run ahead of the one with the
+    /// busiest, and the peak would be that of a flatter load than the schedule's.
+    fn run_closed_loop(&mut self, schedule: &Schedule, team: &Team, end: Instant) {
+        let (mut issued, mut answered, mut chosen) = (0.0, 0.0, Vec::new());
         while Instant::now() < end && !self.is_told_to_stop() {
-            self.turn((owed > 0).then(Instant::now), |worker, answers, tally| {
+            // No answer of its own will wake a worker that waits for the others.
+            let wake = (issued == answered).then(|| Instant::now() + Duration::from_micros(200));
+            self.turn(wake, |worker, answers, tally| {
+                answered += answers as f64;
+                let limit = team.advance(schedule.member, answered / schedule.share) * schedule.share;
+                while issued < limit {
+                    issued += 1.0;
+                    chosen.push(worker.rng.sample(&schedule.disks));
+                }
                 let now = Instant::now();
-                chosen
-                    .extend((&mut worker.rng).sample_iter(choice).take(answers + std::mem::take(&mut owed)));
                 chosen.iter().for_each(|&index| worker.disks[index].fall_due(now, tally));
                 for index in chosen.drain(..) {
                     worker.disks[index].send(&worker.job, &mut worker.rng, tally);

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use paddock_load::Report;
-use paddock_load::units::size;
+use paddock_load::units::{milliseconds, size};
 use serde::Serialize;
 
 use super::{Kind, Plan, Scenario};
@@ -110,6 +110,7 @@ impl Run {
         vec![
             outcome.scenario.to_string(),
             format!("{:.1}", trace.longest_stall_ms()),
+            format!("{:.1}", milliseconds(trace.report.longest_answer)),
             format!("{:.2}", trace.p50_ms),
             format!("{:.2}", trace.p999_ms),
             or_dash(self.against_calm(outcome)),
@@ -133,9 +134,10 @@ impl Outcome {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const HEADER: [&str; 13] = [
+        const HEADER: [&str; 14] = [
             "\nscenario",
             "stall\nms",
+            "answer\nms",
             "p50\nms",
             "p99.9\nms",
             "times\ncalm",
