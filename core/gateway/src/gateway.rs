@@ -192,7 +192,7 @@ impl Gateway {
     }
 
     pub fn report(&self) -> GatewayReport {
-        let hints_owed = self.links.hints_owed(&self.cx.view).try_into().unwrap_or(u32::MAX);
+        let hints_owed = self.links.hints_owed(&self.cx).try_into().unwrap_or(u32::MAX);
         GatewayReport { hints_owed, operations: self.submitted - self.requests.len() as u64, traffic: None }
     }
 

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use paddock_membership::View;
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 
@@ -256,11 +255,13 @@ impl Links {
     }
 
     /// How many slots of present nodes may lack a write without their knowing.
-    pub(crate) fn hints_owed(&self, view: &View) -> usize {
+    pub(crate) fn hints_owed(&self, cx: &Context) -> usize {
         let told = self.links.values().map(|link| link.hints.len() + link.hints_in_flight).sum::<usize>();
-        let stuck = |sent: &&Sent| self.links[&sent.node].stuck && view.is_present(sent.node);
-        let overdue = self.sent.range(..self.prompt_from).map(|(_, sent)| sent);
-        told + overdue.filter(|sent| matches!(sent.errand, Errand::Straggler(_))).filter(stuck).count()
+        // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
+        let silent = self.sent.values().take_while(|sent| sent.at + cx.tuning.silence <= cx.now);
+        let is_owed =
+            |sent: &&Sent| matches!(sent.errand, Errand::Straggler(_)) && cx.view.is_present(sent.node);
+        told + silent.filter(is_owed).count()
     }
 
     /// Whether every node that is listening has got all that is meant for it.
