@@ -15,11 +15,10 @@ const GLANCE: Duration = Duration::from_millis(50);
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
-/// From now on the first signal is only noted. A second one ends the program at once.
+/// From now on these signals are only noted. A second Ctrl-C ends the program at once.
 pub(crate) fn catch() -> Result<(), Error> {
+    signal_hook::flag::register_conditional_default(SIGINT, INTERRUPTED.clone()).map_err(Error::Signal)?;
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_default(signal, INTERRUPTED.clone())
-            .map_err(Error::Signal)?;
         signal_hook::flag::register(signal, INTERRUPTED.clone()).map_err(Error::Signal)?;
     }
     Ok(())
