@@ -2,12 +2,13 @@
 
 mod commands;
 mod context;
+mod examples;
 mod words;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use paddock_api::types::{Kind, Problem};
 
 use crate::commands::Command;
@@ -45,7 +46,8 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let (json, outcome) = match Cli::try_parse() {
+    let parsed = definition().try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches));
+    let (json, outcome) = match parsed {
         Ok(cli) => (cli.json, cli.command.run(&Context::new(cli.json, cli.config))),
         Err(misuse) if misuse.use_stderr() && std::env::args_os().any(|argument| argument == "--json") => {
             (true, Err(usage_problem(&misuse)))
@@ -58,6 +60,11 @@ fn main() -> ExitCode {
         context::print_json(&serde_json::json!({ "error": problem }));
     }
     ExitCode::from(exit_code(problem.kind))
+}
+
+/// What the help, the man pages and the completions are made from.
+fn definition() -> clap::Command {
+    examples::add(Cli::command(), "paddock")
 }
 
 fn usage_problem(misuse: &clap::Error) -> Problem {

@@ -3,12 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
-use clap::CommandFactory;
 use clap_complete::Shell;
 use serde_json::json;
 
-use crate::Cli;
 use crate::context::{Context, Outcome, failed, print, print_json};
+use crate::definition;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
@@ -29,12 +28,12 @@ impl Command {
         match self {
             Self::Completions { shell } => {
                 let mut script = Vec::new();
-                clap_complete::generate(shell, &mut Cli::command(), "paddock", &mut script);
+                clap_complete::generate(shell, &mut definition(), "paddock", &mut script);
                 print(String::from_utf8_lossy(&script));
             }
             Self::Man { folder } => {
                 let written = fs::create_dir_all(&folder)
-                    .and_then(|()| clap_mangen::generate_to(Cli::command(), &folder));
+                    .and_then(|()| clap_mangen::generate_to(definition(), &folder));
                 written.map_err(failed("cannot_write"))?;
                 context.show(
                     &json!({ "folder": folder }),

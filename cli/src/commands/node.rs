@@ -102,7 +102,7 @@ impl Add {
         let Self { change: Change { name, preview: only_preview, wait }, zone, weight } = self;
         let client = context.client()?;
         let preview = client.preview_join(&NewNode { name: name.clone(), zone: zone.clone(), weight })?;
-        let amount = format!("about {} (slot copies: {})", size(preview.bytes), preview.copies);
+        let amount = recovery::amount(&preview);
         let mut result = json!({ "name": name, "copies": preview.copies, "bytes": preview.bytes });
         if only_preview {
             context.show(&result, format!("that would move {amount}; nothing was changed"));
@@ -134,7 +134,7 @@ impl Change {
         let (client, name) = (context.client()?, &self.name);
         let preview = client.preview(name, change)?;
         let result = json!({ "name": name, "copies": preview.copies, "fits": preview.fits, "bytes": preview.bytes, "applied": !self.preview });
-        let amount = format!("about {} (slot copies: {})", size(preview.bytes), preview.copies);
+        let amount = recovery::amount(&preview);
         if !preview.fits {
             eprintln!(
                 "warning: the nodes left in service could not hold all the data, so recovery would be held"

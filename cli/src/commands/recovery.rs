@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use paddock_api::Client;
-use paddock_api::types::{Node, Settings, SettingsChange, Status};
+use paddock_api::types::{Node, Preview, Settings, SettingsChange, Status};
 use paddock_membership::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};
@@ -35,6 +35,12 @@ pub(crate) enum Command {
         /// Such as 10m or 2h
         #[arg(value_parser = humantime::parse_duration)]
         time: Duration,
+        /// Only show how much would move, because absent nodes have used that much already
+        #[arg(long)]
+        preview: bool,
+        /// Return only once that data has moved, showing progress
+        #[arg(long, conflicts_with = "preview")]
+        wait: bool,
     },
 }
 
@@ -53,13 +59,35 @@ impl Command {
             Self::Cap { rate } => {
                 change(SettingsChange::RecoveryCapBytesPerSecond((rate > 0).then_some(rate)))
             }
-            Self::Grace { time } => {
-                change(SettingsChange::GraceMs(time.as_millis().try_into().unwrap_or(u64::MAX)))
-            }
+            Self::Grace { time, preview, wait } => return set_grace(context, &client, time, preview, wait),
         }?;
         context.show(&settings, in_words(&settings));
         Ok(())
     }
+}
+
+fn set_grace(context: &Context, client: &Client, time: Duration, only_preview: bool, wait: bool) -> Outcome {
+    let change = SettingsChange::GraceMs(time.as_millis().try_into().unwrap_or(u64::MAX));
+    let preview = client.preview_settings(&change)?;
+    if only_preview {
+        context.show(&preview, format!("that would move {}; nothing was changed", amount(&preview)));
+        return Ok(());
+    }
+    let out = client.status()?.nodes.out;
+    let settings = client.change_settings(&change)?;
+    if preview.copies > 0 {
+        eprintln!("absent nodes have used that much grace already, so this moves {}", amount(&preview));
+    }
+    if preview.copies > 0 && wait {
+        client.wait_for(Duration::MAX, |status| status.nodes.out > out || status.nodes.away == 0, |_| {})?;
+        follow(client)?;
+    }
+    context.show(&settings, in_words(&settings));
+    Ok(())
+}
+
+pub(super) fn amount(preview: &Preview) -> String {
+    format!("about {} (slot copies: {})", size(preview.bytes), preview.copies)
 }
 
 /// Shows a progress bar until no slot is moving, and no node is being refilled.

@@ -35,6 +35,20 @@ fn the_operator_s_guide_can_be_followed_from_top_to_bottom_under_load() {
 }
 
 #[test]
+fn the_control_plane_s_example_makes_a_clone_and_can_be_repeated_at_another_node() {
+    let rig = Rig::new();
+    let page = include_str!("../../../docs/commands.md");
+    let script = blocks(page, "sh").find(|block| block.starts_with("api()")).unwrap();
+
+    for node in ["n1", "n5"] {
+        let script = script.replace("10.0.0.1", &rig.process(node).address.to_string());
+        succeed(Command::new("sh").args(["-ec", &script]).current_dir(rig.dir()).env("no_proxy", "*"));
+    }
+
+    assert_eq!(rig.client("web-2").read(0, 4096).unwrap(), [0; 4096]);
+}
+
+#[test]
 fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let files =

@@ -203,3 +203,21 @@ fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
     rig.settle();
     assert_eq!(rig.client("vm").read(0, 4096).unwrap(), [7; 4096], "the one copy left had the write");
 }
+
+#[test]
+fn a_shorter_grace_says_what_it_will_move_and_can_be_followed_until_it_has() {
+    let rig = Rig::new();
+    rig.filled_disks(2);
+    rig.settle();
+    let held = rig.json::<Vec<serde_json::Value>>("node list")[3]["slots"].clone();
+    rig.stop(&["n4"]).unwrap();
+
+    let copies =
+        |grace| rig.json::<serde_json::Value>(&format!("recovery grace {grace} --preview"))["copies"].clone();
+    assert_eq!((copies("1h"), copies("0s")), (0.into(), held));
+    assert_eq!(rig.status().nodes.away, 1);
+
+    rig.run("recovery grace 0s --wait");
+    let status = rig.status();
+    assert_eq!((status.nodes.out, status.slots.moving), (1, 0));
+}

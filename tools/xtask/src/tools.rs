@@ -7,6 +7,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("busybox", "busybox-static"),
     ("cc", "build-essential"),
     ("chromium", "chromium"),
+    ("curl", "curl"),
     ("dpkg-shlibdeps", "dpkg-dev"),
     ("fio", "fio"),
     ("mkfs.ext4", "e2fsprogs"),

@@ -28,7 +28,7 @@ done
     for group in $groups; do mkdir "$group" && echo 0 >"$group/cgroup.procs"; done
     mount -t tmpfs tmpfs /run
     exec systemd-nspawn --quiet --boot --register=no --keep-unit --console=passive --link-journal=no \
-        --machine "$name" --directory "$root" --network-bridge "$bridge"
+        --machine "$name" --directory "$root" --network-bridge "$bridge" 2>"$folder/log"
 ) &
 container=$!
 echo "$container"

@@ -43,10 +43,12 @@ impl Host {
         let mut command = Command::new("nsenter");
         command.args(["--net", "--target", network, "unshare", "--mount", script, &name]);
         let (keeper, container) = Keeper::start(command.arg(scratch.join(&name)).arg(BRIDGE));
+        let log = scratch.join(&name).join("log");
         let mut host = Self { name, init: String::new(), _keeper: keeper };
         until("the host has booted", || {
             let children = fs::read_to_string(format!("/proc/{container}/task/{container}/children"));
-            host.init = children.expect("the container has ended").trim().to_owned();
+            host.init =
+                children.unwrap_or_else(|_| panic!("{:?}", fs::read_to_string(&log))).trim().to_owned();
             let is_init =
                 fs::read_to_string(format!("/proc/{}/comm", host.init)).is_ok_and(|name| name == "systemd\n");
             is_init && host.attempt("systemctl is-active multi-user.target", "").status.success()

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use paddock_types::Epoch;
 
 use crate::epoch::Causes;
-use crate::{Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, State};
+use crate::{Absence, Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, State, Used};
 
 pub(crate) use moves::MAX_MOVES_INTO_NODE;
 
@@ -56,7 +56,16 @@ impl State {
 
     /// What the command would make of this state.
     pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
-        self.imagine(|change| change.command(command))
+        self.imagine(|change| {
+            change.command(command)?;
+            // A shorter grace may be used up already, which the steward would say within a second.
+            for (node, member) in self.members() {
+                if let Some(Absence { since, used }) = member.absence {
+                    _ = change.grace_used(Used { node, since, used });
+                }
+            }
+            Ok(())
+        })
     }
 
     /// The same for a new node.

@@ -203,6 +203,10 @@ impl Client {
         self.send(&Request::get("/settings"))
     }
 
+    pub fn preview_settings(&self, change: &SettingsChange) -> Result<Preview> {
+        self.send(&Request::new(Method::POST, "/settings/previews").with(change))
+    }
+
     pub fn change_settings(&self, change: &SettingsChange) -> Result<Settings> {
         self.send(&Request::new(Method::PATCH, "/settings").with(change))
     }

@@ -72,6 +72,7 @@ fn routes() -> OpenApiRouter<Cluster> {
     let version_1 = OpenApiRouter::new()
         .routes(routes!(status::show))
         .routes(routes!(status::settings, status::change_settings))
+        .routes(routes!(status::preview_settings))
         .routes(routes!(disks::list, disks::create))
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))

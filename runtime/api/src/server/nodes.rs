@@ -55,7 +55,7 @@ pub(super) async fn preview(
     let command = command(named(&survey.view, &name)?, change);
     let preview =
         at_leisure(move || membership::Preview::of(&survey.view, &survey.reports, &command)).await?;
-    Ok(Json(Preview { copies: preview.copies, bytes: preview.bytes, fits: preview.fits }))
+    Ok(Json(preview.into()))
 }
 
 /// Show how much would move if this node joined
@@ -76,7 +76,7 @@ pub(super) async fn preview_join(
     let zone = zone.unwrap_or_default();
     let preview =
         at_leisure(move || membership::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
-    Ok(Json(Preview { copies: preview.copies, bytes: preview.bytes, fits: preview.fits }))
+    Ok(Json(preview.into()))
 }
 
 pub(super) fn named(view: &View, name: &str) -> Result<NodeId, Problem> {

@@ -10,7 +10,7 @@ use paddock_membership::{self as membership, Code, Command, Level, View};
 use super::Answer;
 use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
 use crate::types::{
-    Exception, Health, NodeCounts, Seat, SeatHolder, Settings, SettingsChange, SlotCounts, Status,
+    Exception, Health, NodeCounts, Preview, Seat, SeatHolder, Settings, SettingsChange, SlotCounts, Status,
 };
 
 /// Show the cluster's health, and what needs attention
@@ -39,12 +39,25 @@ pub(super) async fn change_settings(
     key: Key,
     Json(change): Json<SettingsChange>,
 ) -> Answer<Settings> {
-    let command = match change {
+    Ok(Json(settings_in(&*cluster.command(key.with(&change), |_| Ok(command(&change))).await?)))
+}
+
+/// Show how much a change would move, without making it. A shorter grace can put absent nodes out
+#[utoipa::path(post, path = "/settings/previews", responses((status = OK, body = Preview)))]
+pub(super) async fn preview_settings(
+    State(cluster): State<Cluster>,
+    Json(change): Json<SettingsChange>,
+) -> Answer<Preview> {
+    let Survey { view, reports, .. } = cluster.survey(Freshness::default()).await?;
+    Ok(Json(at_leisure(move || membership::Preview::of(&view, &reports, &command(&change))).await?.into()))
+}
+
+fn command(change: &SettingsChange) -> Command {
+    match *change {
         SettingsChange::GraceMs(grace) => Command::SetGrace(Duration::from_millis(grace)),
         SettingsChange::RecoveryPaused(paused) => Command::PauseRecovery(paused),
         SettingsChange::RecoveryCapBytesPerSecond(cap) => Command::CapRecovery(cap),
-    };
-    Ok(Json(settings_in(&*cluster.command(key.with(&change), |_| Ok(command)).await?)))
+    }
 }
 
 fn settings_in(view: &View) -> Settings {

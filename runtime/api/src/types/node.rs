@@ -97,6 +97,12 @@ super::json! {
 
 }
 
+impl From<paddock_membership::Preview> for Preview {
+    fn from(paddock_membership::Preview { copies, bytes, fits }: paddock_membership::Preview) -> Self {
+        Self { copies, bytes, fits }
+    }
+}
+
 impl Seat {
     pub fn votes(self) -> bool {
         matches!(self, Self::Leading | Self::Voting)
