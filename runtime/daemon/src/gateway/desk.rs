@@ -93,7 +93,7 @@ impl Desk<'_> {
     pub(super) fn close(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
         self.work.stats.record(kind, bytes, self.now - started, succeeded);
-        self.share.depth.finished(self.now, bytes, self.now - started, &self.work.pool.courtesy);
+        self.share.depth.finished(self.now, bytes, &self.work.pool.courtesy);
         self.share.operations += 1;
         self.books.in_flight -= 1;
         tag
@@ -121,12 +121,13 @@ impl Port for Desk<'_> {
     fn submit(&mut self, tag: usize, io: Io) {
         let (kind, bytes) = Kind::of(&io);
         let is_polite = self.share.depth.is_polite(self.now, &self.work.pool.courtesy);
+        self.work.stats.polite_requests.add(is_polite.into());
         let (first, slices) = if is_polite { Slices::of(io) } else { (io, None) };
         let client = self.books.id;
         let ticket =
             self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now, slices });
         self.books.in_flight += 1;
-        self.share.depth.started(bytes);
+        self.share.depth.started(self.now, bytes);
         self.core.submit(self.now, client, ticket as u64, first);
     }
 
