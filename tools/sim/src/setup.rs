@@ -82,7 +82,7 @@ impl Setup {
             disk_delay: lease / dice.pick(&[u32::MAX, 2000, 200, 40]),
             hop: lease / dice.pick(&[u32::MAX, u32::MAX, 2000, 100]),
             tiny_stores: !dice.one_in(4),
-            capacity_bytes: if dice.one_in(12) { dice.pick(&[256, 512, 1024]) << 10 } else { AMPLE_BYTES },
+            capacity_bytes: if dice.one_in(12) { dice.pick(&[32, 128, 256]) << 10 } else { AMPLE_BYTES },
             encode: dice.one_in(4),
             sectors: Sectors::draw(dice),
             audit_gap: dice.pick(&[0, 100, 100, 20]),

@@ -27,6 +27,8 @@ pub enum Violation {
     TooFewCopies { disk: DiskId, sector: u64, tag: u64, holders: String },
     #[error("promise 3: {host} has another state at position {position} than others had")]
     Disagreement { host: String, position: Position },
+    #[error("promise 3: the record of epochs on {host} has a gap or a difference at epoch {epoch}")]
+    WrongRecord { host: String, epoch: Epoch },
     #[error("promise 3: {host} went back to position {position}")]
     WentBack { host: String, position: Position },
     #[error("promise 3: {host} served a request under epoch {epoch}, which was stale or not the request's")]

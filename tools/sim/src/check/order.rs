@@ -10,6 +10,7 @@ use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
 use crate::totals::{Totals, Work};
+use crate::world::World;
 
 /// Every state that any process has installed.
 #[derive(Debug)]
@@ -107,6 +108,26 @@ impl Order {
             Some((slot, _)) => Err(Violation::NeedlessMove { slot }),
             None => Ok(()),
         }
+    }
+}
+
+impl World {
+    /// Each process's own record of the epochs is consecutive, and says what everyone else installed.
+    pub(crate) fn check_records(&self) -> Result<(), Violation> {
+        let installed: BTreeMap<_, _> =
+            self.order.views.values().map(|view| (view.epoch(), view.epoch_record())).collect();
+        for host in &self.hosts {
+            let records = host.process.as_ref().map(|process| process.control.epochs()).unwrap_or_default();
+            let skips =
+                records.windows(2).find(|pair| pair[0].epoch.next() != pair[1].epoch).map(|pair| &pair[1]);
+            let differs = records
+                .iter()
+                .find(|&record| installed.get(&record.epoch).is_some_and(|&other| other != record));
+            if let Some(record) = skips.or(differs) {
+                return Err(Violation::WrongRecord { host: host.name.clone(), epoch: record.epoch });
+            }
+        }
+        Ok(())
     }
 }
 

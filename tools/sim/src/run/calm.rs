@@ -30,7 +30,25 @@ impl Run {
         self.read_everything()?;
         self.workload.pace = Pace::Closed;
         self.settle(|run| run.attached().or_else(|| unrest(&run.world)))?;
+        self.world.check_records()?;
+        self.check_seats()?;
         self.world.audit_everything()
+    }
+
+    fn check_seats(&mut self) -> Result<(), Violation> {
+        for _ in 0..VISIT {
+            self.take_census()?;
+            if self
+                .world
+                .census
+                .as_ref()
+                .is_some_and(|census| census.seats.iter().all(|&(_, seat)| seat == SeatState::Voting))
+            {
+                return Ok(());
+            }
+            self.advance(self.world.now() + self.world.lease())?;
+        }
+        Err(Violation::Stalled { waiting: "not every seat votes".into() })
     }
 
     /// Ends every fault that can end.
@@ -141,22 +159,8 @@ impl Run {
     /// Takes a last resort that is called for, once. Says whether there was one.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
-        let Some(through) = self.world.dice.any(Vec::from_iter(
-            self.world.nodes().map(|(host, _)| host).filter(|&host| self.world.takes_guests(host)),
-        )) else {
-            return Ok(false);
-        };
-        self.world.census = None;
-        self.world.hand(through, Input::Control(ToControl::Census));
-        self.wait(Duration::from_secs(2), |run| run.world.census.is_some())?;
+        let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
-        trace!(
-            world,
-            Events,
-            "{} finds {:?}",
-            world.host(through).name,
-            world.census.as_ref().map(|census| (census.leader, &census.seats))
-        );
         let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
         if awaits_vouching(world) && first_time(world, Work::StallsForVouching) {
             world.totals.did(Work::StallsForVouching, 1);
@@ -175,6 +179,26 @@ impl Run {
             return Ok(false);
         }
         Ok(true)
+    }
+
+    /// Asks any node about the seats, and returns which.
+    fn take_census(&mut self) -> Result<Option<HostId>, Violation> {
+        let world = &mut self.world;
+        let nodes =
+            Vec::from_iter(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
+        let Some(through) = world.dice.any(nodes) else { return Ok(None) };
+        world.census = None;
+        world.hand(through, Input::Control(ToControl::Census));
+        self.wait(Duration::from_secs(2), |run| run.world.census.is_some())?;
+        let world = &mut self.world;
+        trace!(
+            world,
+            Events,
+            "{} finds {:?}",
+            world.host(through).name,
+            world.census.as_ref().map(|census| (census.leader, &census.seats))
+        );
+        Ok(Some(through))
     }
 
     fn scrub_rot(&mut self) {

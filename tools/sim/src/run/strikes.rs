@@ -96,7 +96,7 @@ impl Nemesis {
         let plan = &workload.disks[self.dice.below(workload.disks.len())];
         let mut holders = holders(world, plan.id?, self.dice.pick(&plan.patches).start)?;
         let spared = self.dice.pick(&[1, 2, 2]).min(holders.len() - 1);
-        (0..spared).for_each(|_| drop(holders.swap_remove(self.dice.below(holders.len()))));
+        (0..spared).for_each(|_| _ = holders.swap_remove(self.dice.below(holders.len())));
         let (everyone, until) = (Vec::from_iter(world.all()), self.later(world));
         let gateways = Vec::from_iter(self.dice.any(world.guests.clients.values().map(|client| client.host)));
         let (traffic, ends) = match self.dice.below(10) {
