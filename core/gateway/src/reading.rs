@@ -74,7 +74,16 @@ impl Reading {
         match self.tally.judge(self.standard()) {
             Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
             Verdict::Found(finding) => return Some(Ok(finding)),
-            Verdict::NeedsData(holders) => self.ask_for_data(cx, links, |node| holders.contains(&node)),
+            Verdict::NeedsData(holders) => {
+                self.ask_for_data(cx, links, |node| holders.contains(&node));
+                // A dead writer's write may be on one holder alone, which falls silent after naming it.
+                let all_late = holders.iter().all(|&node| !self.round.expects(links, node));
+                let other = |node| self.tally.has_heard(node) && !holders.contains(&node);
+                if all_late && self.round.slot.is_write_quorum(other) {
+                    holders.into_iter().for_each(|node| self.tally.forget(node));
+                    return self.advance(cx, links);
+                }
+            }
             Verdict::Damaged if self.has_heard_every_copy(cx) => return Some(Err(IoError::Damaged)),
             Verdict::Damaged => self.ask_for_data(cx, links, |_| false),
         }

@@ -52,8 +52,12 @@ pub(crate) enum Verdict {
 
 impl Tally {
     pub(crate) fn record(&mut self, node: NodeId, blocks: Blocks) {
-        self.answers.retain(|(earlier, _)| *earlier != node);
+        self.forget(node);
         self.answers.push((node, blocks));
+    }
+
+    pub(crate) fn forget(&mut self, node: NodeId) {
+        self.answers.retain(|(earlier, _)| *earlier != node);
     }
 
     pub(crate) fn has_heard(&self, node: NodeId) -> bool {

@@ -146,3 +146,25 @@ fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
     assert_eq!([write, read].map(|operation| cluster.finish(operation)), [Ok(""), Ok("tuesday")]);
     assert_eq!(cluster.read(new, block), "tuesday");
 }
+
+#[test]
+fn a_read_does_not_wait_for_a_holder_that_named_a_newer_stamp_and_fell_silent() {
+    for lucky in 0..3 {
+        let (mut cluster, old, block) = monday(Sim::new());
+        let lucky = cluster.holders(block)[lucky];
+        cluster.hold_all(Traffic::Sweeps);
+        cluster.hold_all(Traffic::Merges);
+        strand_tuesday(&mut cluster, old, block, &[lucky]);
+        let new = cluster.take_over(cluster.gateway(2), block);
+
+        let answers = cluster.hold(Traffic::Io, &[lucky], &[new.gateway]);
+        let others = cluster.hold(Traffic::Io, &cluster.nodes_but(&[lucky]), &[new.gateway]);
+        let read = cluster.begin_read(new, block);
+        cluster.wait_until(|cluster| cluster.is_holding(answers));
+        cluster.pause(lucky, &[Thread::Data]);
+        cluster.release(answers);
+        cluster.run_for(MOMENT / 100);
+        cluster.release(others);
+        assert!(!cluster.stalls(read));
+    }
+}
