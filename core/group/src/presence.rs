@@ -23,6 +23,8 @@ pub(crate) struct Presence {
     open: Option<ProposalId>,
     goodbye: Option<Goodbye>,
     refusal: Option<Refusal>,
+    /// Whether the node had a seat when it last asked to return.
+    asked_from_seat: bool,
     exited: bool,
 }
 
@@ -49,6 +51,7 @@ impl Presence {
             open: None,
             goodbye: None,
             refusal: None,
+            asked_from_seat: false,
             exited: false,
         }
     }
@@ -67,6 +70,12 @@ impl Presence {
 
     /// What to propose next, if anything. Tell [`Self::proposed`] its id.
     pub(crate) fn wish(&mut self, now: Time, state: &State, grant: Grant) -> Option<Event> {
+        // A removed node stays while it has a seat, since its vote may be needed to take that away. Then it asks
+        // once more: the seats that order the answer know for good that they no longer need it.
+        let seated = self.config.node().is_some_and(|me| state.is_seat(me));
+        self.asked_from_seat |= seated;
+        self.refusal
+            .take_if(|refusal| matches!(refusal, Refusal::Removed { .. }) && self.asked_from_seat && !seated);
         if self.open.is_some() || self.refusal.is_some() {
             return None;
         }
@@ -83,6 +92,7 @@ impl Presence {
             return is_due.then(|| Event::GatewayHello { name: name(), session: self.config.session });
         };
         let returning = self.returning.as_ref()?;
+        self.asked_from_seat = seated;
         Some(Event::Arrive(Box::new(Arrival {
             name: name(),
             zone: zone.clone(),
@@ -138,8 +148,11 @@ impl Presence {
                 let is_done = is_written && (goodbye.given_up || (is_gone && !has_duties()));
                 (is_done || now >= goodbye.began + EXIT_WITHIN).then_some(Exit::Goodbye)
             }
-            // It may take this seat's vote to hand the seat over.
-            (None, Some(Refusal::Removed { .. })) if state.is_seat(NodeId::of(&self.config.name)) => None,
+            (None, Some(Refusal::Removed { .. }))
+                if self.asked_from_seat || state.is_seat(NodeId::of(&self.config.name)) =>
+            {
+                None
+            }
             (None, refusal) => refusal.clone().map(Exit::Refused),
         };
         self.exited = exit.is_some();
