@@ -141,6 +141,11 @@ impl Feed {
         Piece { position: self.snapshot.insert(encoded).position, offset, bytes, is_last }
     }
 
+    /// Of the snapshot that somebody has lately asked for.
+    pub(crate) fn snapshot_position(&self) -> Option<Position> {
+        self.snapshot.as_ref().map(|encoded| encoded.position)
+    }
+
     pub(crate) fn poll(&mut self, now: Time, shelf: Shelf, outbox: &mut Outbox) {
         self.snapshot.take_if(|encoded| now >= encoded.until);
         if self.owes && now >= self.rest_until {

@@ -30,6 +30,9 @@ const TICK: Duration = Duration::from_millis(100);
 /// For this long a seat stands by a silent leader, and a leader by a silent majority.
 const LOYAL_TICKS: usize = 6;
 
+/// How many times its usual bounds the log may reach while a snapshot is being fetched.
+const FETCH_ALLOWANCE: usize = 16;
+
 pub(crate) struct Order {
     raft: Raft<RaftStore>,
     tuning: Tuning,
@@ -173,11 +176,16 @@ impl Order {
     }
 
     /// Forgets old entries. Everything committed must have been installed.
-    pub(crate) fn trim(&mut self) {
+    ///
+    /// Those after a snapshot that is being `fetched` stay for much longer. Otherwise a slow fetch would
+    /// end with the log out of reach again, every time.
+    pub(crate) fn trim(&mut self, fetched: Option<Position>) {
         let done = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         self.raft.commit_apply(done);
         let Tuning { log_entries, log_bytes, .. } = self.tuning;
-        self.log_mut().trim(Position(done), log_entries, log_bytes);
+        let done = Position(done);
+        self.log_mut().trim(fetched.map_or(done, |fetched| fetched.min(done)), log_entries, log_bytes);
+        self.log_mut().trim(done, log_entries * FETCH_ALLOWANCE, log_bytes * FETCH_ALLOWANCE);
     }
 
     /// Whether this seat leads and has nothing in flight. One entry at a time makes batches grow with
