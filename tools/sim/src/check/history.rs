@@ -93,9 +93,9 @@ impl History {
         self.floor = self.floor.max(earliest);
         self.reader = self.reader.max(rank.generation);
         for write in self.writes.iter_mut().rev().take_while(|write| write.rank > latest) {
-            if write.rank.generation < rank.generation
-                || write.failed_before.is_some_and(|tag| tag <= rank.tag)
-            {
+            let has_failed = write.rank.generation == rank.generation
+                && write.failed_before.is_some_and(|tag| tag <= rank.tag);
+            if write.rank.generation < rank.generation || has_failed {
                 if write.rank == self.floor {
                     return Err(Anomaly::Missed(write.rank.tag));
                 }

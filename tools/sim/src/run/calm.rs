@@ -93,7 +93,7 @@ impl Run {
         let Some(hung) = world.dice.any(candidates).filter(|_| applies) else { return Ok(()) };
         trace!(world, Events, "the replica of {} hangs", world.host(hung).name);
         world.hold(hung, &[Thread::Data], Time::NEVER);
-        self.serve_beside(hung, self.world.lease() * PATIENCE)
+        self.serve_beside(hung, self.world.lease() * PATIENCE, |run| run.pending().or_else(|| run.unopened()))
     }
 
     /// A node stops dead, and I/O goes on long before anyone could know.
@@ -108,19 +108,24 @@ impl Run {
         };
         trace!(world, Events, "{} is paused", world.host(paused).name);
         world.hold(paused, Thread::ALL, Time::NEVER);
-        self.serve_beside(paused, self.world.lease() / 2)
+        self.serve_beside(paused, self.world.lease() / 2, Self::pending)
     }
 
-    fn serve_beside(&mut self, silent: HostId, patience: Duration) -> Result<(), Violation> {
+    fn serve_beside(
+        &mut self,
+        silent: HostId,
+        patience: Duration,
+        waiting: fn(&Self) -> Option<String>,
+    ) -> Result<(), Violation> {
         for kind in [None, Some(Kind::Read), Some(Kind::Write)] {
             for disk in 0..self.workload.disks.len() {
                 if let (Some(client), Some(kind)) = (self.workload.client(&self.world, disk), kind) {
                     self.workload.issue(&mut self.world, client, kind);
                 }
             }
-            if !self.wait(patience, |run| run.unfinished_io().is_none())? {
+            if !self.wait(patience, |run| waiting(run).is_none())? {
                 let (host, waiting) =
-                    (self.world.host(silent).name.clone(), self.unfinished_io().unwrap_or_default());
+                    (self.world.host(silent).name.clone(), waiting(self).unwrap_or_default());
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
         }
@@ -211,15 +216,31 @@ impl Run {
     }
 
     fn unfinished_io(&self) -> Option<String> {
-        let pending = self.world.guests.pending.iter().next();
-        let pending = pending.map(|(tag, operation)| {
-            format!(
-                "operation {tag}, a {:?} on {}, has not ended",
-                operation.kind,
-                self.world.host(operation.host).name
-            )
-        });
-        pending.or_else(|| (!self.workload.is_running(&self.world)).then(|| "a disk cannot be opened".into()))
+        self.pending().or_else(|| {
+            (!self.workload.is_running(&self.world)).then(|| "a disk cannot be made or opened".into())
+        })
+    }
+
+    fn pending(&self) -> Option<String> {
+        let (tag, operation) = self.world.guests.pending.first_key_value()?;
+        Some(format!(
+            "operation {tag}, a {:?} on {}, has not ended",
+            operation.kind,
+            self.world.host(operation.host).name
+        ))
+    }
+
+    /// Of the disks that exist. One that was removed may take more zones to make anew than there are.
+    fn unopened(&self) -> Option<String> {
+        let mut disks = self
+            .workload
+            .disks
+            .iter()
+            .enumerate()
+            .filter_map(|(at, plan)| Some((at, self.world.head().disk(plan.id?)?)));
+        disks
+            .find(|&(at, _)| self.workload.client(&self.world, at).is_none())
+            .map(|(_, disk)| format!("{} cannot be opened", disk.name))
     }
 
     fn unswept(&self) -> Option<String> {
