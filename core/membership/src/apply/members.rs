@@ -26,7 +26,7 @@ impl Change<'_> {
             return self.join(node, arrival);
         }
         // A process that never let go of its store cannot have had it rolled back.
-        let intact = arrival.session == member.session || is_intact(arrival, member.mark);
+        let intact = arrival.session == member.session || is_intact(arrival, member);
         let lost = if intact { &arrival.lost } else { &Lost::Everything };
         self.come_back(node, arrival, lost);
         Ok(())
@@ -188,10 +188,12 @@ impl Change<'_> {
 }
 
 /// Whether the store still has everything that it is known to have had (R10).
-fn is_intact(arrival: &Arrival, logged: Mark) -> bool {
+fn is_intact(arrival: &Arrival, member: &Member) -> bool {
     // A store serves only after its arrival is logged, so a mark of any other store says nothing.
-    let heard = arrival.heard.filter(|heard| heard.store == logged.store);
-    arrival.found.covers(logged) && heard.is_none_or(|heard| arrival.found.covers(heard))
+    // One from before the latest return was judged then, and must not count against the node twice.
+    let heard =
+        arrival.heard.filter(|heard| heard.store == member.mark.store && heard.boot >= member.return_epoch);
+    arrival.found.covers(member.mark) && heard.is_none_or(|heard| arrival.found.covers(heard))
 }
 
 fn check_weight(weight: u32) -> Outcome {

@@ -186,11 +186,7 @@ impl World {
         let doubted = head
             .distrusted_slots(node)
             .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
-        // Until a store records its return, it looks as old at the next one.
-        let booted = head.member(node).map(|member| member.mark.boot)
-            == earlier.member(node).map(|was| was.return_epoch);
-        let explains =
-            |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot || !booted);
+        let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
         }
@@ -268,11 +264,13 @@ impl World {
 
     /// How it will show that the node's store has gone back to `found`, if it will.
     fn erasure(&self, host: HostId, found: Mark) -> Option<Harm> {
-        let logged = self.head().member(self.host(host).node()?)?.mark;
+        let &Member { mark: logged, return_epoch, .. } = self.head().member(self.host(host).node()?)?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
         match heard {
             _ if !found.covers(logged) => Some(Harm::Erasure),
-            Some((at, mark)) if mark.store == logged.store && !found.covers(mark) => {
+            Some((at, mark))
+                if mark.store == logged.store && mark.boot == return_epoch && !found.covers(mark) =>
+            {
                 Some(Harm::ErasureAfter(at))
             }
             _ => None,
