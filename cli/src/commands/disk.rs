@@ -6,7 +6,7 @@ use paddock_load::Uri;
 use serde::Serialize;
 use serde_json::json;
 
-use super::history;
+use super::{history, images};
 use crate::context::{Consent, Context, Outcome};
 use crate::words::{list, parse_size, size, table};
 
@@ -68,6 +68,8 @@ pub(crate) enum Command {
     },
     #[command(flatten)]
     History(history::Command),
+    #[command(flatten)]
+    Images(images::Command),
     /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
     Remove {
         name: String,
@@ -133,6 +135,7 @@ impl Command {
                 consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
                 context.show(&client.take_over_disk(&name)?, format!("any gateway may now open {name}"));
             }
+            Self::Images(command) => command.run(context, &client)?,
             Self::History(command) => command.run(context, &client)?,
             Self::Remove { name, force, consent } => {
                 if let Ok(snapshot) = name.parse() {

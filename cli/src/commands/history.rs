@@ -73,7 +73,12 @@ impl Command {
     pub(crate) fn run(self, context: &Context, client: &Client) -> Outcome {
         match self {
             Self::Snapshot { name, snapshot } => {
-                take_snapshot(context, client, &SnapshotName { disk: name, snapshot })?
+                let name = SnapshotName { disk: name, snapshot };
+                take_snapshot(client, &name)?;
+                let (name, uri) =
+                    (name.to_string(), Uri::unix(client.socket(), name.to_string()).to_string());
+                context
+                    .show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
             }
             Self::Snapshots { name } => {
                 let snapshots = client.disk(&name)?.snapshots;
@@ -114,7 +119,8 @@ impl Command {
     }
 }
 
-fn take_snapshot(context: &Context, client: &Client, name: &SnapshotName) -> Outcome {
+/// Returns once the snapshot exists.
+pub(super) fn take_snapshot(client: &Client, name: &SnapshotName) -> Outcome {
     let is_pending = |disk: &Disk| disk.pending_snapshot.as_ref() == Some(&name.snapshot);
     let disk = client.snapshot(&name.disk, &name.snapshot)?;
     if is_pending(&disk) {
@@ -132,8 +138,6 @@ fn take_snapshot(context: &Context, client: &Client, name: &SnapshotName) -> Out
             format!("{name} was withdrawn before it was taken"),
         ));
     }
-    let (name, uri) = (name.to_string(), Uri::unix(client.socket(), &name.to_string()).to_string());
-    context.show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
     Ok(())
 }
 

@@ -5,6 +5,7 @@ mod dev;
 mod disk;
 mod history;
 mod host;
+mod images;
 mod inspect;
 mod load;
 mod maintenance;

@@ -6,6 +6,7 @@ mod dev;
 mod documents;
 mod faults;
 mod guest;
+mod history;
 mod hosts;
 mod lifecycle;
 mod monitoring;

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use paddock_types::{DiskId, LayerId, Lineage};
+use paddock_types::{DiskId, Generation, LayerId, Lineage};
 
 use crate::{Disk, Snapshot, State};
 
@@ -32,6 +32,15 @@ impl State {
     /// The disk that began a lineage. The two are given one number.
     pub fn disk_of(&self, lineage: Lineage) -> Option<&Disk> {
         self.disk(DiskId(lineage.0))
+    }
+
+    /// The generation from which the stamps of `export`, a disk or a snapshot, differ from those of that
+    /// disk's snapshot `since`. `None` unless it descends from that snapshot, as after a rollback it may not.
+    pub fn changes_since(&self, export: &str, since: &str) -> Option<Generation> {
+        let snapshot = self.snapshot_named(export).map(|(disk, snapshot)| (disk, snapshot.layer));
+        let (disk, top) = snapshot.or_else(|| self.disk_named(export).map(|disk| (disk, disk.top)))?;
+        let since = disk.history.snapshot_named(since)?;
+        self.chain(top).any(|layer| layer == since.layer).then_some(since.sealed)
     }
 
     /// Finds `DISK@SNAPSHOT`.

@@ -2,9 +2,11 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 
-use crate::numbers::{allocation, export_flag, handshake_flag, info, magic, opt, rep};
+use crate::numbers::{
+    CONTEXT_ID, allocation, dirty_bitmap, export_flag, handshake_flag, info, magic, opt, rep,
+};
 use crate::option::{ClientOption, MAX_STRING_BYTES};
-use crate::{Export, MAX_PAYLOAD_BYTES, Terms, Transmission, Violation};
+use crate::{Export, MAX_PAYLOAD_BYTES, Map, Terms, Transmission, Violation};
 
 const OPTION_HEADER_BYTES: usize = 16;
 const MAX_OPTION_BYTES: u32 = 16 << 10;
@@ -25,8 +27,8 @@ pub struct Handshake {
     /// The code of the option being answered.
     option: u32,
     structured_replies: bool,
-    /// The export for which the client chose `base:allocation`.
-    block_status_of: Option<String>,
+    /// The metadata context that the client chose, after the export that it chose it for.
+    context: Option<(String, String)>,
 }
 
 /// Where a connection stands with TLS.
@@ -74,7 +76,7 @@ impl Handshake {
             client_flags: None,
             option: 0,
             structured_replies: false,
-            block_status_of: None,
+            context: None,
         }
     }
 
@@ -140,9 +142,19 @@ impl Handshake {
         } else {
             self.describe(export);
         }
-        let block_status = self.block_status_of.as_deref() == Some(name);
+        let map = if self.changes_since(name).is_some() { Map::Changes } else { Map::Allocation };
+        let block_status = self.context_of(name).map(|_| map);
         let terms = Terms { export, structured_replies: self.structured_replies, block_status };
         (Transmission::after(&self.output, terms), self.input.to_vec())
+    }
+
+    /// The point since which the client wants block status to show changes, if it asked for that.
+    pub fn changes_since(&self, export: &str) -> Option<&str> {
+        self.context_of(export)?.strip_prefix(dirty_bitmap::PREFIX)
+    }
+
+    fn context_of(&self, export: &str) -> Option<&str> {
+        self.context.as_ref().filter(|(name, _)| name == export).map(|(_, context)| context.as_str())
     }
 
     fn next_option(&mut self) -> Result<Option<BytesMut>, Violation> {
@@ -172,7 +184,7 @@ impl Handshake {
         const USE_TLS: &str = "this address needs TLS with a client certificate: use an nbds:// URI";
         if self.option == opt::SET_META_CONTEXT {
             // Even a failed choice replaces the one before.
-            self.block_status_of = None;
+            self.context = None;
         }
         match option {
             Some(ClientOption::StartTls) => return self.start_tls(),
@@ -194,13 +206,15 @@ impl Handshake {
                 self.structured_replies = true;
                 self.reply(rep::ACK, &[]);
             }
-            Some(ClientOption::ListContexts { matches }) => self.offer_context(0, matches),
+            Some(ClientOption::ListContexts { matches }) => {
+                self.offer_context(0, matches.then_some(allocation::NAME))
+            }
             Some(ClientOption::SetContexts { .. }) if !self.structured_replies => {
                 self.reject(rep::ERR_INVALID, "ask for structured replies first");
             }
-            Some(ClientOption::SetContexts { name, matches }) => {
-                self.block_status_of = matches.then_some(name);
-                self.offer_context(allocation::ID, matches);
+            Some(ClientOption::SetContexts { name, context }) => {
+                self.offer_context(CONTEXT_ID, context.as_deref());
+                self.context = context.map(|context| (name, context));
             }
         }
         Ok(None)
@@ -221,9 +235,9 @@ impl Handshake {
         Ok(None)
     }
 
-    fn offer_context(&mut self, id: u32, matches: bool) {
-        if matches {
-            self.reply(rep::META_CONTEXT, &[&id.to_be_bytes(), allocation::NAME.as_bytes()]);
+    fn offer_context(&mut self, id: u32, context: Option<&str>) {
+        if let Some(context) = context {
+            self.reply(rep::META_CONTEXT, &[&id.to_be_bytes(), context.as_bytes()]);
         }
         self.reply(rep::ACK, &[]);
     }

@@ -32,8 +32,17 @@ pub struct Export {
 pub struct Terms {
     pub export: Export,
     pub structured_replies: bool,
-    /// The client chose `base:allocation`, so it may ask for block status.
-    pub block_status: bool,
+    /// What the client may ask block status about, if it chose anything.
+    pub block_status: Option<Map>,
+}
+
+/// What block status describes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Map {
+    /// `base:allocation`.
+    Allocation,
+    /// `qemu:dirty-bitmap:NAME`, which backup tools already know. An extent that is zero is unchanged.
+    Changes,
 }
 
 /// A mistake after which the stream cannot be followed or answered, so the server hangs up.

@@ -91,11 +91,16 @@ pub(crate) mod errno {
     pub(crate) const ENOTSUP: u32 = 95;
 }
 
-/// The only metadata context that is served.
+/// A connection has at most one metadata context, and the server may give it any id.
+pub(crate) const CONTEXT_ID: u32 = 1;
+
+pub(crate) mod dirty_bitmap {
+    pub(crate) const PREFIX: &str = "qemu:dirty-bitmap:";
+    pub(crate) const DIRTY: u32 = 1;
+}
+
 pub(crate) mod allocation {
     pub(crate) const NAME: &str = "base:allocation";
     pub(crate) const NAMESPACE: &str = "base:";
-    /// The server may pick any.
-    pub(crate) const ID: u32 = 1;
     pub(crate) const HOLE_AND_ZERO: u32 = 0b11;
 }

@@ -2,7 +2,7 @@
 
 use bytes::Buf;
 
-use crate::numbers::{allocation, opt};
+use crate::numbers::{allocation, dirty_bitmap, opt};
 
 /// The protocol's limit on any string.
 pub(crate) const MAX_STRING_BYTES: usize = 4096;
@@ -22,7 +22,7 @@ pub(crate) enum ClientOption {
     },
     SetContexts {
         name: String,
-        matches: bool,
+        context: Option<String>,
     },
     Unknown,
 }
@@ -46,7 +46,9 @@ impl ClientOption {
             }
             opt::SET_META_CONTEXT => {
                 let (name, queries) = (string(body)?, strings(body)?);
-                Self::SetContexts { name, matches: queries.iter().any(|query| query == allocation::NAME) }
+                let changes = queries.iter().find(|query| query.starts_with(dirty_bitmap::PREFIX));
+                let context = changes.or(queries.iter().find(|&query| query == allocation::NAME)).cloned();
+                Self::SetContexts { name, context }
             }
             _ => return Some(Self::Unknown),
         };

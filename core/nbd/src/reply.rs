@@ -3,9 +3,10 @@
 use bytes::{BufMut, Bytes, BytesMut};
 use smallvec::SmallVec;
 
-use crate::numbers::{allocation, chunk, errno, magic};
+use crate::numbers::{CONTEXT_ID, allocation, chunk, dirty_bitmap, errno, magic};
 use crate::outbox::Outbox;
 use crate::request::Header;
+use crate::{Map, Terms};
 
 /// The result of a [`Command`](crate::Command) that succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,13 +63,8 @@ impl Failure {
     }
 }
 
-pub(crate) fn encode(
-    outbox: &mut Outbox,
-    request: &Header,
-    structured: bool,
-    result: Result<Answer, Failure>,
-) {
-    let head = outbox.head();
+pub(crate) fn encode(outbox: &mut Outbox, request: &Header, terms: Terms, result: Result<Answer, Failure>) {
+    let (head, structured) = (outbox.head(), terms.structured_replies);
     match result {
         Ok(Answer::Done) => put_simple(head, request, 0),
         Ok(Answer::Data(pieces)) => {
@@ -85,10 +81,14 @@ pub(crate) fn encode(
         }
         Ok(Answer::Extents(extents)) => {
             put_chunk(head, request, chunk::BLOCK_STATUS, size_of::<u32>() * (1 + 2 * extents.len()));
-            head.put_u32(allocation::ID);
+            head.put_u32(CONTEXT_ID);
             for extent in extents {
                 head.put_u32(extent.length);
-                head.put_u32(if extent.zero { allocation::HOLE_AND_ZERO } else { 0 });
+                head.put_u32(match (terms.block_status, extent.zero) {
+                    (Some(Map::Changes), false) => dirty_bitmap::DIRTY,
+                    (Some(Map::Allocation), true) => allocation::HOLE_AND_ZERO,
+                    _ => 0,
+                });
             }
         }
         Err(failure) if structured => {

@@ -122,7 +122,7 @@ impl Header {
             cmd::TRIM => (Plan::Zero, 0),
             cmd::WRITE_ZEROES if self.has(NO_HOLE) => (Plan::Fill, NO_HOLE | FAST_ZERO),
             cmd::WRITE_ZEROES => (Plan::Zero, FAST_ZERO),
-            cmd::BLOCK_STATUS if terms.block_status => {
+            cmd::BLOCK_STATUS if terms.block_status.is_some() => {
                 let one_extent = self.has(REQ_ONE);
                 let horizon = if one_extent { ONE_EXTENT_HORIZON_BYTES } else { STATUS_HORIZON_BYTES };
                 (Plan::Status { length: self.length.min(horizon), one_extent }, REQ_ONE)

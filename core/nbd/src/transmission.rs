@@ -208,7 +208,7 @@ impl Transmission {
     }
 
     fn reply(&mut self, request: Request, result: Result<Answer, Failure>) {
-        reply::encode(&mut self.outbox, &request.header, self.terms.structured_replies, result);
+        reply::encode(&mut self.outbox, &request.header, self.terms, result);
         self.outbox.hold(request.demand().memory_bytes);
     }
 }

@@ -2,12 +2,13 @@
 
 use bytes::{Buf, BufMut};
 use paddock_nbd::{
-    Command, Export, Handshake, Question, Security, Step, Tag, Terms, Transmission, Violation,
+    Command, Export, Handshake, Map, Question, Security, Step, Tag, Terms, Transmission, Violation,
 };
 
 pub(crate) const DISK: Export = Export { size: 1 << 33, read_only: false };
-pub(crate) const SIMPLE: Terms = Terms { export: DISK, structured_replies: false, block_status: false };
-pub(crate) const STRUCTURED: Terms = Terms { export: DISK, structured_replies: true, block_status: true };
+pub(crate) const SIMPLE: Terms = Terms { export: DISK, structured_replies: false, block_status: None };
+pub(crate) const STRUCTURED: Terms =
+    Terms { export: DISK, structured_replies: true, block_status: Some(Map::Allocation) };
 
 pub(crate) const READ: u16 = 0;
 pub(crate) const WRITE: u16 = 1;

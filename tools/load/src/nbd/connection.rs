@@ -13,7 +13,7 @@ use super::buffer::Buffer;
 use super::handshake::Handshake;
 use super::{Address, Errno, Error, Export, Uri};
 
-const REQUEST_MAGIC: u32 = 0x2560_9513;
+pub(super) const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REQUEST_BYTES: usize = 28;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_BYTES: usize = 16;

@@ -5,13 +5,13 @@ use bytes::Buf;
 use super::buffer::Buffer;
 use super::{Error, Export};
 
-const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
-const FIXED_NEWSTYLE: u32 = 1;
-const OPTION_GO: u32 = 7;
+pub(super) const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
+pub(super) const FIXED_NEWSTYLE: u32 = 1;
+pub(super) const OPTION_GO: u32 = 7;
 const REPLY_MAGIC: u64 = 0x3_e889_0455_65a9;
-const REPLY_HEAD_BYTES: usize = 20;
-const MAX_REPLY_BYTES: usize = 64 << 10;
-const REPLY_ACK: u32 = 1;
+pub(super) const REPLY_HEAD_BYTES: usize = 20;
+pub(super) const MAX_REPLY_BYTES: usize = 64 << 10;
+pub(super) const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
 
 pub(super) struct Handshake {

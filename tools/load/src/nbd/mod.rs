@@ -4,6 +4,7 @@ mod buffer;
 mod client;
 mod connection;
 mod handshake;
+mod map;
 mod uri;
 
 use std::io;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 pub use client::Client;
 pub(crate) use connection::{Command, Connection, Request};
+pub use map::{Map, Mapper};
 pub use uri::{Address, Uri, UriError};
 
 /// What the server said about an export when it was opened.

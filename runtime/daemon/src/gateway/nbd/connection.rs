@@ -8,7 +8,7 @@ use bytes::Bytes;
 use mio::event::Event;
 use paddock_gateway::{Io, IoError, Outcome};
 use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
-use paddock_types::Time;
+use paddock_types::{Generation, Time};
 use smallvec::SmallVec;
 
 use super::socket::Socket;
@@ -32,6 +32,8 @@ pub(super) struct Connection {
     /// What was read, but not admitted yet.
     backlog: Bytes,
     deferred: bool,
+    /// Block status shows the changes since this generation, and not what is allocated.
+    since: Option<Generation>,
     /// The client will send no more, but may be waiting for its answers.
     leaving: bool,
     payload_awaited_since: Option<Time>,
@@ -39,8 +41,14 @@ pub(super) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(socket: Socket, transmission: Transmission, backlog: Vec<u8>) -> Self {
+    pub(super) fn new(
+        socket: Socket,
+        transmission: Transmission,
+        backlog: Vec<u8>,
+        since: Option<Generation>,
+    ) -> Self {
         Self {
+            since,
             socket,
             transmission,
             deferred: !backlog.is_empty(),
@@ -81,7 +89,7 @@ impl Connection {
             match self.transmission.decode(input, |demand| port.admit(demand))? {
                 Step::Command(tag, command) => {
                     self.payload_awaited_since = None;
-                    port.submit(tag.0, as_io(command));
+                    port.submit(tag.0, as_io(command, self.since));
                 }
                 step => {
                     (self.deferred, self.leaving) = (step == Step::Deferred, step == Step::Goodbye);
@@ -119,7 +127,9 @@ impl Front for Connection {
     }
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
-        self.transmission.complete(Tag(tag), result.map(as_answer).map_err(as_failure)).map(as_io)
+        self.transmission
+            .complete(Tag(tag), result.map(as_answer).map_err(as_failure))
+            .map(|command| as_io(command, self.since))
     }
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
@@ -149,12 +159,14 @@ impl Front for Connection {
     }
 }
 
-fn as_io(command: Command) -> Io {
+fn as_io(command: Command, since: Option<Generation>) -> Io {
     match command {
         Command::Read { offset, length } => Io::Read { offset, length },
         Command::Write { offset, data } => Io::Write { offset, data },
         Command::Zero { offset, length } => Io::Zero { offset, length },
-        Command::Status { offset, length } => Io::Status { offset, length },
+        Command::Status { offset, length } => {
+            since.map_or(Io::Status { offset, length }, |since| Io::Changes { offset, length, since })
+        }
     }
 }
 

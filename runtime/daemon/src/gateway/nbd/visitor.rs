@@ -9,6 +9,7 @@ use mio::{Registry, Token};
 use paddock_gateway::{Export, OpenError};
 use paddock_membership::State;
 use paddock_nbd::{Handshake, Question, Refusal, Security};
+use paddock_types::Generation;
 use rustls::ServerConfig;
 
 use super::barrier::Barrier;
@@ -31,6 +32,8 @@ pub(in crate::gateway) struct Visitor {
     /// Waits for what is unsent to leave, or for the latest news of the disks.
     question: Option<Question>,
     pub(super) arrived: Instant,
+    /// What block status is to show the changes since, if the client asked for that.
+    since: Option<Generation>,
     /// Where it goes back to if its disk is refused.
     lobby: Arc<Mailbox<Mail>>,
 }
@@ -47,7 +50,7 @@ pub(super) enum Progress {
 impl Visitor {
     pub(super) fn new(socket: Socket, tls: Option<Arc<ServerConfig>>, lobby: Arc<Mailbox<Mail>>) -> Self {
         let handshake = Handshake::new(if tls.is_some() { Security::TlsRequired } else { Security::Plain });
-        Self { socket, handshake, tls, question: None, arrived: Instant::now(), lobby }
+        Self { socket, handshake, tls, question: None, arrived: Instant::now(), since: None, lobby }
     }
 
     pub(super) fn is_overdue(&self, now: Instant) -> bool {
@@ -98,6 +101,17 @@ impl Visitor {
         Ok(self.unsent_bytes() == 0 && !self.socket.is_congested())
     }
 
+    fn open(&mut self, name: &str, state: &State) -> Result<Progress, Gone> {
+        let asked = self.handshake.changes_since(name);
+        self.since = asked.and_then(|since| state.changes_since(name, since));
+        if let (Some(since), None) = (asked, self.since) {
+            let message = format!("{name} does not descend from a snapshot named {since}");
+            self.handshake.refuse(Refusal::Denied(message))?;
+            return Ok(Progress::Busy);
+        }
+        Ok(Progress::Opens(name.to_owned()))
+    }
+
     fn answer(&mut self, question: &Question, state: &State) -> Result<Progress, Gone> {
         match question {
             Question::Abort => return Err(Gone::Left),
@@ -106,7 +120,7 @@ impl Visitor {
             }
             Question::List => self.handshake.list(state.disks().map(|disk| disk.name.as_str())),
             Question::Describe(name) | Question::Open(name) => match Export::of(state, name) {
-                Some(_) if matches!(question, Question::Open(_)) => return Ok(Progress::Opens(name.clone())),
+                Some(_) if matches!(question, Question::Open(_)) => return self.open(name, state),
                 Some(export) => self.handshake.describe(as_nbd(export)),
                 None => self.handshake.refuse(as_refusal(&OpenError::NotFound { name: name.clone() }))?,
             },
@@ -130,7 +144,7 @@ impl Applicant for Visitor {
 
     fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {
         let (transmission, sent_ahead) = self.handshake.open(name, as_nbd(export));
-        Ok(Box::new(Connection::new(self.socket, transmission, sent_ahead)))
+        Ok(Box::new(Connection::new(self.socket, transmission, sent_ahead, self.since)))
     }
 
     fn refuse(mut self: Box<Self>, registry: &Registry, error: &OpenError) {

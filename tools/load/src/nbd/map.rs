@@ -1,0 +1,124 @@
+//! A blocking connection that only asks for block status. That takes structured replies, which the
+//! connections that carry data do without.
+
+use std::io::{Read, Write};
+use std::ops::Range;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use bytes::{Buf, BufMut};
+
+use super::connection::REQUEST_MAGIC;
+use super::handshake::{FIXED_NEWSTYLE, GREETING, MAX_REPLY_BYTES, OPTION_GO, REPLY_ACK, REPLY_HEAD_BYTES};
+use super::{Errno, Error};
+
+const OPTION_STRUCTURED_REPLY: u32 = 8;
+const OPTION_SET_META_CONTEXT: u32 = 10;
+const REPLY_ERROR_BIT: u32 = 1 << 31;
+const COMMAND_BLOCK_STATUS: u16 = 7;
+const CHUNK_BLOCK_STATUS: u16 = 5;
+const CHUNK_HEAD_BYTES: usize = 20;
+const MAX_CHUNK_BYTES: usize = 32 << 20;
+const ASK_BYTES: u64 = 1 << 30;
+
+pub struct Mapper {
+    socket: UnixStream,
+    /// Tells the extents that are wanted by their flags.
+    is_wanted: fn(u32) -> bool,
+}
+
+/// Which parts of an export to find.
+#[derive(Clone, Copy, Debug)]
+pub enum Map<'a> {
+    /// Those that may not be zeroes.
+    Data,
+    /// Those that may have changed since this snapshot.
+    ChangedSince(&'a str),
+}
+
+impl Mapper {
+    pub fn open(socket: &Path, export: &str, map: Map) -> Result<Self, Error> {
+        let (context, is_wanted): (_, fn(u32) -> bool) = match map {
+            Map::Data => ("base:allocation".to_owned(), |flags| flags & 0b10 == 0),
+            Map::ChangedSince(snapshot) => (format!("qemu:dirty-bitmap:{snapshot}"), |flags| flags & 1 == 1),
+        };
+        let mut mapper = Self { socket: UnixStream::connect(socket)?, is_wanted };
+        if !mapper.receive(GREETING.len() + 2)?.starts_with(GREETING) {
+            return Err(Error::Protocol("its greeting is not fixed newstyle"));
+        }
+        mapper.socket.write_all(&FIXED_NEWSTYLE.to_be_bytes())?;
+        mapper.negotiate(OPTION_STRUCTURED_REPLY, &[])?;
+        mapper.negotiate(
+            OPTION_SET_META_CONTEXT,
+            &[counted(export), vec![0, 0, 0, 1], counted(&context)].concat(),
+        )?;
+        mapper.negotiate(OPTION_GO, &[counted(export), vec![0, 0]].concat())?;
+        Ok(mapper)
+    }
+
+    /// The wanted ranges among the export's first `size` bytes, in order.
+    pub fn ranges(&mut self, size: u64) -> Result<Vec<Range<u64>>, Error> {
+        let (mut ranges, mut at) = (Vec::<Range<u64>>::new(), 0);
+        while at < size {
+            let extents = self.ask(at, (size - at).min(ASK_BYTES).try_into().expect("bounded above"))?;
+            for mut extent in extents.chunks_exact(8) {
+                let range = at..size.min(at + u64::from(extent.get_u32()));
+                at = range.end;
+                match ranges.last_mut() {
+                    _ if !(self.is_wanted)(extent.get_u32()) => {}
+                    Some(last) if last.end == range.start => last.end = range.end,
+                    _ => ranges.push(range),
+                }
+            }
+        }
+        Ok(ranges)
+    }
+
+    fn ask(&mut self, offset: u64, length: u32) -> Result<Vec<u8>, Error> {
+        let mut request = Vec::new();
+        request.put_u32(REQUEST_MAGIC);
+        request.put_u32(COMMAND_BLOCK_STATUS.into());
+        request.put_u64(0);
+        request.put_u64(offset);
+        request.put_u32(length);
+        self.socket.write_all(&request)?;
+        let head = self.receive(CHUNK_HEAD_BYTES)?;
+        let (kind, bytes) = ((&head[6..]).get_u16(), (&head[16..]).get_u32() as usize);
+        if !(4..=MAX_CHUNK_BYTES).contains(&bytes) {
+            return Err(Error::Protocol("a block status has an impossible length"));
+        }
+        let mut body = self.receive(bytes)?;
+        match (kind, body.split_off(4)) {
+            (CHUNK_BLOCK_STATUS, extents) if extents.get(..4).is_some_and(|length| length != [0; 4]) => {
+                Ok(extents)
+            }
+            (CHUNK_BLOCK_STATUS, _) => Err(Error::Protocol("a block status covers nothing")),
+            _ => Err(Error::Failed(Errno(body.as_slice().get_u32()))),
+        }
+    }
+
+    fn negotiate(&mut self, option: u32, body: &[u8]) -> Result<(), Error> {
+        self.socket.write_all(&[b"IHAVEOPT", &option.to_be_bytes()[..], &counted(body)].concat())?;
+        loop {
+            let head = self.receive(REPLY_HEAD_BYTES)?;
+            let (reply, bytes) = ((&head[12..]).get_u32(), (&head[16..]).get_u32() as usize);
+            let body = self.receive(bytes.min(MAX_REPLY_BYTES))?;
+            if reply & REPLY_ERROR_BIT != 0 {
+                return Err(Error::Refused { reply, message: String::from_utf8_lossy(&body).into() });
+            } else if reply == REPLY_ACK {
+                return Ok(());
+            }
+        }
+    }
+
+    fn receive(&mut self, bytes: usize) -> Result<Vec<u8>, Error> {
+        let mut buffer = vec![0; bytes];
+        self.socket.read_exact(&mut buffer)?;
+        Ok(buffer)
+    }
+}
+
+fn counted(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+    let length = u32::try_from(bytes.as_ref().len()).expect("names are short");
+    [&length.to_be_bytes(), bytes.as_ref()].concat()
+}
