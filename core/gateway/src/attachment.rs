@@ -232,7 +232,7 @@ impl Attached {
         }
         match self.knocked {
             Some((knocks, at)) if at <= cx.now => Some(Event::Keep { disk: disk.id, generation, knocks }),
-            _ => self.upkeep.notice(disk),
+            _ => self.upkeep.notice(cx, disk),
         }
     }
 

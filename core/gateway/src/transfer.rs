@@ -3,7 +3,7 @@
 //! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock, and
 //! may be given up at any point.
 
-use paddock_membership::{Disk, Transfer};
+use paddock_membership::{Disk, Origin, State, Transfer};
 use paddock_types::{BlockRange, ObjectIndex, Time, Version};
 
 use crate::IoError;
@@ -32,8 +32,8 @@ impl Copier {
         Self { transfer, next: ObjectIndex(0), pages: Vec::new(), running: 0, resume_at: Time::ZERO }
     }
 
-    pub(crate) fn is_done(&self, disk: &Disk) -> bool {
-        self.running == 0 && self.pages.is_empty() && self.next.offset() >= disk.size
+    pub(crate) fn is_done(&self, state: &State, disk: &Disk) -> bool {
+        self.running == 0 && self.pages.is_empty() && self.next.offset() >= self.end(state, disk)
     }
 
     pub(crate) fn wake_at(&self, now: Time) -> Option<Time> {
@@ -41,11 +41,11 @@ impl Copier {
     }
 
     /// Something to run, whose result goes to [`Copier::ended`].
-    pub(crate) fn next(&mut self, now: Time, disk: &Disk) -> Option<(Page, Piece)> {
-        if self.running == AT_ONCE || now < self.resume_at {
+    pub(crate) fn next(&mut self, cx: &Context, disk: &Disk) -> Option<(Page, Piece)> {
+        if self.running == AT_ONCE || cx.now < self.resume_at {
             return None;
         }
-        if self.pages.is_empty() && self.next.offset() < disk.size {
+        if self.pages.is_empty() && self.next.offset() < self.end(&cx.view, disk) {
             self.pages.push((self.next, None));
             self.next.0 += 1;
         }
@@ -66,10 +66,17 @@ impl Copier {
             Ok(_) => {}
             Err(error) => {
                 self.pages.push(page);
-                if *error != IoError::Fenced {
-                    self.resume_at = cx.now + cx.tuning.repropose;
-                }
+                // A new generation ends every page under way, and is no reason to wait long.
+                self.resume_at =
+                    cx.now + if *error == IoError::Fenced { cx.tuning.retry } else { cx.tuning.repropose };
             }
         }
+    }
+
+    /// A clone that has grown reaches beyond its base, where there is nothing to copy and no slot to ask.
+    fn end(&self, state: &State, disk: &Disk) -> u64 {
+        let (Origin::Layer(layer) | Origin::Base(layer)) = self.transfer.from;
+        let origin = state.layer(layer).and_then(|layer| state.disk_of(layer.lineage));
+        origin.map_or(disk.size, |origin| origin.size.min(disk.size))
     }
 }

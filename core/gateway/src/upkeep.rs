@@ -35,7 +35,7 @@ impl Upkeep {
             self.copier = disk.history.transfer.map(Copier::new);
             self.copiers += 1;
         }
-        while let Some((page, piece)) = self.copier.as_mut().and_then(|copier| copier.next(cx.now, disk)) {
+        while let Some((page, piece)) = self.copier.as_mut().and_then(|copier| copier.next(cx, disk)) {
             operations.start(cx, subject, piece, Owner::Copier { copier: self.copiers, page });
         }
         let mut wake_at = self.copier.as_ref().and_then(|copier| copier.wake_at(cx.now));
@@ -73,12 +73,13 @@ impl Upkeep {
     }
 
     /// The notice of whatever is finished and not yet recorded.
-    pub(crate) fn notice(&self, disk: &Disk) -> Option<Event> {
+    pub(crate) fn notice(&self, cx: &Context, disk: &Disk) -> Option<Event> {
         if disk.unswept && self.sweep.as_ref().is_some_and(Sweep::is_done) {
             return Some(Event::Swept { disk: disk.id, generation: disk.generation });
         }
         let copier = self.copier.as_ref().filter(|copier| Some(copier.transfer) == disk.history.transfer)?;
-        copier.is_done(disk).then_some(Event::Transferred { disk: disk.id, transfer: copier.transfer })
+        let (generation, transfer) = (disk.generation, copier.transfer);
+        copier.is_done(&cx.view, disk).then_some(Event::Transferred { disk: disk.id, generation, transfer })
     }
 
     /// A sweep is good for one generation. A transfer keeps its progress.

@@ -133,6 +133,7 @@ pub enum Event {
     /// Every block of a transfer was acknowledged.
     Transferred {
         disk: DiskId,
+        generation: Generation,
         transfer: Transfer,
     },
     /// The destination of a migration has a write waiting.
@@ -165,6 +166,7 @@ impl Event {
         let (Self::Detach { disk, generation }
         | Self::Drained { disk, generation }
         | Self::Keep { disk, generation, .. }
+        | Self::Transferred { disk, generation, .. }
         | Self::Swept { disk, generation }) = *self
         else {
             return false;

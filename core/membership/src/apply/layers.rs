@@ -80,8 +80,9 @@ impl Change<'_> {
     }
 
     /// Every block of the transfer is on a write quorum, so its origin can go.
-    pub(super) fn transferred(&mut self, id: DiskId, transfer: Transfer) -> Outcome {
+    pub(super) fn transferred(&mut self, id: DiskId, generation: Generation, transfer: Transfer) -> Outcome {
         let disk = self.disk(id)?;
+        require(disk.attachment.is_some() && disk.generation == generation)?;
         require(disk.history.transfer == Some(transfer))?;
         let name = disk.name.clone();
         match transfer.from {

@@ -112,7 +112,7 @@ impl Change<'_> {
             }
             Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
             Event::Drained { disk, generation } => self.drained(disk, generation),
-            Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
+            Event::Transferred { disk, generation, transfer } => self.transferred(disk, generation, transfer),
             Event::Claim { disk, by } => self.claim(disk, by),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {
