@@ -17,7 +17,7 @@ use crate::locks::Access;
 use crate::reading::{Caution, Question, Reading};
 use crate::round::Round;
 use crate::subject::Subject;
-use crate::tally::Finding;
+use crate::tally::{Burial, Finding};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OperationId(pub u64);
@@ -29,6 +29,8 @@ pub(crate) struct Operation {
     pub piece: Piece,
     /// Decided together with the kind of lock, and kept although the sweep may end meanwhile.
     caution: Caution,
+    /// A holder had no room for this read's remedy, so it has started again to look for a cheaper one.
+    frugal: bool,
     phase: Phase,
 }
 
@@ -116,7 +118,7 @@ impl Operation {
             }
             _ => Caution::None,
         };
-        Self { id, subject, piece, caution, phase: Phase::Locking }
+        Self { id, subject, piece, caution, frugal: false, phase: Phase::Locking }
     }
 
     /// The lock that the operation needs, if any.
@@ -201,9 +203,17 @@ impl Operation {
         }
         let kind = match self.piece.purpose {
             Purpose::Transfer { transfer, .. } => WriteKind::Transfer(transfer.into),
-            _ if found.is_some() => WriteKind::Remedy,
+            _ if self.frugal => WriteKind::Remedy,
             _ => WriteKind::Guest,
         };
+        if found.is_some() && !self.frugal && round.slot.all_holders().any(|node| round.is_full(node)) {
+            // The lock is still held, and any stamp drawn so far is below the next, so nothing is abandoned.
+            round.end(links);
+            self.frugal = true;
+            return self
+                .begin(cx)
+                .map_or_else(|error| Progress::Ended(Err(error)), |()| self.advance(cx, links));
+        }
         if !round.slot.is_write_quorum(|node| !round.is_full(node)) {
             round.end(links);
             self.phase = Phase::OutOfSpace;
@@ -274,8 +284,12 @@ impl Operation {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
         let with_data = !matches!(purpose, Purpose::Status { .. } | Purpose::Transfer { copy: false, .. });
-        let exclusive = above.is_none() && self.access() == Some(Access::Exclusive);
-        let question = Question { target, index, range, with_data, caution, exclusive };
+        let burial = match self.access().filter(|_| above.is_none()) {
+            Some(Access::Exclusive) if self.frugal => Burial::Always,
+            Some(Access::Exclusive) => Burial::IfDamaged,
+            Some(Access::Shared) | None => Burial::Never,
+        };
+        let question = Question { target, index, range, with_data, caution, burial };
         let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())

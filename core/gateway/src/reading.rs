@@ -12,7 +12,7 @@ use crate::IoError;
 use crate::context::Context;
 use crate::links::{Links, Promptness};
 use crate::round::Round;
-use crate::tally::{Finding, Remedy, Standard, Tally, Verdict};
+use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
 
 #[derive(Debug)]
 pub(crate) struct Reading {
@@ -29,8 +29,7 @@ pub(crate) struct Question {
     pub range: BlockRange,
     pub with_data: bool,
     pub caution: Caution,
-    /// Whether the reader holds the blocks' locks alone, and so may draw a stamp.
-    pub exclusive: bool,
+    pub burial: Burial,
 }
 
 /// What to do about a winner of an earlier generation (R8).
@@ -41,6 +40,12 @@ pub(crate) enum Caution {
     /// Hear from every holder, or else rewrite it.
     HearAll,
     Rewrite,
+}
+
+impl Question {
+    fn is_for_all(self) -> bool {
+        self.caution == Caution::HearAll || self.burial == Burial::Always
+    }
 }
 
 type Holders = SmallVec<[(NodeId, Promptness); 4]>;
@@ -97,15 +102,15 @@ impl Reading {
             (_, Caution::HearAll) if heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        let Question { with_data, exclusive, .. } = self.question;
-        Standard { slot: self.round.slot, with_data, rewrite_before, buries_damage: exclusive && heard_all() }
+        let burial = Some(self.question.burial).filter(|_| heard_all()).unwrap_or(Burial::Never);
+        Standard { slot: self.round.slot, with_data: self.question.with_data, rewrite_before, burial }
     }
 
-    /// Whether every holder not yet heard is about to answer, which costs less than a rewrite.
+    /// Whether every holder not yet heard is about to answer, which may spare a rewrite.
     fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
         let imminent =
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
-        self.question.caution == Caution::HearAll
+        self.question.is_for_all()
             && finding.remedies.contains(&Remedy::Rewrite)
             && self.round.slot.all_holders().any(|node| !self.tally.has_heard(node))
             && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
@@ -124,7 +129,7 @@ impl Reading {
             reading.tally.has_heard(node) || reading.round.expects(links, node)
         };
         let enough = |reading: &Self, links: &Links| {
-            reading.question.caution != Caution::HearAll
+            !reading.question.is_for_all()
                 && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
         };
         if enough(self, links) {

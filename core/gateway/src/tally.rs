@@ -36,9 +36,20 @@ pub(crate) struct Standard {
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
-    /// Every holder has answered, and the read may draw a stamp. A damaged winner that only one of them has
-    /// was then never acknowledged nor read, and is buried under the value that it would have replaced.
-    pub buries_damage: bool,
+    /// Only once every holder has answered.
+    pub burial: Burial,
+}
+
+/// A winner that only one of all the holders has was never acknowledged nor read. So a read that may draw
+/// a stamp has a choice: it can bury that winner under the value that it would have replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Burial {
+    Never,
+    /// Keeping the winner is otherwise the safer choice: its second copy may be on a disk that was rolled
+    /// back too little to notice.
+    IfDamaged,
+    /// The other holders have no room for it.
+    Always,
 }
 
 #[derive(Debug)]
@@ -94,9 +105,8 @@ impl Tally {
                 .collect();
             let versions = || said.iter().map(|&(_, version, _)| version);
             let highest = versions().max().expect("answers cover the range");
-            let buried = standard.buries_damage
-                && highest.content == Content::Damaged
-                && versions().filter(|&version| version == highest).count() == 1;
+            let buried =
+                standard.may_bury(highest) && versions().filter(|&version| version == highest).count() == 1;
             let winner =
                 versions().filter(|&version| !buried || version != highest).max().expect("others answered");
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
@@ -124,6 +134,11 @@ impl Tally {
 }
 
 impl Standard {
+    fn may_bury(self, winner: Version) -> bool {
+        self.burial == Burial::Always
+            || self.burial == Burial::IfDamaged && winner.content == Content::Damaged
+    }
+
     fn must_rewrite(self, winner: Version) -> bool {
         self.rewrite_before.is_some_and(|generation| winner.stamp.generation < generation)
     }

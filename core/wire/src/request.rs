@@ -44,7 +44,7 @@ pub struct Fence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
     Guest,
-    /// A write-back or rewrite that a read waits for.
+    /// A write-back or rewrite that a read waits for, and for which there was no room otherwise.
     Remedy,
     /// Goes to this layer, and not to the top one.
     Transfer(LayerId),

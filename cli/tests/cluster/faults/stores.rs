@@ -176,6 +176,28 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
     rig.read_back_from_every_pair(&mut disks);
 }
 
+#[test]
+fn writes_that_a_full_cluster_refused_do_not_use_up_the_room_that_reads_need() {
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 << 20, ..rig::options() });
+    // With one roomy holder, every refused write still lands on that one.
+    let config = rig.dir().join("n1/node.toml");
+    let roomy = fs::read_to_string(&config).unwrap().replace(&(32 << 20).to_string(), &(1 << 30).to_string());
+    rig.stop(&["n1"]).unwrap();
+    fs::write(config, roomy).unwrap();
+    rig.wipe(&["n1"]).unwrap();
+    rig.start(&["n1"]).unwrap();
+    rig.settle();
+    rig.run("disk create glutton 64M");
+    let mut glutton = rig.client("glutton");
+
+    let refused = (0..64).filter(|number| glutton.write(number << 20, &[1; 1 << 20]).is_err()).count();
+    assert!(refused > 16, "only {refused} writes were refused");
+    for number in 0..64 {
+        let first = glutton.read(number << 20, 1 << 20).unwrap();
+        assert!(glutton.read(number << 20, 1 << 20).unwrap() == first);
+    }
+}
+
 impl Rig {
     fn folder(&self, node: &str) -> PathBuf {
         self.manifest().unwrap().node(node).unwrap().data.clone()
