@@ -66,3 +66,12 @@ pauses are normal; dropped, it can never learn of a real slowdown. A holder that
 long, which is what keeps reads off a node that runs a tenth of the time.
 
 A resend does not cancel the request before it. If it did, a store that takes longer than the timeout would never be heard.
+
+## A full cluster must stay readable
+
+An audit found reads failing with ENOSPC on a full cluster with every node up. A refused write still lands on a holder
+that has room. The next read, or the sweep, found it there and wrote it back into the other holders' reserve, which
+nothing refills; so the reserve only put the failure off. Now a read whose remedy meets a full holder starts again, and
+*buries* a winner that only one of all the holders has, by rewriting the value before it. That needs no new space. It is
+not the first choice, because the lone copy could be the survivor of an acknowledged write whose other copy was rolled
+back too little to notice. My first test of this passed without the fix, as it had failed to give one node more room.

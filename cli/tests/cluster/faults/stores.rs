@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use paddock_daemon::Config;
 use paddock_dev::Options;
 use paddock_load::nbd::{self, Errno};
 use rand::rngs::SmallRng;
@@ -180,10 +181,11 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
 fn writes_that_a_full_cluster_refused_do_not_use_up_the_room_that_reads_need() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 << 20, ..rig::options() });
     // With one roomy holder, every refused write still lands on that one.
-    let config = rig.dir().join("n1/node.toml");
-    let roomy = fs::read_to_string(&config).unwrap().replace(&(32 << 20).to_string(), &(1 << 30).to_string());
+    let path = rig.dir().join("n1/node.toml");
+    let mut config = Config::load(&path).unwrap();
+    config.node.as_mut().unwrap().capacity.0 = 1 << 30;
     rig.stop(&["n1"]).unwrap();
-    fs::write(config, roomy).unwrap();
+    config.save(&path).unwrap();
     rig.wipe(&["n1"]).unwrap();
     rig.start(&["n1"]).unwrap();
     rig.settle();
