@@ -1,0 +1,48 @@
+# vhost-user-blk
+
+**The problem.** Over NBD every request crosses QEMU and a socket, and QEMU keeps only 16 in flight.
+
+## On the worker's own loop
+`vhost-user-backend` brings its own threads, so each request would cross to a worker and back: the hand-off that
+the gateway is built to avoid. We use the crates below it (`vhost`, `virtio-queue`, `vm-memory`) and watch the
+guest's queues from the worker's loop, behind the same interface as an NBD connection. Limits, fairness and the
+memory bounds apply without a line of their own. The price: `vhost` expects a blocking socket, and would spin on
+one that is full, so the worker first checks that a whole message is there and that the answer has room.
+
+## Reconnection without a record
+After a crash the new process must know which requests are unfinished. The protocol offers a shared record for
+that, which must stay consistent with the ring at every instruction. We answer each queue in order instead. Then
+the ring's used index is the record, stopping a queue never waits for I/O, and a replay only repeats requests that
+the guest has not had an answer to. The cost is that a slow request holds up its queue. It shows: with 64 writes in
+flight, p99 is 3.3 to 4.0 ms against NBD's 2.1 to 2.3, although the median is better. The record was not built;
+it is the next thing to try if that tail matters.
+
+## The folder is the configuration
+The protocol cannot name a disk, so each needs a socket. A list in the configuration file would need a reload for
+every VM, and a list in the cluster's state would need an administrator's credential on every host. Letting QEMU
+listen would be neatest, but as far as we know libvirt only connects. So an empty file in a folder becomes a socket.
+
+## Against NBD
+Six nodes in memory on 16 idle cores, one disk of 256 MiB, three runs of 2 s; the range of the three. The clients
+are on the host: fio for NBD, and a small loop on libblkio for vhost-user. So NBD is spared QEMU and its limit of 16.
+
+| | NBD, a second | vhost-user, a second | NBD, p50 µs | vhost-user, p50 µs |
+| --- | --- | --- | --- | --- |
+| 4 KiB read, depth 1 | 3,328–3,808 | 3,686–4,613 | 234–272 | 213–261 |
+| 4 KiB write, depth 1 | 3,141–3,500 | 3,451–3,713 | 252–280 | 257–279 |
+| 4 KiB read, depth 64 | 63,211–72,178 | 68,030–77,786 | 847–987 | 796–917 |
+| 4 KiB write, depth 64 | 42,286–46,795 | 45,192–53,790 | 1,318–1,466 | 1,116–1,267 |
+| 1 MiB read, depth 8 | 988–1,060 | 975–1,130 | 7,110–7,569 | 6,894–7,922 |
+| 1 MiB write, depth 8 | 343–377 | 454–502 | 20,578–21,889 | 15,693–16,483 |
+
+From inside an emulated guest, `dd` with direct I/O:
+
+| | NBD | vhost-user |
+| --- | --- | --- |
+| a 4 KiB read | 529–635 µs | 409–442 µs |
+| a 4 KiB write | 627–666 µs | 522–584 µs |
+| a 1 MiB read | 2.7–3.0 ms | 2.6–3.4 ms |
+
+We expected more from leaving out the socket. It is worth about a tenth, because a worker's time goes to its links
+to the nodes. The gain is in leaving out QEMU: about 0.1 ms a request. KVM could not run a guest on the machines
+that we had, so the figures from inside include the emulator's own cost.
