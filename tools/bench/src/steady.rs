@@ -66,7 +66,6 @@ impl Guests {
             reconnect: true,
             // Guests do not race on a sector, and not every peer would come out of it well.
             overlap: false,
-            punctual: true,
             ..Options::default()
         }
     }

@@ -38,8 +38,6 @@ pub struct Options {
     pub overlap: bool,
     /// Set FUA on writes, for servers that do not make every write durable.
     pub force_unit_access: bool,
-    /// Keep an open loop's schedule at real-time priority, if that is allowed.
-    pub punctual: bool,
 }
 
 impl Default for Options {
@@ -52,7 +50,6 @@ impl Default for Options {
             patience: Duration::from_secs(60),
             overlap: true,
             force_unit_access: false,
-            punctual: false,
         }
     }
 }

@@ -76,7 +76,6 @@ pub fn run(args: &Args) -> Result<Verdict, Error> {
         patience: args.patience,
         overlap: args.overlap,
         force_unit_access: true,
-        punctual: false,
     };
     let pace = args.rate.map_or(Pace::Peak, |rate| Pace::PerSecond(rate.into()));
     let workload = Workload { pace, mix: args.mix.clone(), duration: args.duration, seed: rand::random() };

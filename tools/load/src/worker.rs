@@ -13,10 +13,6 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use thread_priority::{
-    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
-    thread_native_id,
-};
 
 use crate::disk::{Disk, Job, Ledger};
 use crate::load::{Options, StartError};
@@ -144,9 +140,6 @@ impl Worker {
     }
 
     fn run_open_loop(&mut self, choice: &WeightedIndex<f64>, rate: f64, end: Instant) {
-        if self.options.punctual {
-            take_precedence();
-        }
         let mut due = Instant::now();
         while due < end && !self.is_told_to_stop() {
             self.turn(Some(due), |worker, _, tally| {
@@ -233,11 +226,4 @@ impl Worker {
     fn is_told_to_stop(&self) -> bool {
         self.shared.stop.load(Ordering::Relaxed)
     }
-}
-
-/// Makes this thread run as soon as it wakes: time spent waiting for a core would count against the server.
-fn take_precedence() {
-    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
-    // Only root may. Either way, the generator's lag is part of the results.
-    let _ = set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
 }
