@@ -1,0 +1,203 @@
+"""A `paddock dev` cluster, touched only as an outsider can: commands, signals, files and a packet filter."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import urllib.request
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+
+class Broken(Exception):
+    """A promise was not kept."""
+
+
+def require(holds, promise):
+    if not holds:
+        raise Broken(promise)
+
+
+def until(what, holds, patience=60):
+    deadline = time.monotonic() + patience
+    while not holds():
+        require(time.monotonic() < deadline, f"not within {patience} s: {what}")
+        time.sleep(0.05)
+
+
+class Cluster:
+    def __init__(self, program, folder):
+        self.program, self.dir = str(program), Path(folder)
+        self.table = f"paddock_audit_{os.getpid()}"
+        self.digests, self.cleanups = {}, ExitStack()
+
+    def say(self, *words):
+        print(time.strftime("%T", time.gmtime()), *words, flush=True)
+
+    def attempt(self, *words):
+        environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / "admin.toml")}
+        command = [self.program, *map(str, words)]
+        return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+
+    def run(self, *words):
+        done = self.attempt(*words)
+        require(done.returncode == 0, f"paddock {' '.join(map(str, words))}: {done.stdout}{done.stderr}")
+        return done.stdout
+
+    def ask(self, *words):
+        return json.loads(self.run(*words, "--json"))
+
+    def dev(self, verb, *words):
+        self.say(verb, *words)
+        self.run("dev", verb, "--dir", self.dir, *words)
+
+    def manifest(self):
+        return json.loads((self.dir / "cluster.json").read_text())
+
+    def __getitem__(self, name):
+        manifest = self.manifest()
+        return next(each for each in manifest["nodes"] + manifest["gateways"] if each["name"] == name)
+
+    def nodes(self, *zones):
+        return [node["name"] for node in self.manifest()["nodes"] if not zones or node["zone"] in zones]
+
+    def everybody(self, but=()):
+        names = self.nodes() + [gateway["name"] for gateway in self.manifest()["gateways"]]
+        return [name for name in names if name not in but]
+
+    def members(self):
+        return [node["name"] for node in self.ask("node", "list") if node["state"] != "out"]
+
+    def seats(self):
+        """The leader first."""
+        return [seat["node"] for seat in sorted(self.ask("status")["seats"], key=lambda s: s["seat"] != "leading")]
+
+    def await_count(self, state, count):
+        def holds():
+            status = json.loads(self.attempt("status", "--json").stdout)
+            return status.get("quorum") and status["nodes"][state] == count
+
+        until(f"{count} nodes are {state}", holds)
+
+    def metric(self, name, key):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        lines = opener.open(self[name]["metrics"], timeout=30).read().decode().splitlines()
+        return float(next(line for line in lines if line.startswith(key + " ")).split()[-1])
+
+    def merged(self, reason, names):
+        return sum(self.metric(name, f'paddock_merge_received_bytes_total{{reason="{reason}"}}') for name in names)
+
+    def settle(self):
+        """Waits until the cluster is whole, and holds the nodes' epochs against all seen so far (promise 3)."""
+        self.say("wait")
+        self.run("wait", "--timeout", "90s")
+        for name in self.members():
+            epochs = self.ask("epochs", "--node", name)
+            numbers = [epoch["epoch"] for epoch in epochs]
+            require(numbers and numbers == list(range(numbers[0], numbers[-1] + 1)), f"{name} has epochs {numbers}")
+            for epoch in epochs:
+                agreed = self.digests.setdefault(epoch["epoch"], epoch["digest"])
+                require(agreed == epoch["digest"], f"{name} disagrees on {epoch}")
+
+    def signal(self, number, names):
+        self.say(number.name, *names)
+        for pid in [self[name]["pid"] for name in names]:
+            if pid:
+                with suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+    def crash(self, names):
+        self.signal(signal.SIGKILL, names)
+        self.dev("kill", *names)
+
+    @contextmanager
+    def down(self, verb, names):
+        self.dev(verb, *names)
+        yield
+        self.dev("resume" if verb == "pause" else "start", *names)
+
+    @contextmanager
+    def limping(self, names):
+        self.say("limp", *names)
+        pids, over = [self[name]["pid"] for name in names], threading.Event()
+
+        def limp():
+            while not over.is_set():
+                for number, seconds in ((signal.SIGSTOP, 0.45), (signal.SIGCONT, 0.05)):
+                    for pid in pids:
+                        with suppress(ProcessLookupError):
+                            os.kill(pid, number)
+                    time.sleep(seconds)
+
+        thread = threading.Thread(target=limp)
+        thread.start()
+        try:
+            yield
+        finally:
+            over.set()
+            thread.join()
+
+    @contextmanager
+    def cut(self, names, others=None, ways=("out", "in"), verdict="drop"):
+        """Filters what `names` send to `others` (out), and what they get from them (in)."""
+        others = others or self.everybody(but=names)
+        self.say("cut", names, "from", others, ways, verdict)
+        ours, theirs = ("{" + ",".join(self[name]["address"] for name in side) + "}" for side in (names, others))
+        pairs = [{"out": (ours, theirs), "in": (theirs, ours)}[way] for way in ways]
+        rules = "".join(f"ip saddr {source} ip daddr {target} {verdict}\n" for source, target in pairs)
+        table = f"{self.table}_{random.getrandbits(32)}"
+        script = f"table ip {table} {{\nchain cut {{\ntype filter hook input priority 0;\n{rules}}}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", "delete", "table", "ip", table], check=True)
+            self.say("mended", names)
+
+    def back_up(self, name):
+        """Copies a node's folder, and waits until the cluster knows the node to be further than the copy."""
+        with self.down("stop", [name]):
+            self.copy_folder(name)
+        self.settle()
+
+    def copy_folder(self, name):
+        self._copy(self[name]["data"], self.dir / f"{name}.old")
+
+    def put_back(self, name):
+        self.say("put back", name)
+        self._copy(self.dir / f"{name}.old", self[name]["data"])
+
+    @staticmethod
+    def _copy(source, target):
+        shutil.rmtree(target, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+    def rot(self, name, count, length=1):
+        """Inverts `length` bytes at `count` random places in each of the node's files that hold something."""
+        self.say("rot", name, count, length)
+        for path in Path(self[name]["data"]).iterdir():
+            with open(path, "r+b", buffering=0) as file:
+                pages = list(written_pages(file.fileno()))
+                for page in random.sample(pages, min(count, (len(pages) + 3) // 4)):
+                    invert(file.fileno(), page + random.randrange(4097 - length), length)
+
+    def copies(self, disk, offset, names=None):
+        folders = [self[name]["data"] for name in names or self.nodes()]
+        return self.ask("inspect", *folders, "--disk", disk, "--offset", offset)
+
+
+def written_pages(file):
+    end = 0
+    with suppress(OSError):
+        while True:
+            start = os.lseek(file, end, os.SEEK_DATA)
+            end = os.lseek(file, start, os.SEEK_HOLE)
+            yield from range(start, end, 4096)
+
+
+def invert(file, offset, length):
+    os.pwrite(file, bytes(byte ^ 0xFF for byte in os.pread(file, length, offset)), offset)

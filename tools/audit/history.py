@@ -1,0 +1,117 @@
+"""Judges a record against promises 2, 6 and 7, cell by cell.
+
+The writes of a cell follow one another, so a read must return one that is no older than the last that
+was acknowledged or read before it began. A write that failed may have happened or not, but the first
+read after it settles which. A write is over when it is answered, when its connection is lost, or when
+another gateway has opened the disk: after that it may no longer take effect.
+"""
+
+import heapq
+import json
+from bisect import bisect_right
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+NEVER = 1 << 80
+
+
+@dataclass(slots=True)
+class Request:
+    number: int
+    began: int
+    connection: int
+    kind: str
+    first: int
+    cells: int
+    disk: str
+    ended: int = NEVER
+    over: int = NEVER
+    error: object = "unanswered"
+    values: tuple = ()
+
+    @property
+    def value(self):
+        return self.number if self.kind == "write" else 0
+
+
+BLANK = Request(0, -1, 0, "zero", 0, 0, "", ended=-1, over=-1, error=0)
+
+
+class History:
+    def __init__(self, path):
+        self.opens, requests = {}, {}
+        with open(path) as lines:
+            for tag, number, *rest in (json.loads(line) for line in lines if line.endswith("\n")):
+                if tag == "open":
+                    self.opens[number] = rest
+                elif tag == "ask":
+                    requests[number] = Request(number, *rest, disk=self.opens[rest[1]][0])
+                else:
+                    request = requests[number]
+                    request.ended, request.error, request.values = rest
+        self.requests = sorted(requests.values(), key=lambda request: request.began)
+        self.violations = []
+        self.writes, self.reads = defaultdict(lambda: [BLANK]), defaultdict(list)
+        self.fences = {number: self._next_open(*opened) for number, opened in self.opens.items()}
+        for request in self.requests:
+            self._file(request)
+        for place, reads in self.reads.items():
+            self._judge(place, self.writes[place], reads)
+
+    def _next_open(self, disk, socket, _, since):
+        """When the disk was next opened on another gateway."""
+        later = (o for o in self.opens.values() if o[0] == disk and o[1] != socket and o[2] > since)
+        return min((ended for *_, ended in later), default=NEVER)
+
+    def _file(self, request):
+        fence = self.fences[request.connection]
+        if request.kind == "read":
+            values = (value for value, cells in request.values for _ in range(cells))
+            for cell, value in enumerate(values, request.first):
+                self.reads[request.disk, cell].append((request, value))
+        elif request.began < fence:
+            request.over = min(request.ended, fence)
+            for cell in range(request.first, request.first + request.cells):
+                self.writes[request.disk, cell].append(request)
+        elif request.error == 0:
+            self.violations.append(("fenced", f"acknowledged by a gateway that had lost the disk: {request}"))
+
+    def _judge(self, place, writes, reads):
+        beginnings = [write.began for write in writes]
+        floor = seen = passed = 0
+        dead, finished = set(), []
+        for read, value in reads:
+            while passed < len(writes) and writes[passed].over < read.began:
+                floor = passed if writes[passed].error == 0 else floor
+                passed += 1
+            while finished and finished[0][0] < read.began:
+                _, index, skipped = heapq.heappop(finished)
+                seen = max(seen, index)
+                dead.update(skipped)
+            ceiling = bisect_right(beginnings, read.ended)
+            allowed = (i for i in range(max(floor, seen), ceiling) if i not in dead)
+            index = next((i for i in allowed if writes[i].value == value), None)
+            if index is None:
+                kind = self._name(value, writes[:ceiling], floor, reads)
+                text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].number}"
+                self.violations.append((kind, text))
+                continue
+            skipped = [i for i in range(index + 1, passed) if writes[i].value != value]
+            heapq.heappush(finished, (read.ended, index, skipped))
+
+    @staticmethod
+    def _name(value, writes, floor, reads):
+        if isinstance(value, str):
+            return value
+        if any(write.value == value for write in writes[floor:]):
+            return "unstable"
+        if all(write.value != value for write in writes):
+            return "invented"
+        return "stale" if any(other == writes[floor].value for _, other in reads) else "lost"
+
+    def errors(self):
+        return Counter(request.error for request in self.requests if request.error != 0)
+
+    def longest_seconds(self, since=0, until=NEVER):
+        answered = (r for r in self.requests if r.error == 0 and r.ended > since and r.began < until)
+        return max((request.ended - request.began for request in answered), default=0) / 1e9

@@ -1,0 +1,184 @@
+"""Loads disks, and writes down what each client sent and got back. It judges nothing.
+
+A request is in the file before it is sent, so the record stays true if the recorder is killed, and a
+later recorder on the same machine can add to it. The lines are JSON lists:
+
+    ["open", connection, disk, socket, began, ended]
+    ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells]
+    ["got", request, time, error number or "hangup", [[value, cells], ...]]
+
+A cell is the unit that must change atomically. Its value is the number of the request that wrote it,
+0 for zeroes, "torn" or "misplaced".
+"""
+
+import itertools
+import json
+import os
+import random
+import struct
+import threading
+import time
+import zlib
+from dataclasses import dataclass
+
+import nbd
+
+MIB = 1 << 20
+OBJECT_BYTES = 4 * MIB
+DISK_BYTES = 128 * MIB
+OBJECTS = DISK_BYTES // OBJECT_BYTES
+LABEL = struct.Struct(">QII")
+now = time.monotonic_ns
+
+
+@dataclass(frozen=True)
+class Shape:
+    """How a disk is used. Requests fall within `reach` bytes of the edges between objects."""
+
+    cell_bytes: int
+    reach: int
+    lengths: tuple
+    clients: int
+    rest_seconds: float
+
+
+SHAPES = {
+    "hot": Shape(4096, 256 << 10, (1, 1, 1, 1, 2, 4, 16), 10, 0.003),
+    "fine": Shape(512, 8 << 10, (1, 1, 2, 3, 8, 11), 4, 0.004),
+    "wide": Shape(4096, 2 * MIB, (1, 8, 32, 64, 64, 256, 256, 1024), 2, 0.1),
+}
+
+
+def shape_of(disk):
+    return SHAPES[disk.split("-")[0]]
+
+
+def content(disk, cell, value):
+    size = shape_of(disk).cell_bytes
+    if value == 0:
+        return bytes(size)
+    return LABEL.pack(value, zlib.crc32(disk.encode()), cell) * (size // LABEL.size)
+
+
+def value_of(disk, cell, data):
+    if data != data[: LABEL.size] * (len(data) // LABEL.size):
+        return "torn"
+    value = LABEL.unpack_from(data)[0]
+    return value if data == content(disk, cell, value) else "misplaced"
+
+
+class Record:
+    def __init__(self, path):
+        self.path = path
+        self.file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        # No recorder draws a number a microsecond, so one that starts later repeats none.
+        self.numbers = itertools.count(now() // 1000)
+
+    def add(self, *line):
+        os.write(self.file, json.dumps(line, separators=(",", ":")).encode() + b"\n")
+
+
+class Client:
+    """A connection whose every request is recorded."""
+
+    def __init__(self, record, socket, disk):
+        began = now()
+        self.connection = nbd.Connection(socket, disk)
+        self.record, self.disk, self.number = record, disk, next(record.numbers)
+        record.add("open", self.number, disk, str(socket), began, now())
+
+    def ask(self, kind, first, cells):
+        """Returns the error number. Raises OSError if the connection is lost."""
+        number, size = next(self.record.numbers), shape_of(self.disk).cell_bytes
+        span = range(first, first + cells)
+        data = b"".join(content(self.disk, cell, number) for cell in span) if kind == "write" else b""
+        command = {"read": nbd.READ, "write": nbd.WRITE}.get(kind, (nbd.TRIM, nbd.WRITE_ZEROES)[number % 2])
+        self.record.add("ask", number, now(), self.number, kind, first, cells)
+        try:
+            error, data = self.connection.request(command, first * size, cells * size, data)
+        except OSError:
+            self.record.add("got", number, now(), "hangup", [])
+            raise
+        ended = now()
+        values = (value_of(self.disk, first + at // size, data[at : at + size]) for at in range(0, len(data), size))
+        self.record.add("got", number, ended, error, [[v, len(list(run))] for v, run in itertools.groupby(values)])
+        return error
+
+    def read_everything(self):
+        shape = shape_of(self.disk)
+        for edge in range(OBJECT_BYTES, DISK_BYTES, OBJECT_BYTES):
+            self.ask("read", (edge - shape.reach) // shape.cell_bytes, 2 * shape.reach // shape.cell_bytes)
+
+    def close(self):
+        self.connection.close()
+
+
+class Guest:
+    """The clients of one disk on one gateway. Reads overlap anything; writes never overlap each other."""
+
+    def __init__(self, record, socket, disk):
+        self.record, self.socket, self.disk, self.shape = record, socket, disk, shape_of(disk)
+        self.running = self.reconnects = self.writes = True
+        self.answers = 0
+        self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
+        self.threads = [threading.Thread(target=self._run, daemon=True) for _ in range(self.shape.clients)]
+        for thread in self.threads:
+            thread.start()
+
+    def _run(self):
+        while self.running and self.reconnects:
+            client = None
+            try:
+                client = Client(self.record, self.socket, self.disk)
+                while self.running:
+                    self._step(client)
+                    time.sleep(random.uniform(0, 2 * self.shape.rest_seconds))
+            except OSError:
+                time.sleep(0.05)
+            finally:
+                if client:
+                    client.close()
+
+    def _step(self, client):
+        dice = random.random()
+        first, cells = self.last_written if dice < 0.15 else self._place()
+        # Most writes read first, or they would hide what they overwrite.
+        if dice < 0.85 or not self.writes:
+            self._ask(client, "read", first, cells)
+        if dice > 0.4 and self.writes:
+            self._write(client, "zero" if random.random() < 0.12 else "write", first, cells)
+
+    def _place(self):
+        shape = self.shape
+        cells, reach = random.choice(shape.lengths), shape.reach // shape.cell_bytes
+        edge = random.randrange(1, OBJECTS) * OBJECT_BYTES // shape.cell_bytes
+        if cells * shape.cell_bytes == OBJECT_BYTES:
+            return edge, cells
+        return random.randint(edge - reach, edge + reach - cells), cells
+
+    def _write(self, client, kind, first, cells):
+        span = set(range(first, first + cells))
+        with self.lock:
+            if span & self.being_written:
+                return
+            self.being_written |= span
+        self.last_written = (first, cells)
+        try:
+            self._ask(client, kind, first, cells)
+        finally:
+            with self.lock:
+                self.being_written -= span
+
+    def _ask(self, client, kind, first, cells):
+        error = client.ask(kind, first, cells)
+        if error == nbd.EIO:
+            raise ConnectionAbortedError("the disk may have been taken over")
+        self.answers += not error
+
+    def stop(self, patience):
+        """Returns whether every request was answered in time."""
+        self.running = False
+        deadline = time.monotonic() + patience
+        for thread in self.threads:
+            thread.join(max(0, deadline - time.monotonic()))
+        return not any(thread.is_alive() for thread in self.threads)

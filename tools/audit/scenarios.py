@@ -1,0 +1,423 @@
+"""The faults. Each runs between `Trial.begin` and `Trial.end`, on a cluster of its own."""
+
+import itertools
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import nbd
+from cluster import invert, require, until
+from record import DISK_BYTES, OBJECT_BYTES, Client, shape_of
+from trial import DISKS
+
+SCENARIOS = {}
+ZONES = ("z1", "z2", "z3")
+
+
+def scenario(options="", name=None):
+    def register(function):
+        SCENARIOS[name or function.__name__] = (function, options.split())
+        return function
+
+    return register
+
+
+ABSENCES = {
+    "stop": lambda t, names: t.down("stop", names),
+    "kill": lambda t, names: t.down("kill", names),
+    "pause": lambda t, names: t.down("pause", names),
+    "limp": lambda t, names: t.limping(names),
+    "cut": lambda t, names: t.cut(names),
+    "mute": lambda t, names: t.cut(names, ways=["out"]),
+    "deaf": lambda t, names: t.cut(names, ways=["in"]),
+    "reset": lambda t, names: t.cut(names, verdict="meta l4proto tcp reject with tcp reset"),
+    "lossy": lambda t, names: t.cut(names, verdict="numgen random mod 100 < 30 drop"),
+    "cut_from_nodes": lambda t, names: t.cut(names, [n for n in t.nodes() if n not in names]),
+    "cut_from_gateway": lambda t, names: t.cut(names, ["g1"]),
+}
+
+
+def each_zone(absence):
+    def run(t):
+        for zone in ZONES:
+            with t.prompt():
+                with absence(t, t.nodes(zone)):
+                    t.serves(7)
+                t.settle()
+        require(t.merged("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
+
+    return run
+
+
+for word, absence in ABSENCES.items():
+    scenario("--nodes 9", f"zone_{word}")(each_zone(absence))
+
+
+@scenario()
+def catch_up_copies_what_was_missed(t):
+    t.serves(8)
+    t.unload()
+    t.settle()
+    client = Client(t.record, t["g1"]["socket"], "wide-1")
+    missed = 0
+    with t.down("kill", t.nodes("z2")):
+        for cell in random.sample(range(512, 31 * 1024), 1000):
+            missed += 4096 * (client.ask("write", cell, 1) == 0)
+    t.settle()
+    client.close()
+    copied = t.merged("catch_up", t.nodes("z2"))
+    t.say(f"missed {missed} bytes, copied {copied}")
+    require(missed <= copied < 1.5 * missed, f"missed {missed} bytes and copied {copied}")
+    require(t.merged("move", t.nodes()) + t.merged("repair", t.nodes("z2")) == 0, "more than a catch-up")
+    t.load("g1")
+
+
+@scenario("--nodes 3")
+def returned_node_is_the_only_other_copy(t):
+    for first, second in itertools.permutations(t.nodes(), 2):
+        with t.down("kill", [first]):
+            t.serves(1.5)
+            t.dev("kill", second)
+        t.read_everything()
+        t.dev("start", second)
+        t.settle()
+
+
+@scenario("--nodes 9 --lease 2s")
+def cut_off_node_stops_before_it_is_reported_gone(t):
+    for name in (t.seats()[0], next(name for name in t.nodes() if name not in t.seats())):
+        served = lambda: sum(t.metric(name, f"paddock_replica_{kind}_total") for kind in ("reads", "writes"))
+        others = [other for other in t.nodes() if other != name]
+        epoch = t.metric(name, "paddock_epoch")
+        with t.cut([name], others):
+            until("it is reported gone", lambda: t.metric(others[0], "paddock_epoch") > epoch)
+            require(t.metric(name, "paddock_lease_remaining_seconds") == 0, f"{name} is gone, and has a lease")
+            before = served()
+            t.serves(3)
+            require(served() == before, f"{name} served after it was reported gone")
+        t.settle()
+
+
+def write_to_every_object(t):
+    """From clients of their own, for the guests may all be waiting in reads."""
+    disk = "hot-1"
+    shape = shape_of(disk)
+
+    def write(client, cell):
+        with suppress(OSError):
+            client.ask("write", cell, 1)
+        client.close()
+
+    cells = [(edge + 2 * shape.reach) // shape.cell_bytes for edge in range(0, DISK_BYTES, OBJECT_BYTES)]
+    clients = [Client(t.record, t["g1"]["socket"], disk) for _ in cells]
+    threads = [threading.Thread(target=write, args=pair, daemon=True) for pair in zip(clients, cells)]
+    return threads
+
+
+def two_holders_absent(t):
+    t.locate_everything()
+    for word in ("kill", "pause", "cut", "stop"):
+        names = random.sample(sorted(t.holders["hot-1", 0]), 2)
+        writers = write_to_every_object(t)
+        with ABSENCES[word](t, names), t.stalled(names):
+            for writer in writers:
+                writer.start()
+            time.sleep(6)
+        t.settle()
+        until("the writes that waited are answered", lambda: not any(writer.is_alive() for writer in writers))
+        t.serves()
+
+
+scenario("--nodes 9 --lease 2s", "two_holders_of_nine_absent")(two_holders_absent)
+scenario("--nodes 3 --lease 2s", "two_holders_of_three_absent")(two_holders_absent)
+
+
+def wipes(t):
+    for name in ("n1", t.seats()[0], t.nodes()[-1]):
+        with t.down("wipe", [name]):
+            t.serves(random.choice((0, 2)))
+        t.settle()
+        require(t.merged("repair", [name]) > 0, "refilling a wiped store was not counted as repair")
+    with t.down("wipe", t.nodes("z1")):
+        pass
+    t.settle()
+    with t.down("kill", ["n1"]):
+        shutil.rmtree(t["n1"]["data"])
+
+
+scenario("", "wipes")(wipes)
+scenario("--nodes 3 --lease 1s", "wipes_of_three")(wipes)
+
+
+def old_folders(t):
+    for name in ("n1", t.seats()[0], t.nodes()[-1]):
+        t.back_up(name)
+        t.serves(2)
+        with t.down("kill", [name]):
+            t.put_back(name)
+        t.settle()
+    t.allowed_errors.add("hangup")
+    with t.down("kill", t.everybody()):
+        t.put_back("n1")
+
+
+scenario("", "old_folders")(old_folders)
+scenario("--nodes 3 --lease 2s", "old_folders_of_three")(old_folders)
+
+
+@scenario("--nodes 3 --lease 2s")
+def forgetful_node_is_no_second_copy(t):
+    """Writes that only two nodes have; one of them forgets, and the other is away."""
+    t.locate_everything()
+    for forget in ("wipe", "old folder", "recent folder"):
+        absent, forgetful, last = random.sample(t.nodes(), 3)
+        t.back_up(forgetful)
+        if forget == "recent folder":
+            with t.down("pause", [forgetful]):
+                t.copy_folder(forgetful)
+        t.dev("kill", absent)
+        t.serves(4)
+        t.dev("kill", forgetful)
+        t.dev("pause", last)
+        t.dev("wipe", forgetful) if forget == "wipe" else t.put_back(forgetful)
+        t.dev("start", absent, forgetful)
+        time.sleep(6)
+        t.dev("resume", last)
+        t.read_everything()
+        t.settle()
+
+
+@scenario("--nodes 15 --zones 5 --lease 2s")
+def forgetful_holder_while_the_seats_go_on(t):
+    """The same, where the holders are too few to stop the ordering of events."""
+    for forget in ("wipe", "old folder"):
+        absent, forgetful, last = t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"]
+        t.back_up(forgetful)
+        t.dev("kill", absent)
+        t.serves(4)
+        t.dev("kill", forgetful, last)
+        t.dev("wipe", forgetful) if forget == "wipe" else t.put_back(forgetful)
+        t.dev("start", absent, forgetful)
+        time.sleep(6)
+        t.dev("start", last)
+        t.read_everything()
+        t.settle()
+
+
+@scenario()
+def flipped_bytes(t):
+    t.serves(4)
+    for name, length in zip(random.sample(t.nodes(), 4), (1, 1, 4096, 4096)):
+        with ExitStack() as stack:
+            if random.random() < 0.5:
+                stack.enter_context(t.down("kill", [name]))
+            t.rot(name, 400, length)
+        t.read_everything()
+        t.settle()
+        t.run("scrub")
+        t.settle()
+
+
+@scenario("--nodes 3")
+def damaged_copies_are_never_data(t):
+    t.unload()
+    client = Client(t.record, t["g1"]["socket"], "hot-1")
+    cells = {spoiled: 1024 * spoiled for spoiled in (1, 2, 3)}
+    for cell in cells.values():
+        client.ask("write", cell, 1)
+    client.close()
+    t.settle()
+    t.dev("down")
+    for spoiled, cell in cells.items():
+        for copy in random.sample(t.copies("hot-1", cell * 4096), spoiled):
+            with open(Path(t[copy["node"]]["data"]) / "store", "r+b") as file:
+                invert(file.fileno(), copy["file_offset"] + 100, 64)
+    t.dev("up", "--detach")
+    client = Client(t.record, t["g1"]["socket"], "hot-1")
+    errors = [client.ask("read", cell, 1) for cell in cells.values()]
+    require(errors == [0, 0, nbd.EIO], f"with one, two and three copies damaged, reads gave {errors}")
+    client.ask("write", cells[3], 1)
+    client.close()
+    t.allowed_errors.add(nbd.EIO)
+    t.load("g1")
+
+
+@scenario("--lease 1s --grace 5s")
+def grace_runs_out(t):
+    for word in ("kill", "pause", "cut"):
+        name = t.seats()[0]
+        with ABSENCES[word](t, [name]):
+            t.await_count("out", 1)
+            t.settle()
+            require(t.merged("move", t.members()) > 0, "recovery was not counted as moves")
+        t.await_count("out", 0)
+        t.settle()
+    with t.down("kill", t.nodes("z3")):
+        t.serves(10)
+    t.await_count("out", 0)
+
+
+@scenario("--lease 2s --grace 5s")
+def joins_and_removals_during_faults(t):
+    with t.down("kill", ["n3"]):
+        t.dev("add", "--nodes", 4)
+        t.serves(1)
+        with t.down("kill", ["n8"]):
+            t.run("node", "remove", "n1", "--yes")
+        t.serves(1)
+    with t.cut(["n5"]):
+        t.dev("add", "--nodes", 3)
+        t.run("node", "remove", "n5", "--yes")
+        t.serves(3)
+    t.settle()
+    t.allowed_errors.add("hangup")
+    t.dev("add", "--nodes", 3)
+    time.sleep(0.3)
+    t.crash(t.everybody())
+    t.dev("up", "--detach")
+
+
+def whole_cluster(t):
+    t.allowed_errors.add("hangup")
+    for _ in range(4):
+        t.crash(t.everybody())
+        for name in random.sample(t.everybody(), len(t.everybody())):
+            t.dev("start", name)
+            time.sleep(random.choice((0, 0, 0.5)))
+        t.serves(random.random())
+    t.dev("down")
+    t.dev("up", "--detach")
+    t.serves()
+    with t.down("pause", t.everybody()):
+        time.sleep(4)
+    t.serves()
+    for name in t.nodes():
+        t.dev("stop", name)
+    t.dev("up", "--detach")
+
+
+scenario("--nodes 9 --lease 2s", "whole_cluster")(whole_cluster)
+scenario("--nodes 3 --lease 1s --grace 5s", "whole_cluster_of_three")(whole_cluster)
+
+
+@scenario("--lease 2s")
+def gateway_dies_with_writes_on_one_holder(t):
+    """Promise 6: whichever holders are asked afterwards, the answer stays the same."""
+    t.allowed_errors.add("hangup")
+    for lucky in ZONES * 2:
+        with t.cut(["g1"], t.nodes(*(zone for zone in ZONES if zone != lucky))):
+            time.sleep(0.4)
+            t.dev("kill", "g1")
+            t.unload()
+        with t.cut(["g1"], t.nodes(lucky)):
+            t.dev("start", "g1")
+            t.read_everything()
+        for zone in ZONES:
+            with t.cut(["g1"], t.nodes(zone)):
+                t.read_everything()
+        t.load("g1")
+        t.serves(0.5)
+
+
+@scenario("--gateways 2 --lease 2s")
+def gateway_is_taken_over(t):
+    t.allowed_errors |= {"hangup", nbd.EIO}
+    old, new = "g1", "g2"
+    for word in ("pause", "cut", "pause", "mute", "kill", "stop", "command", "command"):
+        with ExitStack() as stack:
+            for guest in t.guests:
+                guest.reconnects = False
+            if word == "command":
+                for disk in DISKS:
+                    t.run("disk", "take-over", disk, "--yes")
+            else:
+                stack.enter_context(ABSENCES[word](t, [old]))
+            t.load(new)
+            t.serves(0.5)
+        former = [thread for guest in t.former_guests for thread in guest.threads]
+        until("the old gateway fails its clients", lambda: not any(thread.is_alive() for thread in former))
+        t.serves(1)
+        old, new = new, old
+
+
+@scenario("--lease 2s --capacity 40M")
+def full_stores(t):
+    t.allowed_errors.add(nbd.ENOSPC)
+    t.run("disk", "create", "wide-filler", DISK_BYTES)
+    filler = Client(t.record, t["g1"]["socket"], "wide-filler")
+    errors = {filler.ask("write", cell, 256) for cell in range(0, DISK_BYTES // 4096, 256)}
+    require(nbd.ENOSPC in errors, "128 MiB fitted into 80 MiB")
+    for word in ("kill", "pause"):
+        with ABSENCES[word](t, t.nodes("z2")):
+            t.serves(4)
+        t.serves(4)
+        filler.read_everything()
+    t.dev("add", "--nodes", 12)
+    for cell in range(0, DISK_BYTES // 4096, 1024):
+        require(filler.ask("zero", cell, 1024) == 0, "a full cluster refused to free space")
+    filler.read_everything()
+    filler.close()
+
+
+@scenario("--nodes 9 --lease 1s --grace 5s")
+def commands_back_to_back(t):
+    for _ in range(25):
+        names = random.choice((t.nodes(random.choice(ZONES)), [random.choice(t.nodes())]))
+        with t.down(random.choice(("stop", "kill", "pause")), names):
+            pass
+    for number in (signal.SIGTERM, signal.SIGKILL, signal.SIGSTOP):
+        for verbs in (["start"], ["stop", "start"]):
+            t.signal(number, ["n1", "n4"])
+            for verb in verbs:
+                t.dev(verb, "n1", "n4")
+            t.await_count("out", 0)
+            t.settle()
+    t.dev("stop", "n2")
+    subprocess.Popen(t["n2"]["command"], cwd="/", stderr=subprocess.DEVNULL)
+    t.settle()
+    t.dev("stop", "n2")
+    t.await_count("up", 8)
+    t.dev("start", "n2")
+
+
+def random_mix(t):
+    """Any number of nodes may be absent, but only one forgets between two times that the cluster is whole."""
+    t.allowed_errors |= {"hangup"}
+    for _ in range(3):
+        forgetful = random.choice(t.nodes())
+        t.back_up(forgetful)
+        faults, busy = [], set()
+        for _ in range(10):
+            names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
+            word = random.choice([*ABSENCES][:9] + ["kill", "forget", "join"])
+            if word == "join" and len(t.nodes()) < 12:
+                t.dev("add", "--nodes", 1) if not busy else None
+            elif word == "forget" and forgetful and forgetful not in busy:
+                with t.down("kill", [forgetful]):
+                    t.put_back(forgetful) if random.random() < 0.5 else t.dev("wipe", forgetful)
+                forgetful = None
+            elif word in ABSENCES and not busy & set(names):
+                faults.append((set(names), ExitStack()))
+                t.cleanups.push(faults[-1][1])
+                faults[-1][1].enter_context(ABSENCES[word](t, names))
+                busy |= set(names)
+            time.sleep(random.choice((0, 0.2, 1, 2.5)))
+            while faults and random.random() < 0.5:
+                names, fault = faults.pop(random.randrange(len(faults)))
+                fault.close()
+                busy -= names
+        t.cleanups.close()
+        t.await_count("out", 0)
+        t.settle()
+        t.read_everything()
+
+
+scenario("--nodes 3 --lease 1s --grace 5s", "random_mix_of_three")(random_mix)
+scenario("--nodes 6 --lease 1s --grace 5s", "random_mix_of_six")(random_mix)
+scenario("--nodes 9 --lease 2s", "random_mix_of_nine")(random_mix)
+scenario("--nodes 10 --zones 5 --lease 1s --grace 5s", "random_mix_in_five_zones")(random_mix)

@@ -1,0 +1,131 @@
+"""What every scenario has in common: a recorded load before it, and the same hard ending after it."""
+
+import hashlib
+import random
+import time
+from collections import Counter
+from contextlib import contextmanager
+
+from cluster import Cluster, require, until
+from history import History
+from record import DISK_BYTES, OBJECT_BYTES, Client, Guest, Record, content, now, shape_of
+
+DISKS = ("hot-1", "fine-1", "wide-1")
+INSPECTED_BLOCKS = 24
+
+
+class Trial(Cluster):
+    def begin(self, options):
+        self.dev("up", "--detach", *options)
+        self.record = Record(self.dir / "record")
+        self.guests, self.former_guests = [], []
+        self.allowed_errors, self.prompt_spans, self.stalled_spans = set(), [], []
+        for disk in DISKS:
+            self.run("disk", "create", disk, DISK_BYTES)
+        self.load("g1")
+        self.serves(2)
+        self.settle()
+
+    def load(self, gateway):
+        """Starts guests on `gateway`. Earlier guests go on for as long as their connections last."""
+        self.say("load", gateway)
+        for guest in self.guests:
+            guest.reconnects = False
+        self.former_guests += self.guests
+        self.guests = [Guest(self.record, self[gateway]["socket"], disk) for disk in DISKS]
+
+    def unload(self):
+        require(all([guest.stop(60) for guest in self.guests + self.former_guests]), "a request was never answered")
+
+    def serves(self, seconds=0):
+        """Lets the load run, and requires that it gets answers."""
+        time.sleep(seconds)
+        for guest in self.guests:
+            goal = guest.answers + 3 * len(guest.threads)
+            until(f"{guest.disk} is served", lambda: guest.answers >= goal)
+
+    def read_everything(self):
+        for guest in self.guests:
+            clients = []
+
+            def opens():
+                try:
+                    clients.append(Client(self.record, guest.socket, guest.disk))
+                except OSError:
+                    pass
+                return clients
+
+            until(f"{guest.disk} can be opened", opens)
+            clients[0].connection.link.settimeout(60)
+            clients[0].read_everything()
+            clients[0].close()
+
+    @contextmanager
+    def prompt(self):
+        """No request may wait for a failure to be detected, which takes the default lease of 5 s."""
+        since = now()
+        yield
+        self.prompt_spans.append((since, now()))
+
+    @contextmanager
+    def stalled(self, absent):
+        """Promise 4: no write is acknowledged to an object with two holders among `absent`."""
+        since = now()
+        yield
+        self.stalled_spans.append((since, now(), absent))
+
+    def locate_everything(self):
+        offsets = range(0, DISK_BYTES, OBJECT_BYTES)
+        self.holders = {(d, o): set(self.ask("disk", "locate", d, o)["holders"]) for d in DISKS for o in offsets}
+
+    def end(self):
+        """Kills everything under load, counts copies, and reads it all back without each zone in turn."""
+        self.settle()
+        self.serves(1)
+        errors_until, members = now(), self.members()
+        self.crash(self.everybody())
+        self.unload()
+        self._count_copies(History(self.record.path))
+        self.dev("up", "--detach")
+        zones = sorted({self[name]["zone"] for name in members})
+        for zone in random.sample(zones, 3):
+            self.settle()
+            with self.down("kill", [name for name in self.nodes(zone) if name in members]):
+                self.read_everything()
+        self.settle()
+        return self._verdict(History(self.record.path), errors_until)
+
+    def _count_copies(self, history):
+        """Promise 1, for the blocks that were acknowledged last before the crash and for some others."""
+        places = [place for place in history.writes if place[0] == "hot-1"]
+        acknowledged = {p: max(i for i, w in enumerate(history.writes[p]) if w.error == 0) for p in places}
+        places.sort(key=lambda place: -history.writes[place][acknowledged[place]].ended)
+        for place in places[:INSPECTED_BLOCKS] + random.sample(places, INSPECTED_BLOCKS):
+            values = {write.value for write in history.writes[place][acknowledged[place] :]}
+            sums = {hashlib.sha256(content(*place, value)).hexdigest() for value in values}
+            copies = self.copies(place[0], place[1] * 4096)
+            good = [c for c in copies if c["sha256"] in sums or (0 in values and c["content"] in ("zeroes", "unwritten"))]
+            require(len(good) >= 2, f"{place} has too few copies of {values}: {copies}")
+
+    def _verdict(self, history, errors_until):
+        kinds = dict(Counter(kind for kind, _ in history.violations))
+        require(not kinds, f"{kinds}, such as {history.violations[:3]}")
+        errors = Counter(r.error for r in history.requests if r.error != 0 and (r.ended < errors_until or r.error != "hangup"))
+        require(errors.keys() <= self.allowed_errors, f"clients saw errors: {dict(errors)}")
+        longest = max((history.longest_seconds(*span) for span in self.prompt_spans), default=None)
+        require(longest is None or longest < 2.5, f"a request waited {longest} s, though two holders were there")
+        for span in self.stalled_spans:
+            self._check_stall(history, *span)
+        for name in self.everybody():
+            require("panicked" not in (self.dir / name / "log").read_text(), f"{name} panicked")
+        return {"requests": len(history.requests), "epochs": len(self.digests), "errors": dict(errors), "wait": longest}
+
+    def _check_stall(self, history, since, until, absent):
+        def is_stalled(write):
+            ends = (cell * shape_of(write.disk).cell_bytes for cell in (write.first, write.first + write.cells - 1))
+            return any(len(self.holders[write.disk, end - end % OBJECT_BYTES] & set(absent)) >= 2 for end in ends)
+
+        writes = [r for r in history.requests if r.kind != "read" and since < r.began < until and is_stalled(r)]
+        require(writes, "the scenario sent no write that should have stalled")
+        early = [write for write in writes if write.error == 0 and write.ended < until]
+        require(not early, f"acknowledged with two holders absent: {early[:3]}")
