@@ -70,10 +70,13 @@ def catch_up_copies_what_was_missed(t):
             missed += 4096 * (client.ask("write", cell, 1) == 0)
     t.settle()
     client.close()
-    copied = t.merged("catch_up", t.nodes("z2"))
-    t.say(f"missed {missed} bytes, copied {copied}")
-    require(missed <= copied < 1.5 * missed, f"missed {missed} bytes and copied {copied}")
-    require(t.merged("move", t.nodes()) + t.merged("repair", t.nodes("z2")) == 0, "more than a catch-up")
+    copied, repaired = (t.merged(reason, t.nodes("z2")) for reason in ("catch_up", "repair"))
+    figures = f"missed {missed} bytes, caught up on {copied}, repaired {repaired}"
+    t.say(figures)
+    require(missed <= copied and copied + repaired < 1.5 * missed, figures)
+    # The gateway's hints make the nodes compare digests once more, which counts as repair.
+    require(repaired < 0.01 * missed, figures)
+    require(t.merged("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
     t.load("g1")
 
 
@@ -353,8 +356,9 @@ def full_stores(t):
     errors = {filler.ask("write", cell, 256) for cell in range(0, DISK_BYTES // 4096, 256)}
     require(nbd.ENOSPC in errors, "128 MiB fitted into 80 MiB")
     for word in ("kill", "pause"):
+        # With one holder absent and another full, a write has no quorum and waits.
         with ABSENCES[word](t, t.nodes("z2")):
-            t.serves(4)
+            time.sleep(4)
         t.serves(4)
         filler.read_everything()
     t.dev("add", "--nodes", 12)
