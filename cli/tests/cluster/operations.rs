@@ -42,6 +42,13 @@ fn a_roll_reboots_every_node_once_even_if_it_is_interrupted() {
 }
 
 #[test]
+fn a_node_that_has_only_just_died_already_keeps_other_zones_from_stopping() {
+    let rig = Rig::new();
+    rig.kill(&["n4"]).unwrap();
+    assert_eq!(rig.attempt("maintenance begin n1").status.code(), Some(3));
+}
+
+#[test]
 fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
     let rig = Rig::new();
     for _ in 0..5 {

@@ -1,16 +1,20 @@
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use paddock_membership::{Command, View};
-use paddock_types::NodeId;
+use paddock_membership::{Command, Member, View};
+use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
 
-use super::cluster::{Cluster, Freshness, Key, KeyHeader};
+use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey};
 use super::{Answer, nodes};
-use crate::types::{Plan, Problem, Reservation, Wave};
+use crate::types::{Kind, Plan, Problem, Reservation, Wave};
 
 const SEAT_PATIENCE: Duration = Duration::from_secs(5);
+/// A client gives up soon after this.
+const LONGEST_HEARING: Duration = Duration::from_secs(14);
+const POLL_PAUSE: Duration = Duration::from_millis(50);
 
 /// Split the cluster into waves that are safe to stop, one at a time
 #[utoipa::path(get, path = "/maintenance/plan", responses((status = OK, body = Plan)))]
@@ -31,16 +35,44 @@ pub(super) async fn begin(
         (Duration::from_secs(wish.lasts_seconds), wish.grace_seconds.map(Duration::from_secs));
     let begin =
         |view: &View| Ok(Command::BeginMaintenance { nodes: all_named(view, &wish.nodes)?, lasts, grace });
+    hear_other_zones(&cluster, &wish.nodes).await?;
     cluster.command(key.with(&wish), begin).await?;
     // Stopping the wave is safe either way, but smoother once its seats have moved.
     let _ = timeout(SEAT_PATIENCE, seats_placed(&cluster)).await;
     Ok(())
 }
 
+/// The state calls a node `Up` for a lease after it died, so those that must stay have to be heard anew.
+async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), Problem> {
+    let began = Instant::now();
+    let view = cluster.view().await?;
+    let wave = all_named(&view, names)?;
+    let zones: BTreeSet<_> = wave.iter().filter_map(|&node| Some(&view.member(node)?.zone)).collect();
+    loop {
+        let waited = began.elapsed();
+        let Survey { view, reports, .. } = cluster.survey(Freshness { last_known: true }).await?;
+        let is_heard = |node| reports.get(&Peer::Node(node)).is_some_and(|heard| heard.age <= waited);
+        let is_missed = |(node, member): &(NodeId, &Member)| {
+            member.state.is_present() && !zones.contains(&member.zone) && !is_heard(*node)
+        };
+        let Some((_, silent)) = view.members().find(is_missed) else { return Ok(()) };
+        if waited > view.settings().lease.min(LONGEST_HEARING) {
+            return Err(Problem::new(
+                Kind::Unsafe,
+                "unsafe_to_stop",
+                format!("cannot stop {}", names.join(", ")),
+            )
+            .because(format!("{}, in another zone, has fallen silent", silent.name))
+            .next("paddock wait"));
+        }
+        sleep(POLL_PAUSE).await;
+    }
+}
+
 async fn seats_placed(cluster: &Cluster) {
     while !cluster.survey(Freshness { last_known: true }).await.is_ok_and(|survey| survey.seats_are_placed())
     {
-        sleep(Duration::from_millis(50)).await;
+        sleep(POLL_PAUSE).await;
     }
 }
 
