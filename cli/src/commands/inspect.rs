@@ -80,26 +80,28 @@ impl Args {
             context.show(&summaries, table(header, summaries.iter().map(Summary::row)));
             return Ok(());
         };
-        let (object, block) = address(&nodes, disk, self.offset)?;
+        let (layers, block) = address(&nodes, disk, self.offset)?;
         let copies: Vec<BlockCopy> =
-            nodes.iter_mut().map(|node| node.copy(object, block)).collect::<Outcome<_>>()?;
+            nodes.iter_mut().map(|node| node.copy(&layers, block)).collect::<Outcome<_>>()?;
         context
             .show(&copies, table(["NODE", "CONTENT", "STAMP", "SHA-256"], copies.iter().map(BlockCopy::row)));
         Ok(())
     }
 }
 
-/// Looks the disk up in the newest event log among the nodes'.
-fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(ObjectId, u16)> {
+/// Looks the disk up in the newest event log among the nodes'. Its snapshots give it an object in each layer.
+fn address(nodes: &[StoppedNode], name: &str, offset: u64) -> Outcome<(Vec<ObjectId>, u16)> {
     let newest = nodes.iter().filter_map(|node| node.view.as_ref()).max_by_key(|view| view.position());
-    let Some(disk) = newest.and_then(|view| view.disk_named(name)).filter(|disk| offset < disk.size) else {
+    let disk = newest.and_then(|view| view.disk_named(name)).filter(|disk| offset < disk.size);
+    let Some((view, disk)) = newest.zip(disk) else {
         let message = format!("these nodes know no disk named {name} with a byte at offset {offset}");
         return Err(Problem::new(Kind::NotFound, "no_such_disk", message));
     };
     let index = ObjectIndex::containing(offset);
     let block =
         u16::try_from((offset - index.offset()) / BLOCK_BYTES as u64).expect("an object has few blocks");
-    Ok((ObjectId { slot: disk.slot_of(index), layer: disk.top, index }, block))
+    let slot = disk.slot_of(index);
+    Ok((view.chain(disk.top).map(|layer| ObjectId { slot, layer, index }).collect(), block))
 }
 
 impl StoppedNode {
@@ -131,11 +133,14 @@ impl StoppedNode {
         }
     }
 
-    fn copy(&mut self, object: ObjectId, block: u16) -> Outcome<BlockCopy> {
+    /// The highest version in any layer, as a read would find it.
+    fn copy(&mut self, layers: &[ObjectId], block: u16) -> Outcome<BlockCopy> {
         let node = self.name.clone();
-        let blocks =
-            self.store.blocks(object, BlockRange::new(block, block + 1)).map_err(failed("bad_store"))?;
-        let Some(&[InspectedBlock { version, offset, intact, .. }]) = blocks.as_deref() else {
+        let look = |&object| self.store.blocks(object, BlockRange::new(block, block + 1));
+        let found: Option<Vec<_>> =
+            layers.iter().map(look).collect::<Result<_, _>>().map_err(failed("bad_store"))?;
+        let newest = found.and_then(|found| found.into_iter().flatten().max_by_key(|block| block.version));
+        let Some(InspectedBlock { version, offset, intact, .. }) = newest else {
             return Ok(BlockCopy { node, content: "lost", ..BlockCopy::default() });
         };
         let content = match version.content {
