@@ -81,9 +81,10 @@ class Record:
 class Client:
     """A connection whose every request is recorded."""
 
-    def __init__(self, record, socket, disk):
-        began = now()
-        self.connection = nbd.Connection(socket, disk)
+    def __init__(self, record, socket, disk, copy=None, taken=None):
+        """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`."""
+        began, self.taken = now(), taken
+        self.connection = nbd.Connection(socket, copy or disk)
         self.record, self.disk, self.number = record, disk, next(record.numbers)
         record.add("open", self.number, disk, str(socket), began, now())
 
@@ -93,13 +94,13 @@ class Client:
         span = range(first, first + cells)
         data = b"".join(content(self.disk, cell, number) for cell in span) if kind == "write" else b""
         command = {"read": nbd.READ, "write": nbd.WRITE}.get(kind, (nbd.TRIM, nbd.WRITE_ZEROES)[number % 2])
-        self.record.add("ask", number, now(), self.number, kind, first, cells)
+        self.record.add("ask", number, self.taken[0] if self.taken else now(), self.number, kind, first, cells)
         try:
             error, data = self.connection.request(command, first * size, cells * size, data)
         except OSError:
             self.record.add("got", number, now(), "hangup", [])
             raise
-        ended = now()
+        ended = self.taken[1] if self.taken else now()
         values = (value_of(self.disk, first + at // size, data[at : at + size]) for at in range(0, len(data), size))
         self.record.add("got", number, ended, error, [[v, len(list(run))] for v, run in itertools.groupby(values)])
         return error

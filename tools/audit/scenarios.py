@@ -12,7 +12,7 @@ from pathlib import Path
 
 import nbd
 from cluster import invert, require, until
-from record import DISK_BYTES, OBJECT_BYTES, Client, shape_of
+from record import DISK_BYTES, OBJECT_BYTES, Client, now, shape_of
 from trial import DISKS
 
 SCENARIOS = {}
@@ -398,9 +398,9 @@ def random_mix(t):
         faults, busy = [], set()
         for _ in range(10):
             names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
-            word = random.choice([*ABSENCES][:9] + ["kill", "forget", "join"])
-            if word == "join" and len(t.nodes()) < 12:
-                t.dev("add", "--nodes", 1) if not busy else None
+            word = random.choice([word for word in ABSENCES if "from" not in word] + ["kill", "forget", "join"])
+            if word == "join" and len(t.nodes()) < 12 and not busy:
+                t.dev("add", "--nodes", 1)
             elif word == "forget" and forgetful and forgetful not in busy:
                 with t.down("kill", [forgetful]):
                     t.put_back(forgetful) if random.random() < 0.5 else t.dev("wipe", forgetful)
@@ -425,3 +425,33 @@ scenario("--nodes 3 --lease 1s --grace 5s", "random_mix_of_three")(random_mix)
 scenario("--nodes 6 --lease 1s --grace 5s", "random_mix_of_six")(random_mix)
 scenario("--nodes 9 --lease 2s", "random_mix_of_nine")(random_mix)
 scenario("--nodes 10 --zones 5 --lease 1s --grace 5s", "random_mix_in_five_zones")(random_mix)
+
+
+@scenario("--nodes 6 --lease 1s --grace 5s")
+def snapshots_in_a_random_mix(t):
+    """A snapshot must hold what a read could have returned while it was taken, whatever is removed around it."""
+    kept, over = {}, threading.Event()
+
+    def take_and_remove():
+        for number in itertools.count():
+            disk, began = random.choice(DISKS), now()
+            if t.attempt("disk", "snapshot", disk, f"s{number}").returncode == 0:
+                kept[disk, f"s{number}"] = (began, now())
+            if len(kept) > 8:
+                disk, name = random.choice(list(kept))
+                del kept[disk, name]
+                t.attempt("disk", "remove", f"{disk}@{name}", "--yes")
+            if over.wait(1):
+                return
+
+    thread = threading.Thread(target=take_and_remove, daemon=True)
+    thread.start()
+    random_mix(t)
+    over.set()
+    thread.join()
+    require(kept, "no snapshot was taken")
+    for (disk, name), taken in kept.items():
+        t.run("disk", "clone", f"{disk}@{name}", f"of-{name}")
+        client = Client(t.record, t["g1"]["socket"], disk, f"of-{name}", taken)
+        client.read_everything()
+        client.close()
