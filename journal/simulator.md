@@ -1,0 +1,85 @@
+# The simulator: what it found, and where it was wrong
+
+*4 January 2027. Times are from a 32-core machine that was busy with other work, and show the order of size.
+Seeds are those of the code at the time, and mean other runs now.*
+
+## Choices
+
+**Threads are scheduled, not just processes.** The model of the protocol let nodes learn events arbitrarily late, and
+most of its counterexamples need that. In the daemon that is a control thread that lags behind a data thread, so each of
+a process's four threads has its own inbox, and can be starved alone.
+
+**No search in the history checker.** A disk has one writer at a time, which keeps the order of overlapping writes. So
+the only legal order is known beforehand (generation, then submission), and each answer is judged as it arrives. A run
+stops at the first wrong answer, which is the last line of its trace. Zeroes are not unique, so a read of them stands for
+the earliest write that fits.
+
+**Sectors of any size.** Eight histories of 512 bytes a block would cost more and try only one alignment. Each seed cuts
+all blocks at up to two random bytes instead.
+
+**Durability is read from devices.** Counting replies would only repeat the gateway's own sum. The audit cuts the power to
+a copy of the device and recovers a store from it, so it also catches a store that answers before its sync. It is too
+dear for every acknowledgement, so seeded runs sample it, and stories do it always.
+
+**Speed.** A run takes about 50 ms of one core, and passes about 10,000 messages. The profile is flat: the largest entry
+is `memmove`, with 8%. So nothing was tuned.
+
+## Random faults miss the finest races
+
+The first fault mix passed 19,997 of 20,000 seeds, and that said less than it seemed to. With the real code broken in 32
+ways, 1,500 seeds noticed at most 18; the stories noticed 31, and a story was written for the last. The seeds missed
+nearly all of R4 and R8: sweeps and merges tidy up a dead writer's write within milliseconds, and a holder was seldom
+behind at the right moment.
+
+So the storms got the stories' tool, holding back one kind of message between chosen hosts, and one run in three became a
+duel over one block. The next 40,000 seeds found bugs 5 to 8 below. [docs/simulator.md](../docs/simulator.md) has the
+table for the present mix. It is why the stories stay: a million seeds would not replace them.
+
+## Bugs found
+
+1. **A sweep slept for ever** (seed 124). A gateway's window to a node was full of lost requests. They were forgotten
+   after a timeout, which opened the window, but only a reply woke those who waited for it.
+2. **I/O stalled until lost requests were forgotten** (595), which is 10 s in production. The node was back and answered
+   pings, but its window stayed shut, so a second slow holder stopped the guest. A ping now passes through the store as a
+   barrier, and its answer shows that whatever was sent earlier and is still unanswered was lost. The first idea, to
+   trust a plain ping, would have let a node with a hung disk be sent a new window's worth every 250 ms.
+3. **One rotten block destroyed two good copies** (2531). This is a hole in the design. A dead gateway's write had reached
+   one holder, and rotted there. A damaged block keeps its stamp, the stamp was the highest, and merges spread it over the
+   acknowledged data on both other holders. Never copying damage is wrong too: if the write *was* acknowledged and its
+   other holder is replaced, a read would return the write before it. Now a merge copies a damaged stamp only if two
+   holders have it, or may have had it, and a gateway that hears every holder buries a damaged stamp that only one has.
+   A newcomer that has seen damage also waits for the third holder unless that is `Out`.
+4. **Removing a node could end the quorum for good** (419). It exited when told that it was removed, although its vote was
+   needed to take its seat away.
+5. **The same, after the first fix** (13616). The node left as soon as it saw itself unseated. The one remaining seat lost
+   power before it had recorded that as committed, and waited for it for ever. It now leaves only on the answer to a
+   request made after it was unseated.
+6. **A read waited for failure detection** (10389). One holder named a dead writer's stamp and fell silent before it sent
+   the data. The others were a quorum, but the read kept waiting for the winner. It now forgets that answer, which is as
+   if the holder had never been heard, and so rewrites the block (R8).
+7. **A node never caught up with the log** (12241). While it fetched a snapshot the log moved on and was trimmed, so it
+   needed another, and its own repeated proposals kept the log moving. It took a log of 4 entries and pieces of 400 bytes.
+   The log that follows a snapshot is now kept while that is being fetched, up to 16 times the usual bound.
+8. **One rollback was punished twice** (11618). A node that crashed before it had recorded its return was compared again
+   with the mark from before the rollback. With another node wiped by then, the slot stalled for an operator.
+
+## Where the simulator was wrong
+
+Each of these failed a seed, and the check was changed instead of the system.
+
+- **"Reported gone" was taken to mean "ordered".** A report can wait any time for a leader, and the node may have a new
+  lease by then. R2 speaks of when it is made. The check is now that the lease did run out since the node's return.
+- **A seat that is rolled back forgets the marks that it heard of itself.** Its own answer counts in R10's majority, so a
+  mark that only one other seat heard can be missed. That is the stated limit on rollbacks: a mark is safe once logged.
+  For a node without a seat, a mark that was only heard must still be noticed.
+- **A file from when the founder was the only seat founds the cluster anew.** R3 says that a sole seat votes at once. It is
+  a limit that the design had not spelled out, and such files are no longer put back.
+- **A read by a fenced gateway cannot settle a later generation's failed write.** Only a read of the same or a later
+  generation can, as in the model.
+- **A dead process's attach may be ordered late**, and nobody is left to detach. That is no stall.
+- **The trial beside a paused node also timed the guest's own reopening**, after a late takeover, and let it pick the paused
+  host. It now times the I/O alone, with the same limit. The trial beside a hung replica still demands that every disk opens.
+- **Rot was counted as repaired while it lay in a page that nothing read yet** (2246). It now counts until those bytes are
+  overwritten. In return, a damaged read is now a failure unless two copies were lost at once.
+- Three were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
+  finished something without I/O; and the operator added no node when all had been removed.
