@@ -62,6 +62,9 @@ table for the present mix. It is why the stories stay: a million seeds would not
    The log that follows a snapshot is now kept while that is being fetched, up to 16 times the usual bound.
 8. **One rollback was punished twice** (11618). A node that crashed before it had recorded its return was compared again
    with the mark from before the rollback. With another node wiped by then, the slot stalled for an operator.
+9. **A slow link was never patrolled** (10977, 13843). The slow round gave up on a holder that took more than 50 ms to
+   answer, and so did a repair on its second source. Where that was every time, copies that hints had missed stayed
+   different for ever. A patrol now waits for a late holder, without taking room from other merges.
 
 ## Where the simulator was wrong
 

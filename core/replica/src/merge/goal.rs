@@ -124,9 +124,13 @@ impl Goal {
         let none_prompt = candidates().all(|node| sources.is_late(cx, node));
         let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
         let reached = match self.aim {
+            // Only both other holders together can say what becomes of a damaged stamp.
+            Aim::Repair if !self.damaged.is_empty() => {
+                !self.merged.is_empty() && candidates().next().is_none()
+            }
             // The second source is for slack: it covers a disk that was rolled back too little to notice.
             Aim::Read | Aim::CatchUp | Aim::Repair => !self.merged.is_empty() && none_prompt,
-            Aim::Patrol(_) => none_prompt,
+            Aim::Patrol(_) => candidates().all(|node| sources.is_shunned(cx, node)),
             Aim::Rebuild if slot.loss_accepted => unmerged.iter().all(|&node| is_out(node)),
             Aim::Rebuild => merged.len() == 2,
             // The only good copy of a damaged block may be the third, which the handover may delete.
@@ -141,6 +145,10 @@ impl Goal {
         }
         if self.running.iter().any(|&(node, _)| !sources.is_late(cx, node)) {
             return Next::AwaitPass;
+        }
+        // A patrol must not fill the room for passes with a source that may be dead, nor skip one that is slow.
+        if matches!(self.aim, Aim::Patrol(_)) && none_prompt {
+            return Next::AwaitSource;
         }
         let idle = |node: &NodeId| {
             self.running.iter().all(|(running, _)| running != node) && !sources.is_shunned(cx, *node)
