@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::net::UnixDatagram;
 
-use paddock_membership::{Format, Settings};
+use paddock_membership::Format;
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Site, free_address, node_arguments};
@@ -88,11 +88,7 @@ fn a_node_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
 
 #[test]
 fn a_program_that_is_older_than_its_cluster_s_format_stops_and_asks_to_be_upgraded() {
-    let site = Site::founded();
-    let node = paddock_daemon::Config::load(&site.path("n1/node.toml")).unwrap().node.unwrap();
-    fs::remove_dir_all(&node.data).unwrap();
-    let format = Format(Format::NEWEST.0 + 1);
-    paddock_daemon::init("n1", &node, Settings { format, ..Settings::default() }).unwrap();
+    let site = Site::founded_in(Format(Format::NEWEST.0 + 1));
 
     assert!(site.refusal("", "node run n1/node.toml").contains("upgrade Paddock on this host"));
 }

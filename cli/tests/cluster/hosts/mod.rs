@@ -13,7 +13,9 @@ use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::thread;
 
 use paddock_api::types::Status;
+use paddock_daemon::Config;
 use paddock_load::{Client, Uri};
+use paddock_membership::{Format, Settings};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::{PADDOCK, PATIENCE, Scratch, succeed, until};
@@ -33,8 +35,23 @@ impl Site {
         site
     }
 
+    /// As if by another release.
+    fn founded_in(format: Format) -> Self {
+        let site = Self::founded();
+        let file = site.path("n1/node.toml");
+        let config = Config { hold_format: Some(format), ..Config::load(&file).unwrap() };
+        let node = config.node.as_ref().unwrap();
+        fs::remove_dir_all(&node.data).unwrap();
+        paddock_daemon::init("n1", node, Settings { format, ..Settings::default() }).unwrap();
+        config.save(&file).unwrap();
+        site
+    }
+
     fn with_nodes(count: usize) -> Self {
-        let mut site = Self::founded();
+        Self::grow(Self::founded(), count)
+    }
+
+    fn grow(mut site: Self, count: usize) -> Self {
         site.start("node", "n1");
         let token = site.run("token create");
         for name in (2..=count).map(|number| format!("n{number}")) {

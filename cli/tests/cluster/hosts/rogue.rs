@@ -12,7 +12,7 @@ use mio::{Events, Poll};
 use paddock_api::types::Location;
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_group::{Config, Control, Message, Output, Tuning};
-use paddock_membership::{Command, Event, Session, View};
+use paddock_membership::{Command, Event, Format, Session, View};
 use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links, Loss};
 use paddock_types::{BlockRange, Digest, Epoch, LayerId, NodeId, ObjectId, Peer, Position, SlotId, Time};
 use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId, Summary};
@@ -31,6 +31,21 @@ fn a_gateway_cannot_have_an_operator_s_command_ordered() {
 
     let disks = site.run("disk list");
     assert!(disks.contains("by-node") && !disks.contains("by-gateway"), "{disks}");
+}
+
+#[test]
+fn not_even_a_node_can_have_an_event_ordered_that_is_of_a_later_format_than_the_cluster_s() {
+    for (format, is_taken) in [(Format::FIRST, false), (Format::SNAPSHOTS, true)] {
+        let site = Site::grow(Site::founded_in(format), 3);
+        site.run("disk create web-1 1G");
+
+        Rogue::new(&site, Role::Node, Lane::Control).propose(|view| {
+            let disk = view.disk_named("web-1").unwrap().id;
+            Event::Command(Command::Snapshot { disk, name: "early".into() })
+        });
+
+        assert_eq!(site.run("disk snapshots web-1").contains("early"), is_taken, "{format}");
+    }
 }
 
 #[test]
