@@ -198,6 +198,9 @@ Try this in another terminal. It checks every answer while a whole zone crashes 
   sleep 8; {paddock} status
   {paddock} dev start --dir {dir} {zone}
 
+To watch it in a browser, open the link that this prints:
+  {paddock} web
+
 Ctrl-C stops the cluster.",
         running = running(cluster)?
     );

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap_complete::Shell;
 use serde_json::json;
 
-use crate::context::{Context, Outcome, failed, print, print_json};
+use crate::context::{Context, Outcome, failed, print_json};
 use crate::definition;
 
 #[derive(clap::Subcommand)]
@@ -29,7 +29,8 @@ impl Command {
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut definition(), "paddock", &mut script);
-                print(String::from_utf8_lossy(&script));
+                let script = String::from_utf8_lossy(&script);
+                context.show(&json!({ "script": script }), &script);
             }
             Self::Man { folder } => {
                 let written = fs::create_dir_all(&folder)

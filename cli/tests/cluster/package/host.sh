@@ -14,8 +14,8 @@ for path in etc/systemd/system etc/rc.local etc/init.d etc/hostname etc/machine-
 done
 mkdir "$root/etc/systemd/system"
 systemd-id128 new >"$root/etc/machine-id"
-# Whatever this machine does after each use of apt is no part of the test.
-rm -f "$root"/etc/apt/apt.conf.d/*packagekit
+# Nor what an image changes about installing packages.
+rm -f "$root"/etc/apt/apt.conf.d/*packagekit "$root/usr/sbin/policy-rc.d"
 
 # Each systemd needs a part of the control groups that it tracks services with, below our own.
 groups=

@@ -39,7 +39,7 @@ impl AdminConfig {
         let unusable = |cause: &dyn Display| {
             Problem::new(Kind::Invalid, "bad_config", format!("cannot use {}", path.display()))
                 .because(cause)
-                .next("set PADDOCK_CONFIG to the admin.toml that `paddock init` or `paddock dev up` wrote")
+                .next("run this as root on the cluster's first host, or set PADDOCK_CONFIG to an admin.toml; `paddock join admin` makes one")
         };
         let text = fs::read_to_string(path).map_err(|error| unusable(&error))?;
         let mut config: Self = toml::from_str(&text).map_err(|error| unusable(&error.message()))?;

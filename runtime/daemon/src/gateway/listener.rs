@@ -20,6 +20,8 @@ pub(super) struct PathListener {
 impl PathListener {
     pub(super) fn bind(path: &Path) -> Result<Self, GatewayError> {
         let cannot = |source| GatewayError::Listen { address: path.display().to_string(), source };
+        // The usual folder is under /run, which is empty after a boot.
+        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(cannot)?;
         if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
             match UnixStream::connect(path) {
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
@@ -66,6 +68,7 @@ mod tests {
     fn a_dead_gateways_socket_is_replaced_but_not_a_live_ones_nor_a_file() {
         let folder = tempfile::tempdir().unwrap();
         let (socket, file) = (folder.path().join("nbd.sock"), folder.path().join("notes"));
+        PathListener::bind(&folder.path().join("not/yet/made.sock")).unwrap();
         drop(UnixListener::bind(&socket).unwrap());
         let _live = PathListener::bind(&socket).unwrap();
         assert!(matches!(PathListener::bind(&socket), Err(GatewayError::SocketInUse(_))));
