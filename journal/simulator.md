@@ -84,5 +84,6 @@ Each of these failed a seed, and the check was changed instead of the system.
   host. It now times the I/O alone, with the same limit. The trial beside a hung replica still demands that every disk opens.
 - **Rot was counted as repaired while it lay in a page that nothing read yet** (2246). It now counts until those bytes are
   overwritten. In return, a damaged read is now a failure unless two copies were lost at once.
-- Three were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
-  finished something without I/O; and the operator added no node when all had been removed.
+- Four were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
+  finished something without I/O; the operator added no node when all had been removed; and a guest opened a name that had
+  passed to a new disk.

@@ -119,6 +119,10 @@ impl World {
 
     fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
         let Some(client) = self.guests.clients.get_mut(&id) else { return };
+        if self.order.head().disk(client.disk).is_none() {
+            // The name may be another disk's by now.
+            return self.close(id);
+        }
         let process = self.hosts[client.host.0].process.as_ref().expect("it has just answered");
         client.generation = result.is_ok().then(|| process.generations[&client.disk]);
         let client = *client;
