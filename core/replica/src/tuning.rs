@@ -26,6 +26,9 @@ pub struct Tuning {
     /// How fast merges may go while guests are being served, and when they are not.
     pub busy_bytes_per_second: u64,
     pub idle_bytes_per_second: u64,
+    /// A move slows down whenever an answer takes longer than this, to at least this rate.
+    pub move_delay: Duration,
+    pub slowest_move_bytes_per_second: u64,
     /// Notices gather this long, so that one event carries many.
     pub notice_delay: Duration,
     /// The patrol compares with one peer this often, and rests between rounds.
@@ -54,6 +57,8 @@ impl Default for Tuning {
             resend: Duration::from_secs(2),
             busy_bytes_per_second: 96 << 20,
             idle_bytes_per_second: 1 << 30,
+            move_delay: Duration::from_millis(3),
+            slowest_move_bytes_per_second: 12 << 20,
             notice_delay: Duration::from_millis(30),
             patrol_step: Duration::from_secs(2),
             patrol_rest: Duration::from_secs(20),

@@ -33,7 +33,7 @@ pub(super) struct Asked {
     pub pass: PassId,
     pub aim: Aim,
     pub query: Query,
-    at: Time,
+    pub at: Time,
 }
 
 impl Sources {

@@ -85,6 +85,7 @@ impl Work {
             Aim::Rebuild | Aim::Repair | Aim::Patrol(_) => &mut received.repair,
             Aim::Fill => &mut received.moves,
         } += reply.frame_bytes() as u64;
+        self.pace.answered(cx, asked.aim.urgency(), cx.now - asked.at);
         self.take_reply(cx, asked, reply);
     }
 
