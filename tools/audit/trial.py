@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 
+import nbd
 from cluster import Cluster, require, until
 from history import History
 from record import DISK_BYTES, OBJECT_BYTES, Client, Guest, Record, content, now, shape_of
@@ -112,6 +113,8 @@ class Trial(Cluster):
         require(not kinds, f"{kinds}, such as {history.violations[:3]}")
         errors = Counter(r.error for r in history.requests if r.error != 0 and (r.ended < errors_until or r.error != "hangup"))
         require(errors.keys() <= self.allowed_errors, f"clients saw errors: {dict(errors)}")
+        unreadable = [r for r in history.requests if r.kind == "read" and r.error == nbd.ENOSPC]
+        require(not unreadable, f"{len(unreadable)} reads failed for lack of space: {unreadable[:2]}")
         longest = max((history.longest_seconds(*span) for span in self.prompt_spans), default=None)
         require(longest is None or longest < 2.5, f"a request waited {longest} s, though two holders were there")
         for span in self.stalled_spans:
