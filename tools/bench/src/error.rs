@@ -24,12 +24,18 @@ pub enum Error {
     TimedOut(&'static str),
     #[error("the cluster names no leader")]
     NoLeader,
+    #[error("a node that had just returned answered a read with what it held before")]
+    StaleRead,
     #[error("the load failed while {phase}: {report}")]
     Load { phase: &'static str, report: Box<Report> },
     #[error("cannot handle or send a signal: {0}")]
     Signal(#[source] io::Error),
     #[error("{source}\n  logs:  {}", .logs.display())]
     WithLogs { source: Box<Error>, logs: PathBuf },
+    #[error(transparent)]
+    Admin(#[from] paddock_api::types::Problem),
+    #[error(transparent)]
+    Request(#[from] paddock_load::nbd::Error),
     #[error(transparent)]
     Start(#[from] paddock_load::StartError),
     #[error(transparent)]

@@ -7,6 +7,7 @@ mod compare;
 mod error;
 mod fio;
 mod interrupt;
+mod month;
 mod plot;
 mod steady;
 mod system;
@@ -35,6 +36,7 @@ enum Benchmark {
     Load(steady::Args),
     Wave(wave::Args),
     Compare(compare::Args),
+    Month(month::Args),
 }
 
 /// Prints as a summary, and serialises in full.
@@ -48,6 +50,7 @@ enum Findings {
     Load(Box<steady::Results>),
     Wave(Box<wave::Results>),
     Compare(compare::Results),
+    Month(Box<month::Results>),
 }
 
 pub fn run(args: &Args) -> Result<Results, Error> {
@@ -58,6 +61,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         Benchmark::Load(args) => Findings::Load(steady::run(args)?.into()),
         Benchmark::Wave(args) => Findings::Wave(wave::run(args)?.into()),
         Benchmark::Compare(args) => Findings::Compare(compare::run(args)?),
+        Benchmark::Month(args) => Findings::Month(month::run(args)?.into()),
     });
     if let Some(folder) = &args.out {
         let write = |name, text: String| {
@@ -68,7 +72,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         match &results.0 {
             Findings::Load(results) => write("latency.svg", plot::draw(&[results.panel()]))?,
             Findings::Wave(results) => write("latency.svg", plot::draw(&results.panels()))?,
-            Findings::Compare(_) => {}
+            Findings::Compare(_) | Findings::Month(_) => {}
         }
     }
     Ok(results)
@@ -80,6 +84,7 @@ impl Results {
         match &self.0 {
             Findings::Load(results) => results.is_clean(),
             Findings::Wave(results) => results.is_clean(),
+            Findings::Month(results) => results.is_clean(),
             Findings::Compare(_) => true,
         }
     }
@@ -91,6 +96,7 @@ impl fmt::Display for Results {
             Findings::Load(results) => results.fmt(f),
             Findings::Wave(results) => results.fmt(f),
             Findings::Compare(results) => results.fmt(f),
+            Findings::Month(results) => results.fmt(f),
         }
     }
 }

@@ -321,8 +321,9 @@ impl Ledger {
     fn waited(&mut self, wait: Duration, tally: &mut Tally) {
         tally.report.longest_stall = tally.report.longest_stall.max(wait);
         tally.latencies.longest = tally.latencies.longest.max(wait);
-        if wait >= STALL && !std::mem::replace(&mut self.stalled, true) {
-            tally.report.stalled_disks += 1;
+        if wait >= STALL {
+            tally.latencies.stalled_disks.insert(self.number);
+            tally.report.stalled_disks += u64::from(!std::mem::replace(&mut self.stalled, true));
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a load has seen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
@@ -132,13 +132,20 @@ pub struct Latencies {
     lag: Histogram<u64>,
     /// Exact, and counts the operations that are still waiting too.
     pub longest: Duration,
+    /// The disks on which an operation has waited for a second or more, by their place among the URIs.
+    pub stalled_disks: BTreeSet<usize>,
 }
 
 impl Default for Latencies {
     fn default() -> Self {
         const HOUR_MICROS: u64 = 3_600_000_000;
         let histogram = || Histogram::new_with_max(HOUR_MICROS, 2).expect("valid bounds");
-        Self { answer: histogram(), lag: histogram(), longest: Duration::ZERO }
+        Self {
+            answer: histogram(),
+            lag: histogram(),
+            longest: Duration::ZERO,
+            stalled_disks: BTreeSet::new(),
+        }
     }
 }
 
@@ -160,6 +167,7 @@ impl Latencies {
         self.answer += &other.answer;
         self.lag += &other.lag;
         self.longest = self.longest.max(other.longest);
+        self.stalled_disks.extend(&other.stalled_disks);
     }
 
     pub(crate) fn record(&mut self, latency: Duration) {

@@ -172,7 +172,11 @@ impl Client {
 
     /// The node's own record, which needs no quorum.
     pub fn epochs(&self, node: &str) -> Result<Vec<EpochRecord>> {
-        self.ask_node(&self.node_as_last_known(node)?, &Request::get("/self/epochs"))
+        self.epochs_of(&self.node_as_last_known(node)?)
+    }
+
+    pub fn epochs_of(&self, node: &Node) -> Result<Vec<EpochRecord>> {
+        self.ask_node(node, &Request::get("/self/epochs"))
     }
 
     pub fn start_scrub(&self, node: &Node) -> Result<Scrub> {

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 pub(crate) use self::ceph::Ceph;
 pub(crate) use self::floor::Floor;
-pub(crate) use self::paddock::Paddock;
+pub(crate) use self::paddock::{Paddock, gauge, scrape};
 use crate::error::{Error, cannot};
 
 pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
@@ -141,12 +141,12 @@ fn remove_all_but_logs(folder: &Path) {
     }
 }
 
-fn disk_name(number: usize) -> String {
+pub(crate) fn disk_name(number: usize) -> String {
     format!("vm-{}", number + 1)
 }
 
 /// Maps `items` on a few threads, since each mostly waits for a command. The order is kept.
-fn in_parallel<T: Sync, R: Send>(
+pub(crate) fn in_parallel<T: Sync, R: Send>(
     items: &[T],
     work: impl Fn(&T) -> Result<R, Error> + Sync,
 ) -> Result<Vec<R>, Error> {

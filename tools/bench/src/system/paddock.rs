@@ -174,13 +174,24 @@ impl Replicated for Paddock {
     }
 }
 
-fn scrape(url: String) -> Result<Copied, Error> {
-    let page = minreq::get(&url).with_timeout(30).send().map_err(|source| Error::Metrics { url, source })?;
-    let page = String::from_utf8_lossy(page.as_bytes());
-    let received = |reason| {
-        let name = format!(r#"paddock_merge_received_bytes_total{{reason="{reason}"}} "#);
-        let value = page.lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok());
-        value.unwrap_or_else(|| panic!("every node counts {name}"))
-    };
+pub(crate) fn scrape(url: String) -> Result<Copied, Error> {
+    let page = metrics(&url)?;
+    let received =
+        |reason| value(&page, &format!(r#"paddock_merge_received_bytes_total{{reason="{reason}"}}"#));
     Ok(Copied { catch_up_bytes: received("catch_up") + received("repair"), moved_bytes: received("move") })
+}
+
+pub(crate) fn gauge(url: &str, name: &str) -> Result<u64, Error> {
+    Ok(value(&metrics(url)?, name))
+}
+
+fn metrics(url: &str) -> Result<String, Error> {
+    let page = minreq::get(url).with_timeout(30).send();
+    let page = page.map_err(|source| Error::Metrics { url: url.to_owned(), source })?;
+    Ok(String::from_utf8_lossy(page.as_bytes()).into_owned())
+}
+
+fn value(page: &str, name: &str) -> u64 {
+    let value = page.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    value.unwrap_or_else(|| panic!("every node counts {name}"))
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal};
@@ -44,12 +44,17 @@ impl Drop for Daemon {
 
 /// Runs a command that must succeed, and returns what it printed.
 pub(crate) fn run(command: &mut Command) -> Result<Vec<u8>, Error> {
-    let output = command.stdin(Stdio::null()).output().map_err(cannot_launch(command))?;
+    let output = output(command)?;
     if output.status.success() {
         return Ok(output.stdout);
     }
     let complaint = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).trim().to_owned();
     Err(Error::Command { command: spell(command), status: output.status, complaint })
+}
+
+/// Runs a command, whatever it exits with.
+pub(crate) fn output(command: &mut Command) -> Result<Output, Error> {
+    command.stdin(Stdio::null()).output().map_err(cannot_launch(command))
 }
 
 /// Reads the JSON that a command prints, after any chatter.
@@ -85,7 +90,16 @@ pub(crate) fn forget_peak_memory(pid: i32) {
 }
 
 pub(crate) fn peak_memory_bytes(pid: i32) -> u64 {
+    bytes_in_status(pid, "VmHWM:")
+}
+
+/// All that is resident, the program's shared pages included.
+pub(crate) fn memory_bytes(pid: i32) -> u64 {
+    bytes_in_status(pid, "VmRSS:")
+}
+
+fn bytes_in_status(pid: i32, field: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let kib = |line: &str| line.strip_prefix("VmHWM:")?.split_whitespace().next()?.parse::<u64>().ok();
+    let kib = |line: &str| line.strip_prefix(field)?.split_whitespace().next()?.parse::<u64>().ok();
     status.lines().find_map(kib).unwrap_or(0) << 10
 }

@@ -1,0 +1,96 @@
+//! What the cluster's size costs when nothing goes wrong.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use paddock_api::types::NewDisk;
+use paddock_dev::Process;
+use paddock_load::Disks;
+
+use super::Plan;
+use super::results::{MIB, Results};
+use super::stage::Stage;
+use crate::system::{disk_name, process};
+use crate::{Error, interrupt, trace};
+
+const SCREEN_LINES: usize = 24;
+/// The steward has gone through the slots by then, and the logs are written.
+const WINDING_DOWN: Duration = Duration::from_secs(3);
+
+pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Stage, Error> {
+    results.begin("setting up");
+    let began = Instant::now();
+    let stage = Stage::up(dir, program, plan)?;
+    results.seconds("founding the cluster", began.elapsed(), None);
+    Ok(stage)
+}
+
+pub(super) fn create_disks(stage: &Stage, results: &mut Results) -> Result<(), Error> {
+    let disk = |number| NewDisk { name: disk_name(number), size: stage.plan.disk_bytes };
+    let disks: Vec<_> = (0..stage.plan.disks).map(disk).collect();
+    let (epoch, began) = (stage.admin.status()?.epoch, Instant::now());
+    stage.admin.create_disks(&disks)?;
+    results.seconds("creating the disks", began.elapsed(), Some(60.0));
+    stage.settle()?;
+    results.note("epochs meanwhile", (stage.admin.status()?.epoch - epoch) as f64, "", Some(0.0));
+
+    let slots: Vec<_> = stage.admin.nodes()?.iter().map(|node| f64::from(node.slots)).collect();
+    let mean = slots.iter().sum::<f64>() / slots.len() as f64;
+    results.note(
+        "slots of the fullest node",
+        slots.into_iter().fold(0.0, f64::max) / mean,
+        "x mean",
+        Some(1.1),
+    );
+    Ok(())
+}
+
+pub(super) fn attach_and_fill(disks: &mut Disks, stage: &Stage, results: &mut Results) -> Result<(), Error> {
+    results.begin("starting the guests");
+    let began = Instant::now();
+    let fill = disks.start_fill()?;
+    results.seconds("attaching all at once", began.elapsed(), Some(10.0));
+    trace::prepare("filling", fill)?;
+    stage.settle()?;
+    results.seconds("until all were filled", began.elapsed(), None);
+    Ok(())
+}
+
+pub(super) fn status(stage: &Stage, results: &mut Results) -> Result<(), Error> {
+    let (took, lines) = stage.time_status()?;
+    results.seconds("paddock status", took, Some(1.0));
+    results.count("its lines", lines, Some(SCREEN_LINES));
+    Ok(())
+}
+
+pub(super) fn rest(stage: &Stage, chapter: &'static str, results: &mut Results) -> Result<(), Error> {
+    results.begin(chapter);
+    status(stage, results)?;
+    let seats = stage.seats()?;
+    interrupt::sleep(WINDING_DOWN)?;
+
+    let nodes = stage.nodes()?;
+    let cpu = |node: &Process| node.pid.map(process::cpu_time).unwrap_or_default();
+    let (before, began): (Vec<_>, _) = (nodes.iter().map(cpu).collect(), Instant::now());
+    interrupt::sleep(stage.plan.outage)?;
+    let (mut of_seats, mut of_others) = (Vec::new(), Vec::new());
+    for (node, before) in nodes.iter().zip(before) {
+        let percent = 100.0 * cpu(node).saturating_sub(before).div_duration_f64(began.elapsed());
+        if seats.contains(&node.name) { &mut of_seats } else { &mut of_others }.push(percent);
+    }
+    let memory = nodes.iter().flat_map(|node| node.pid).map(|pid| process::memory_bytes(pid) as f64 / MIB);
+
+    let (median, most) = median_and_most(memory.collect());
+    results.note("memory of the median node", median, "MiB", None);
+    results.note("memory of the largest node", most, "MiB", Some(64.0));
+    let (median, most) = median_and_most(of_others);
+    results.note("CPU of the median node", median, "%", None);
+    results.note("CPU of the busiest without a seat", most, "%", Some(1.0));
+    results.note("CPU of the busiest seat", median_and_most(of_seats).1, "%", Some(5.0));
+    Ok(())
+}
+
+fn median_and_most(mut values: Vec<f64>) -> (f64, f64) {
+    values.sort_by(f64::total_cmp);
+    (values.get(values.len() / 2).copied().unwrap_or(0.0), values.last().copied().unwrap_or(0.0))
+}

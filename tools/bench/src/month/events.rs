@@ -1,0 +1,302 @@
+//! What happens in the month. Each event begins and ends with a settled cluster, and the load never stops.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_api::types::{EpochRecord, NodeState, Reservation};
+use paddock_dev::Partition;
+use paddock_load::{Client, Latencies, Load, Uri};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::costs;
+use super::results::{MIB, Results};
+use super::stage::Stage;
+use crate::system::{disk_name, gauge, in_parallel};
+use crate::{Error, interrupt};
+
+/// A disk has stalled when an operation has waited this long.
+const STALL: Duration = Duration::from_secs(1);
+const GLANCE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(super) enum Event {
+    /// A zone is reserved, stopped and started again
+    Wave,
+    /// As many nodes, picked at random, are killed and started again
+    Reboots,
+    /// A tenth more nodes join at once
+    Joins,
+    /// Healthy nodes, seats among them, go unheard until they are reported gone
+    FalseAlarm,
+    /// A returning node is the only way to a quorum for blocks that it missed
+    OnlyWay,
+    /// A node crashes during a wave
+    Crash,
+    /// Every process is killed, and started again
+    ColdStart,
+}
+
+pub(super) struct Play<'a> {
+    stage: &'a Stage,
+    load: &'a Load<'a>,
+    results: &'a mut Results,
+    rng: SmallRng,
+    /// Of the present event.
+    latencies: Latencies,
+}
+
+impl<'a> Play<'a> {
+    pub(super) fn new(stage: &'a Stage, load: &'a Load<'a>, results: &'a mut Results) -> Self {
+        let rng = SmallRng::seed_from_u64(stage.plan.seed);
+        Self { stage, load, results, rng, latencies: Latencies::default() }
+    }
+
+    pub(super) fn calm(&mut self) -> Result<(), Error> {
+        self.results.begin("calm");
+        interrupt::sleep(self.stage.plan.outage)?;
+        self.note_latencies(true);
+        Ok(())
+    }
+
+    pub(super) fn perform(&mut self, event: Event) -> Result<(), Error> {
+        let (merged, before) = (self.stage.merged()?, self.load.report());
+        self.load.take_latencies();
+        match event {
+            Event::Wave => self.wave(),
+            Event::Reboots => self.reboots(),
+            Event::Joins => self.joins(),
+            Event::FalseAlarm => self.false_alarm(),
+            Event::OnlyWay => self.only_way(),
+            Event::Crash => self.crash(),
+            Event::ColdStart => self.cold_start(),
+        }?;
+        self.await_flow()?;
+        self.note_latencies(matches!(event, Event::Wave | Event::Joins));
+        let after = self.load.report();
+        let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
+        self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));
+        if event != Event::Joins {
+            let copied = self.stage.merged()?.since(&merged);
+            self.results.note("caught up", copied.catch_up_bytes as f64 / MIB, "MiB", None);
+            self.results.note("moved", copied.moved_bytes as f64, "B", Some(0.0));
+        }
+        Ok(())
+    }
+
+    fn wave(&mut self) -> Result<(), Error> {
+        self.results.begin("1. a wave");
+        let zone = self.begin_wave()?;
+        interrupt::sleep(self.stage.plan.away)?;
+        self.bring_back(&zone)?;
+        Ok(self.stage.admin.end_maintenance(&zone)?)
+    }
+
+    fn reboots(&mut self) -> Result<(), Error> {
+        self.results.begin("1. random reboots");
+        let victims = self.pick(self.stage.plan.nodes / self.stage.plan.zones, &[])?;
+        self.stage.cluster.kill(&victims)?;
+        interrupt::sleep(self.stage.plan.outage)?;
+        self.bring_back(&victims)
+    }
+
+    fn joins(&mut self) -> Result<(), Error> {
+        self.results.begin("2. a join storm");
+        let Stage { cluster, admin, plan, .. } = self.stage;
+        let (before, merged, began) = (admin.status()?, self.stage.merged()?, Instant::now());
+        let joiners = cluster.add(plan.nodes.div_ceil(10))?.len();
+        self.results.seconds("launching them", began.elapsed(), None);
+        let members = before.nodes.up + joiners;
+        interrupt::until("all are members", || {
+            Ok(admin.nodes()?.iter().filter(|node| node.state == NodeState::Up).count() == members)
+        })?;
+        self.results.seconds("until all were members", began.elapsed(), Some(10.0));
+        self.stage.settle()?;
+        self.results.seconds("until balanced", began.elapsed(), None);
+
+        // The least that any scheme could move is the joiners' share of what is stored.
+        let least = before.used_bytes as f64 * joiners as f64 / members as f64;
+        let moved = self.stage.merged()?.since(&merged).moved_bytes as f64;
+        self.results.note("moved", moved / least, "x least", Some(1.1));
+        self.compare_epochs(before.epoch)
+    }
+
+    fn compare_epochs(&mut self, since: u64) -> Result<(), Error> {
+        let admin = &self.stage.admin;
+        let records = in_parallel(&admin.nodes()?, |node| Ok(admin.epochs_of(node)?))?;
+        let mut epochs = BTreeMap::<u64, &EpochRecord>::new();
+        let differs = |record: &&Vec<EpochRecord>| record.last() != records[0].last();
+        let behind = records.iter().filter(differs).count();
+        let forked =
+            records.iter().flatten().filter(|&each| *epochs.entry(each.epoch).or_insert(each) != each);
+        self.results.count("differences between nodes' epochs", behind + forked.count(), Some(0));
+
+        // A rebalance that began before the last join would have to be followed by another.
+        let causes: Vec<_> = epochs.range(since + 1..).map(|(_, record)| &record.cause).collect();
+        let is_join = |cause: &&&String| cause.contains("joined");
+        let late_joins = causes.iter().skip_while(is_join).filter(is_join).count();
+        self.results.count("epochs", causes.len(), None);
+        self.results.count("rebalances", 1 + late_joins, Some(1));
+        Ok(())
+    }
+
+    fn false_alarm(&mut self) -> Result<(), Error> {
+        self.results.begin("3. a false alarm");
+        let Stage { cluster, plan, .. } = self.stage;
+        let mut seats = self.stage.seats()?;
+        seats.shuffle(&mut self.rng);
+        let mut victims = seats[..(seats.len() - 1) / 2].to_vec();
+        victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &seats)?);
+
+        let manifest = cluster.manifest()?;
+        let addresses = |names: &[String]| -> Vec<_> {
+            names.iter().filter_map(|name| Some(manifest.process(name)?.address)).collect()
+        };
+        // Only root can filter packets. Anybody can freeze a process, which silences its data links too.
+        let partition = Partition::between(&addresses(&victims), &addresses(&seats)).ok();
+        if partition.is_none() {
+            cluster.pause(&victims)?;
+        }
+        let began = Instant::now();
+        self.stage.await_status("they are reported gone", |status| status.nodes.away >= victims.len())?;
+        self.results.seconds("until reported gone", began.elapsed(), None);
+        self.results.count(
+            "others reported gone",
+            self.stage.admin.status()?.nodes.away - victims.len(),
+            Some(0),
+        );
+        drop(partition);
+        cluster.resume(&victims)?;
+        self.results.seconds("back to three copies", self.stage.settle()?, None);
+        Ok(())
+    }
+
+    fn only_way(&mut self) -> Result<(), Error> {
+        const MISSED_BYTES: u32 = 1 << 20;
+        self.results.begin("4. the only way");
+        let Stage { cluster, admin, plan, .. } = self.stage;
+        let (name, gateway) = (disk_name(plan.disks - 1), cluster.manifest()?.first_gateway().clone());
+        let holders = admin.locate(&name, 0)?.holders;
+        let (sleeper, other) = (&holders[..1], &holders[1..2]);
+        let mut disk = Client::open(&Uri::unix(&gateway.socket, name), interrupt::PATIENCE)?;
+        let [old, new] = [1, 2].map(|byte| vec![byte; MISSED_BYTES as usize]);
+        disk.write(0, &old)?;
+        cluster.stop(sleeper)?;
+        disk.write(0, &new)?;
+        cluster.stop(other)?;
+
+        // The gateway learns of the return as soon as anybody does.
+        let away = || gauge(&gateway.metrics, r#"paddock_nodes{state="away"}"#);
+        interrupt::until("both are away", || Ok(away()? == 2))?;
+        let reader = thread::spawn(move || (disk.read(0, MISSED_BYTES), Instant::now()));
+        let launched = Instant::now();
+        cluster.start(sleeper)?;
+        let mut last_seen_away = launched;
+        interrupt::until("it has returned", || {
+            let now = Instant::now();
+            let has_returned = away()? < 2;
+            last_seen_away = if has_returned { last_seen_away } else { now };
+            Ok(has_returned)
+        })?;
+        let (read, answered) = reader.join().expect("reading does not panic");
+        self.results.seconds("from its launch to the read", answered - launched, None);
+        self.results.seconds("from its return to the read", answered - last_seen_away, Some(1.0));
+        if read? != new {
+            return Err(Error::StaleRead);
+        }
+        self.bring_back(other)
+    }
+
+    fn crash(&mut self) -> Result<(), Error> {
+        self.results.begin("5. a crash during a wave");
+        let Stage { cluster, admin, plan, .. } = self.stage;
+        let mut absent = self.begin_wave()?;
+        let zone = absent.clone();
+        absent.extend(self.pick(1, &zone)?);
+        cluster.kill(&absent[zone.len()..])?;
+        self.stage.await_status("the crash is noticed", |status| status.nodes.away == absent.len())?;
+        interrupt::sleep(plan.outage)?;
+
+        costs::status(self.stage, self.results)?;
+        let exceptions = admin.status()?.exceptions.into_iter();
+        let named: BTreeSet<_> =
+            exceptions.filter(|each| each.code == "DISKS_STALLED").flat_map(|each| each.names).collect();
+        self.latencies.add(&self.load.take_latencies());
+        let unnamed = self.latencies.stalled_disks.iter().filter(|&&disk| !named.contains(&disk_name(disk)));
+        self.results.count("stalled disks that status did not name", unnamed.count(), Some(0));
+        // The goal is for 600 nodes. With fewer, each holds a larger share of the slots.
+        let goal = Some(2.0).filter(|_| plan.nodes >= 600);
+        self.results.note(
+            "all disks that status named",
+            100.0 * named.len() as f64 / plan.disks as f64,
+            "%",
+            goal,
+        );
+        self.bring_back(&absent)?;
+        Ok(admin.end_maintenance(&zone)?)
+    }
+
+    fn cold_start(&mut self) -> Result<(), Error> {
+        self.results.begin("6. a cold start");
+        let everything = self.stage.cluster.manifest()?.names();
+        self.stage.cluster.kill(&everything)?;
+        // By now every disk has an operation waiting, or soon will.
+        interrupt::sleep(STALL)?;
+        let began = Instant::now();
+        self.stage.cluster.start(&everything)?;
+        self.await_flow()?;
+        self.results.seconds("until every disk was served", began.elapsed(), Some(60.0));
+        self.stage.settle()?;
+        self.results.seconds("until settled", began.elapsed(), None);
+        Ok(())
+    }
+
+    /// Reserves and stops the zone of the first seat, so that the wave moves a seat too.
+    fn begin_wave(&mut self) -> Result<Vec<String>, Error> {
+        let Stage { cluster, admin, .. } = self.stage;
+        let (manifest, seat) = (cluster.manifest()?, self.stage.seats()?.remove(0));
+        let nodes = manifest.zone(&manifest.node(&seat).expect("a seat is a node").zone);
+        admin.begin_maintenance(&Reservation {
+            nodes: nodes.clone(),
+            lasts_seconds: 3600,
+            grace_seconds: None,
+        })?;
+        cluster.stop(&nodes)?;
+        Ok(nodes)
+    }
+
+    fn bring_back(&mut self, nodes: &[String]) -> Result<(), Error> {
+        self.stage.cluster.start(nodes)?;
+        self.results.seconds("back to three copies", self.stage.settle()?, None);
+        Ok(())
+    }
+
+    fn pick(&mut self, count: usize, spared: &[String]) -> Result<Vec<String>, Error> {
+        let names = self.stage.nodes()?.into_iter().map(|node| node.name);
+        let names: Vec<_> = names.filter(|name| !spared.contains(name)).collect();
+        Ok(names.choose_multiple(&mut self.rng, count).cloned().collect())
+    }
+
+    /// Waits until no disk is stalled.
+    fn await_flow(&mut self) -> Result<(), Error> {
+        self.latencies.add(&self.load.take_latencies());
+        interrupt::until("every disk is served", || {
+            interrupt::sleep(GLANCE)?;
+            let latest = self.load.take_latencies();
+            self.latencies.add(&latest);
+            Ok(latest.count() > 0 && latest.stalled_disks.is_empty())
+        })
+    }
+
+    fn note_latencies(&mut self, must_not_stall: bool) {
+        let mut seen = std::mem::take(&mut self.latencies);
+        seen.add(&self.load.take_latencies());
+        self.results.milliseconds("median latency", seen.latency(0.5), None);
+        self.results.milliseconds("p99.9", seen.latency(0.999), None);
+        self.results.milliseconds("longest stall", seen.longest, must_not_stall.then_some(1000.0));
+        let share = 100.0 * seen.stalled_disks.len() as f64 / self.stage.plan.loaded_disks as f64;
+        self.results.note("loaded disks that stalled", share, "%", None);
+    }
+}

@@ -1,0 +1,142 @@
+//! `paddock bench month`: a cloud's worst month, replayed in minutes on real processes under a checked load.
+//!
+//! Every figure is shown beside its goal. A wrong answer or an I/O error fails the run; a missed goal does not.
+
+mod costs;
+mod events;
+mod results;
+mod stage;
+
+use std::time::Duration;
+
+use paddock_load::units::parse_size;
+use paddock_load::{Area, Disks, Mix, Options, Pace, Workload};
+use serde::Serialize;
+
+use self::events::{Event, Play};
+pub(crate) use self::results::Results;
+use self::stage::Stage;
+use crate::system::{OBJECT_BYTES, Site};
+use crate::{Error, cores, interrupt};
+
+/// A disk's first objects lie in this many different slots, which are all that it has.
+const STRIPE_WIDTH: u64 = 16;
+
+/// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start
+#[derive(Debug, clap::Args)]
+#[command(after_help = "\
+Examples:
+  paddock bench month                          600 nodes and 40,000 disks; needs 32 cores and 64 GiB
+  paddock bench month --quick                  Sized to this machine, with short absences
+  paddock bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
+pub(crate) struct Args {
+    /// Change the defaults to a cluster that suits the cores, and to short absences
+    #[arg(long)]
+    quick: bool,
+    /// Storage nodes. The numbers of zones, disks, gateways and victims follow from it [default: 600]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(6..))]
+    nodes: Option<u16>,
+    /// Operations a second [default: 10,000 for every 600 nodes]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    /// How long the zone of the first wave is away
+    #[arg(long, default_value = "4m", default_value_if("quick", "true", "7s"), value_parser = humantime::parse_duration)]
+    away: Duration,
+    /// How long the other absences last, and each measurement at rest
+    #[arg(long, default_value = "30s", default_value_if("quick", "true", "7s"), value_parser = humantime::parse_duration)]
+    outage: Duration,
+    /// How much data each loaded disk holds in each of its 16 slots
+    #[arg(long, default_value = "64K", value_name = "SIZE", value_parser = parse_size)]
+    piece: u64,
+    /// What happens, in this order
+    #[arg(
+        long, num_args = 0.., value_delimiter = ',', value_name = "LIST",
+        default_value = "wave,reboots,joins,false-alarm,only-way,crash,cold-start"
+    )]
+    events: Vec<Event>,
+    /// Decides which nodes are picked at random
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    site: Site,
+}
+
+/// The size of everything. With 600 nodes it is the customer's.
+#[derive(Clone, Copy, Debug, Serialize)]
+struct Plan {
+    nodes: usize,
+    zones: usize,
+    gateways: usize,
+    disks: usize,
+    disk_bytes: u64,
+    loaded_disks: usize,
+    rate: u32,
+    #[serde(with = "humantime_serde")]
+    away: Duration,
+    #[serde(with = "humantime_serde")]
+    outage: Duration,
+    seed: u64,
+}
+
+pub(crate) fn run(args: &Args) -> Result<Results, Error> {
+    interrupt::catch()?;
+    let plan = args.plan();
+    args.site.with_scratch(|dir| {
+        let mut results = Results::new(plan);
+        let stage = costs::found(dir, &args.site.program()?, plan, &mut results)?;
+        costs::create_disks(&stage, &mut results)?;
+        costs::rest(&stage, "at rest", &mut results)?;
+        if !args.events.is_empty() {
+            args.replay(&stage, &mut results)?;
+            costs::rest(&stage, "at rest afterwards", &mut results)?;
+        }
+        Ok(results)
+    })
+}
+
+impl Args {
+    fn plan(&self) -> Plan {
+        let fitting = if self.quick { (3 * cores()).clamp(15, 60) } else { 600 };
+        let nodes = self.nodes.map_or(fitting, usize::from);
+        let share = |of_600: usize| (of_600 * nodes).div_ceil(600);
+        Plan {
+            nodes,
+            zones: (nodes / 3).clamp(3, 20),
+            gateways: share(8),
+            disks: share(40_000),
+            disk_bytes: 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES),
+            loaded_disks: share(2000),
+            rate: self.rate.unwrap_or_else(|| share(10_000).try_into().expect("at most 65,535 nodes")),
+            away: self.away,
+            outage: self.outage,
+            seed: self.seed,
+        }
+    }
+
+    fn replay(&self, stage: &Stage, results: &mut Results) -> Result<(), Error> {
+        let mut disks = Disks::blank(stage.loaded_uris()?);
+        disks.options = Options {
+            area: Area::first(STRIPE_WIDTH * OBJECT_BYTES).thinned_to(self.piece),
+            threads: cores().div_ceil(8),
+            reconnect: true,
+            patience: interrupt::PATIENCE,
+            punctual: true,
+            ..Options::default()
+        };
+        costs::attach_and_fill(&mut disks, stage, results)?;
+
+        // Every disk is as busy as any other, so that none can stall unnoticed.
+        let mix = Mix { skew: 0.0, ..Mix::default() };
+        let pace = Pace::PerSecond(stage.plan.rate.into());
+        let load =
+            disks.start(&Workload { pace, mix, duration: Duration::from_secs(1 << 30), seed: self.seed })?;
+        let mut play = Play::new(stage, &load, results);
+        play.calm()?;
+        self.events.iter().try_for_each(|&event| play.perform(event))?;
+
+        let mut report = load.stop();
+        report.add(&disks.read_back()?);
+        results.conclude(report, stage.stored_bytes());
+        Ok(())
+    }
+}

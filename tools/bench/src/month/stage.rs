@@ -1,0 +1,106 @@
+//! The cluster on which the month is played, and what can be seen of it from outside.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use paddock_api::Client;
+use paddock_api::types::Status;
+use paddock_dev::{Cluster, Lifetime, Options, Process};
+use paddock_load::Uri;
+
+use super::Plan;
+use crate::system::{Copied, disk_name, in_parallel, process, scrape};
+use crate::{Error, interrupt};
+
+pub(super) struct Stage {
+    pub(super) cluster: Cluster,
+    pub(super) admin: Client,
+    pub(super) plan: Plan,
+    program: PathBuf,
+}
+
+/// What each running node has received from merges since it started, by its process id.
+pub(super) struct Merged(BTreeMap<i32, Copied>);
+
+impl Stage {
+    pub(super) fn up(dir: &Path, program: &Path, plan: Plan) -> Result<Self, Error> {
+        let Plan { nodes, zones, gateways, .. } = plan;
+        let options = Options { nodes, zones, gateways, ..Options::default() };
+        let cluster = Cluster::up(dir, program, &options, Lifetime::Handle)?;
+        Ok(Self { admin: cluster.client()?, cluster, plan, program: program.to_owned() })
+    }
+
+    /// The first disks, dealt out to the gateways.
+    pub(super) fn loaded_uris(&self) -> Result<Vec<Uri>, Error> {
+        let gateways = self.cluster.manifest()?.gateways;
+        let disks = gateways.iter().cycle().zip(0..self.plan.loaded_disks);
+        Ok(disks.map(|(gateway, number)| Uri::unix(&gateway.socket, disk_name(number))).collect())
+    }
+
+    pub(super) fn nodes(&self) -> Result<Vec<Process>, Error> {
+        Ok(self.cluster.manifest()?.nodes.into_iter().map(|node| node.process).collect())
+    }
+
+    pub(super) fn seats(&self) -> Result<Vec<String>, Error> {
+        Ok(self.admin.status()?.seats.into_iter().map(|holder| holder.node).collect())
+    }
+
+    /// Returns how long it took until everything had three good copies in the right place.
+    pub(super) fn settle(&self) -> Result<Duration, Error> {
+        let began = Instant::now();
+        self.admin.wait(interrupt::PATIENCE, |_| {})?;
+        Ok(began.elapsed())
+    }
+
+    pub(super) fn await_status(
+        &self,
+        what: &'static str,
+        holds: impl Fn(&Status) -> bool,
+    ) -> Result<(), Error> {
+        interrupt::until(what, || Ok(self.admin.status().is_ok_and(|status| status.quorum && holds(&status))))
+    }
+
+    /// Runs `paddock status` as an operator would. Returns how long it took, and how many lines it printed.
+    pub(super) fn time_status(&self) -> Result<(Duration, usize), Error> {
+        let mut command = Command::new(&self.program);
+        command.arg("status").env("PADDOCK_CONFIG", self.cluster.admin_config());
+        let began = Instant::now();
+        let printed = process::output(&mut command)?.stdout;
+        Ok((began.elapsed(), String::from_utf8_lossy(&printed).lines().count()))
+    }
+
+    pub(super) fn merged(&self) -> Result<Merged, Error> {
+        let running: Vec<_> =
+            self.nodes()?.into_iter().filter_map(|node| Some((node.pid?, node.metrics))).collect();
+        let counts = in_parallel(&running, |(pid, url)| Ok((*pid, scrape(url.clone())?)))?;
+        Ok(Merged(counts.into_iter().collect()))
+    }
+
+    /// The space that the cluster's files take.
+    pub(super) fn stored_bytes(&self) -> u64 {
+        fn under(folder: &Path) -> u64 {
+            let size = |entry: fs::DirEntry| match entry.metadata() {
+                Ok(found) if found.is_dir() => under(&entry.path()),
+                found => found.map_or(0, |found| found.blocks() * 512),
+            };
+            fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+        }
+        under(self.cluster.dir())
+    }
+}
+
+impl Merged {
+    pub(super) fn since(&self, before: &Self) -> Copied {
+        self.0.iter().fold(Copied::default(), |sum, (pid, now)| {
+            let then = before.0.get(pid).copied().unwrap_or_default();
+            Copied {
+                catch_up_bytes: sum.catch_up_bytes + now.catch_up_bytes - then.catch_up_bytes,
+                moved_bytes: sum.moved_bytes + now.moved_bytes - then.moved_bytes,
+            }
+        })
+    }
+}
