@@ -1,9 +1,11 @@
 //! Serves committed entries and snapshots to whoever asks, and pushes new entries to its followers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use paddock_membership::Entry;
 use paddock_types::{Peer, Position, Time};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +19,8 @@ pub(crate) const FOLLOW_FOR: Duration = Duration::from_secs(5);
 /// After a push, entries that make no epoch wait this long for each follower. Otherwise creating disks
 /// one by one would wake every process in the cluster for each.
 const REST_PER_FOLLOWER: Duration = Duration::from_micros(300);
+/// The most that is sent to one who only asks what is new. It covers the epoch of a zone that stops.
+const BRIEF_BYTES: usize = 8 << 10;
 const EAGER_FOR: Duration = Duration::from_secs(1);
 
 pub(crate) struct Feed {
@@ -57,15 +61,26 @@ pub(crate) struct Shelf<'a> {
     pub(crate) head: Position,
 }
 
+/// How many bytes to send at most.
+#[derive(Clone, Copy)]
+enum Portion {
+    Brief(usize),
+    /// And at least one entry.
+    Batch(usize),
+}
+
 impl Shelf<'_> {
     /// Returns how far the receiver will have come.
-    fn send(self, to: Peer, after: Position, batch_bytes: usize, outbox: &mut Outbox) -> Position {
+    fn send(self, to: Peer, after: Position, portion: Portion, outbox: &mut Outbox) -> Position {
         let Self { log, head } = self;
         if after < log.base() {
             outbox.send(to, Statement::Compacted { head });
             return head;
         }
-        let entries: Vec<_> = log.slice(after.min(head), head, batch_bytes).cloned().collect();
+        let (Portion::Brief(bytes) | Portion::Batch(bytes)) = portion;
+        // A slice has its first entry however large that is.
+        let fits = |entry: &&Arc<Entry>| matches!(portion, Portion::Batch(_)) || entry.bytes() <= bytes;
+        let entries = log.slice(after.min(head), head, bytes).take_while(fits).cloned().collect();
         outbox.send(to, Statement::Entries { entries, head });
         // If that was not all, the receiver sees it and asks for the rest at its own pace.
         head.max(after)
@@ -86,11 +101,15 @@ impl Feed {
         shelf: Shelf,
         outbox: &mut Outbox,
     ) {
-        let sent = shelf.send(from, after, self.batch_bytes, outbox);
+        let sent = shelf.send(from, after, Portion::Brief(BRIEF_BYTES.min(self.batch_bytes)), outbox);
         if follow {
             let eager_until = self.followers.get(&from).map_or(Time::ZERO, |known| known.eager_until);
             self.followers.insert(from, Following { sent, until: now + FOLLOW_FOR, eager_until });
         }
+    }
+
+    pub(crate) fn pull(&self, from: Peer, after: Position, shelf: Shelf, outbox: &mut Outbox) {
+        shelf.send(from, after, Portion::Batch(self.batch_bytes), outbox);
     }
 
     pub(crate) fn proposed(&mut self, now: Time, proposer: Peer) {
@@ -108,7 +127,7 @@ impl Feed {
             self.followers.iter_mut().filter(|(_, following)| following.sent < shelf.head)
         {
             if to_all || now < following.eager_until {
-                following.sent = shelf.send(peer, following.sent, self.batch_bytes, outbox);
+                following.sent = shelf.send(peer, following.sent, Portion::Batch(self.batch_bytes), outbox);
             } else {
                 self.owes = true;
             }

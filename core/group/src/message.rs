@@ -36,7 +36,7 @@ pub(crate) enum Body {
 /// What any process may ask of a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// With `follow`, later entries are pushed too, for a while.
+    /// Asks what is new. Only a little is sent in answer. With `follow`, later entries are pushed too, for a while.
     Fetch {
         after: Position,
         follow: bool,
@@ -49,6 +49,10 @@ pub(crate) enum Request {
     Propose(Vec<Proposal>),
     Census {
         asked: Time,
+    },
+    /// Asks for a whole batch of what is new.
+    Pull {
+        after: Position,
     },
 }
 

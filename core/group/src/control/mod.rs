@@ -111,6 +111,9 @@ impl Control {
     pub fn news(&mut self, now: Time, News(tidings): News) {
         match tidings {
             Tidings::Grant(grant) => self.grant = grant,
+            Tidings::Ahead { seat, position } if now < self.grant.until => {
+                self.follower.lags(now, self.position(), position, seat);
+            }
             Tidings::Ahead { seat, position } => self.behind(now, position, Some(seat)),
             Tidings::Roll(roll) => {
                 self.seat.iter_mut().for_each(|seat| seat.chair.roll_changed(now, &roll));

@@ -50,6 +50,10 @@ impl Control {
                     self.behind(now, after, Some(node));
                 }
             }
+            Request::Pull { after } => {
+                let shelf = Shelf { log: self.order.log(), head: self.position() };
+                self.feed.pull(from, after, shelf, &mut self.outbox);
+            }
             Request::Piece { position, offset } => {
                 let piece = self.feed.piece(now, position, offset, &self.ledger, self.order.log());
                 self.outbox.send(from, Statement::Piece(piece));
@@ -85,9 +89,8 @@ impl Control {
     fn believe(&mut self, now: Time, from: NodeId, statement: Statement) {
         match statement {
             Statement::Entries { entries, head } => {
-                let before = self.position();
                 self.learn(now, &entries);
-                self.follower.answered(now, from, head, (before, self.position()));
+                self.follower.answered(now, from, head, (!entries.is_empty(), self.position()));
             }
             Statement::Compacted { head } => self.follower.compacted(now, from, head, self.position()),
             Statement::Piece(piece) => {

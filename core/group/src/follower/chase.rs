@@ -8,9 +8,8 @@ use crate::message::Request;
 use crate::output::Outbox;
 
 const PATIENCE: Duration = Duration::from_millis(3);
-/// For a long backlog, where asking twice costs more than waiting.
-const BULK_PATIENCE: Duration = Duration::from_millis(50);
-const BULK_ENTRIES: u64 = 32;
+/// Longer than a source holds back entries that make no epoch, and than a pull usually takes.
+const POSTPONEMENT: Duration = Duration::from_millis(100);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(200);
 /// Enough to have asked the hint and every seat.
 const QUICK_ATTEMPTS: usize = 8;
@@ -29,13 +28,17 @@ pub(super) struct Chase {
 }
 
 impl Chase {
-    pub(super) fn new(now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) -> Self {
-        let patience = if wanted.0 - installed.0 > BULK_ENTRIES { BULK_PATIENCE } else { PATIENCE };
-        Self { wanted, hint, began: now, attempts: 0, patience, due: now }
+    pub(super) fn new(now: Time, wanted: Position, hint: Option<NodeId>) -> Self {
+        Self { wanted, hint, began: now, attempts: 0, patience: PATIENCE, due: now }
+    }
+
+    pub(super) fn postponed(self) -> Self {
+        Self { due: self.due + POSTPONEMENT, ..self }
     }
 
     pub(super) fn covers(&self, now: Time, wanted: Position) -> bool {
-        wanted <= self.wanted && now - self.began < YOUNG
+        let is_under_way = self.attempts > 0 || self.due <= now;
+        wanted <= self.wanted && is_under_way && now - self.began < YOUNG
     }
 
     pub(super) fn is_over(&self, now: Time, installed: Position) -> bool {

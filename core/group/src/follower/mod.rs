@@ -1,11 +1,13 @@
 //! Gets the committed entries that this process lacks (R1), from whichever node has them.
 //!
 //! Normally one seat pushes them: the **source**. Nothing waits for it to be found dead: word of a later
-//! position starts a **chase** among the other seats within milliseconds. A process without a lease may
+//! position starts a **chase** among the other seats within milliseconds. What is too large for their brief
+//! answers is **pulled** from one of them. A process without a lease may
 //! know of no seat that still runs, so it also asks its contacts and a few other members.
 
 mod chase;
 mod download;
+mod pull;
 mod source;
 
 use std::time::Duration;
@@ -15,6 +17,7 @@ use paddock_types::{NodeId, Position, Time};
 
 use self::chase::Chase;
 use self::download::Download;
+use self::pull::Pull;
 use self::source::Source;
 use crate::feed::Piece;
 use crate::ledger::Snapshot;
@@ -32,6 +35,7 @@ pub(crate) struct Follower {
     contacts: Vec<String>,
     source: Source,
     chase: Option<Chase>,
+    pull: Pull,
     download: Option<Download>,
     search_at: Time,
     search_gap: Duration,
@@ -53,6 +57,7 @@ impl Follower {
             contacts: config.contacts.clone(),
             source: Source::new(spread),
             chase: None,
+            pull: Pull::default(),
             download: None,
             search_at: now,
             search_gap: FIRST_SEARCH_GAP,
@@ -67,27 +72,38 @@ impl Follower {
 
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.chase.as_ref().is_some_and(|chase| chase.covers(now, wanted)) {
-            self.chase = Some(Chase::new(now, installed, wanted, hint.filter(|&hint| Some(hint) != self.me)));
+            self.chase = Some(Chase::new(now, wanted, hint.filter(|&hint| Some(hint) != self.me)));
         }
     }
 
-    /// A node sent entries, and this process went from `before` to `after` by them.
+    /// As [`behind`](Self::behind), when nothing waits: the source is probably about to push it.
+    pub(crate) fn lags(&mut self, now: Time, installed: Position, wanted: Position, hint: NodeId) {
+        if wanted > installed && self.chase.is_none() {
+            self.chase = Some(Chase::new(now, wanted, Some(hint)).postponed());
+        }
+    }
+
+    /// A node answered or pushed, and this process has installed whatever entries came with that.
     pub(crate) fn answered(
         &mut self,
         now: Time,
         from: NodeId,
         head: Position,
-        (before, after): (Position, Position),
+        (had_entries, installed): (bool, Position),
     ) {
         self.source.answered(now, from, head);
-        if after > before && head > after {
-            self.chase = None;
+        if had_entries || head <= installed {
+            self.pull.end(from);
         }
-        self.behind(now, after, head, Some(from));
+        if head > installed {
+            self.pull.offered(now, from);
+            self.lags(now, installed, head, from);
+        }
     }
 
     pub(crate) fn compacted(&mut self, now: Time, from: NodeId, head: Position, installed: Position) {
         self.source.answered(now, from, head);
+        self.pull.end(from);
         if self.download.is_none() && head > installed {
             self.download = Some(Download::new(now, from, installed));
         }
@@ -102,6 +118,7 @@ impl Follower {
 
     pub(crate) fn disconnected(&mut self, now: Time, node: NodeId) {
         self.source.disconnected(now, node);
+        self.pull.end(node);
         self.download.take_if(|download| download.is_from(node));
     }
 
@@ -112,6 +129,7 @@ impl Follower {
         if self.download.is_some() {
             return false;
         }
+        self.pull.poll(state.position(), outbox);
         if let Some(chase) = &mut self.chase {
             let late = chase.poll(now, state.position(), |nth| self.source.seat(state, self.me, nth), outbox);
             if late {

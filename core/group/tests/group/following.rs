@@ -63,6 +63,24 @@ fn a_node_that_is_behind_does_not_wait_for_paused_seats() {
 }
 
 #[test]
+fn a_slow_network_is_not_made_slower_by_sending_large_entries_many_times() {
+    let mut cluster = Cluster::of(60, 20);
+    cluster.run_for(seconds(6));
+    cluster.latency = 20_000..40_000;
+    cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
+    let before = cluster.hosts[59].file.len();
+    cluster.tell(59, |process, now| {
+        (0..20_000).for_each(|disk| _ = process.control.propose(now, creation(&format!("d{disk}"))));
+    });
+    cluster.wait(seconds(10), "all are ordered", |cluster| cluster.process(59).outcomes.len() == 20_000);
+    cluster.settle(seconds(2));
+
+    let needed = 60 * (cluster.hosts[59].file.len() - before);
+    let sent: usize = cluster.hosts.iter().map(|host| host.sent_bytes).sum();
+    assert!(sent < needed * 3 / 2, "{sent} bytes were sent where {needed} were needed");
+}
+
+#[test]
 fn a_gateway_cannot_answer_for_a_node_by_guessing_its_next_id() {
     let mut cluster = Cluster::of(3, 3);
     let gateway = cluster.add_gateway();
