@@ -1,30 +1,31 @@
 //! A map from slots to their holders, which every request reads and every node keeps whole.
 //!
-//! Rows lie in pages of one size. A change copies the pages that it touches and shares the rest, and
+//! Rows lie in pages of one size, and pages in books, so a lookup is three steps. A change copies the pages that it touches and shares the rest, and
 //! the allocator can reuse each old page for the next copy, so the heap does not fragment.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::{fmt, iter};
+use std::{fmt, iter, ptr};
 
-use imbl::OrdMap;
-use imbl::ordmap::DiffItem;
 use paddock_placement::SLOT_COUNT;
 use paddock_types::{Epoch, NodeId, SlotId};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const PAGE_ROWS: u32 = 32;
+const PAGE_ROWS: usize = 32;
+const BOOK_PAGES: usize = 128;
+const BOOKS: usize = SLOT_COUNT as usize / PAGE_ROWS / BOOK_PAGES;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Rows {
-    /// By their first slot. None is empty.
-    pages: OrdMap<SlotId, Arc<Page>>,
+    /// A book or a page that would be empty is absent.
+    books: Arc<[Option<Arc<Book>>; BOOKS]>,
     len: usize,
 }
 
-type Page = [Row; PAGE_ROWS as usize];
+type Book = [Option<Arc<Page>>; BOOK_PAGES];
+type Page = [Row; PAGE_ROWS];
 
 /// The default row stands for a slot that is not in use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,53 +36,72 @@ pub(super) struct Row {
     pub(super) tenures: [Epoch; 3],
 }
 
+impl Default for Rows {
+    fn default() -> Self {
+        Self { books: Arc::new([const { None }; BOOKS]), len: 0 }
+    }
+}
+
 impl Rows {
     pub(super) fn len(&self) -> usize {
         self.len
     }
 
     pub(super) fn get(&self, slot: SlotId) -> Option<&Row> {
-        let (first, place) = locate(slot);
-        Some(&self.pages.get(&first)?[place]).filter(|row| row.users > 0)
+        Some(&self.page(slot)?[slot.0 as usize % PAGE_ROWS]).filter(|row| row.users > 0)
     }
 
     /// A row with no users is removed.
     pub(super) fn set(&mut self, slot: SlotId, row: Row) {
-        let (first, place) = locate(slot);
-        let page = Arc::make_mut(self.pages.entry(first).or_default());
-        self.len = self.len + usize::from(row.users > 0) - usize::from(page[place].users > 0);
-        page[place] = if row.users > 0 { row } else { Row::default() };
-        if page.iter().all(|row| row.users == 0) {
-            self.pages.remove(&first);
+        let (book, page, place) = locate(slot);
+        let book = &mut Arc::make_mut(&mut self.books)[book];
+        let pages = Arc::make_mut(book.get_or_insert_with(|| Arc::new([const { None }; BOOK_PAGES])));
+        let rows = Arc::make_mut(pages[page].get_or_insert_default());
+        self.len = self.len + usize::from(row.users > 0) - usize::from(rows[place].users > 0);
+        rows[place] = row;
+        if row.users == 0 {
+            rows[place] = Row::default();
+            pages[page].take_if(|rows| rows.iter().all(|row| row.users == 0));
+            book.take_if(|pages| pages.iter().all(Option::is_none));
         }
     }
 
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &Row)> {
-        let rows = self
-            .pages
-            .range(locate(slot).0..)
-            .flat_map(|(&first, page)| iter::zip(slots_from(first), &**page));
+        let books = self.books.iter().enumerate().skip(locate(slot).0);
+        let firsts = books.filter(|(_, book)| book.is_some()).flat_map(|(book, _)| pages_of(book));
+        let rows =
+            firsts.flat_map(|first| iter::zip(slots_from(first), self.page(first).into_iter().flatten()));
         rows.filter(move |&(other, row)| row.users > 0 && other >= slot)
     }
 
     /// The slots of the pages that differ, in order. Shared parts of the two maps are skipped unread.
     pub(super) fn near_changes_since(&self, earlier: &Self) -> impl Iterator<Item = SlotId> {
-        earlier.pages.diff(&self.pages).flat_map(|change| {
-            let (DiffItem::Add(first, _)
-            | DiffItem::Remove(first, _)
-            | DiffItem::Update { new: (first, _), .. }) = change;
-            slots_from(*first)
-        })
+        let book = |rows: &Self, book: usize| rows.books[book].as_ref().map(Arc::as_ptr);
+        let page = |rows: &Self, first| rows.page(first).map(ptr::from_ref);
+        let firsts =
+            (0..BOOKS).filter(move |&each| book(self, each) != book(earlier, each)).flat_map(pages_of);
+        firsts.filter(move |&first| page(self, first) != page(earlier, first)).flat_map(slots_from)
+    }
+
+    fn page(&self, slot: SlotId) -> Option<&Page> {
+        let (book, page, _) = locate(slot);
+        self.books.get(book)?.as_ref()?[page].as_deref()
     }
 }
 
-fn locate(slot: SlotId) -> (SlotId, usize) {
-    let place = slot.0 % PAGE_ROWS;
-    (SlotId(slot.0 - place), place as usize)
+/// The slot's book, its page in that, and its place on the page.
+fn locate(slot: SlotId) -> (usize, usize, usize) {
+    let page = slot.0 as usize / PAGE_ROWS;
+    (page / BOOK_PAGES, page % BOOK_PAGES, slot.0 as usize % PAGE_ROWS)
+}
+
+/// The first slot of each.
+fn pages_of(book: usize) -> impl Iterator<Item = SlotId> {
+    (0..SLOT_COUNT).step_by(PAGE_ROWS).skip(book * BOOK_PAGES).take(BOOK_PAGES).map(SlotId)
 }
 
 fn slots_from(first: SlotId) -> impl Iterator<Item = SlotId> {
-    (first.0..first.0 + PAGE_ROWS).map(SlotId)
+    (first.0..).take(PAGE_ROWS).map(SlotId)
 }
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
