@@ -34,6 +34,20 @@ fn fio_measures_paddock_and_counts_its_cpu() {
     }
 }
 
+#[test]
+fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history() {
+    let results = bench(&Scratch::new(), "month --quick");
+
+    // Times and memory depend on the machine and the build. Counts do not.
+    let figures = results["figures"].as_array().unwrap();
+    let counts = figures.iter().filter(|figure| ["", "B"].iter().any(|unit| figure["unit"] == *unit));
+    let goals: Vec<_> = counts.filter(|figure| !figure["at_most"].is_null()).collect();
+    assert!(goals.len() > 20, "{results}");
+    for figure in goals {
+        assert!(figure["value"].as_f64() <= figure["at_most"].as_f64(), "{figure}");
+    }
+}
+
 fn bench(scratch: &Scratch, line: &str) -> Value {
     let mut command = Command::new(PADDOCK);
     command.args(["--json", "bench"]).args(line.split(' '));

@@ -37,6 +37,7 @@ enum Benchmark {
     Wave(wave::Args),
     Compare(compare::Args),
     Month(month::Args),
+    Objects(month::objects::Args),
 }
 
 /// Prints as a summary, and serialises in full.
@@ -62,6 +63,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         Benchmark::Wave(args) => Findings::Wave(wave::run(args)?.into()),
         Benchmark::Compare(args) => Findings::Compare(compare::run(args)?),
         Benchmark::Month(args) => Findings::Month(month::run(args)?.into()),
+        Benchmark::Objects(args) => Findings::Month(month::objects::run(args)?.into()),
     });
     if let Some(folder) = &args.out {
         let write = |name, text: String| {

@@ -63,7 +63,8 @@ impl Log {
         self.bytes -= self.entries.drain(offset..).map(|(_, size)| size).sum::<usize>();
         self.unwritten_from =
             Some(self.unwritten_from.map_or(entry.position, |from| from.min(entry.position)));
-        let size = size_of(&entry);
+        // The estimate is near what the entry takes in memory, which for small events is far more than on the wire.
+        let size = size_of(&entry).max(entry.bytes());
         self.bytes += size;
         self.entries.push_back((entry, size));
     }

@@ -7,6 +7,7 @@ mod process;
 mod random;
 mod restarts;
 mod seats;
+mod size;
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use paddock_placement::{Candidate, Placement};
@@ -11,11 +11,12 @@ use crate::Member;
 
 type ById = OrdMap<NodeId, Arc<Member>>;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "ById", into = "ById")]
 pub(crate) struct Members {
     by_id: ById,
-    placement: Arc<Placement>,
+    /// Worked out when it is first needed, and so once for a whole storm of joins.
+    placement: Arc<OnceLock<Arc<Placement>>>,
     digest: Digest,
 }
 
@@ -29,7 +30,7 @@ impl Members {
     }
 
     pub(crate) fn placement(&self) -> &Arc<Placement> {
-        &self.placement
+        self.placement.get_or_init(|| placement_of(&self.by_id))
     }
 
     pub(crate) fn digest(&self) -> Digest {
@@ -42,7 +43,7 @@ impl Members {
         self.digest += share_of(node, &member);
         self.digest -= before.as_ref().map_or(Digest::EMPTY, |before| share_of(node, before));
         if before.is_none_or(|before| placed_by(&before) != placed_by(&member)) {
-            self.placement = placement_of(&self.by_id);
+            self.placement = Arc::default();
         }
     }
 
@@ -69,10 +70,18 @@ fn share_of(node: NodeId, member: &Member) -> Digest {
     share([node.0.into(), state as u64, intent as u64, zone, weight.into(), return_epoch.0])
 }
 
+impl PartialEq for Members {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.by_id, self.digest) == (&other.by_id, other.digest)
+    }
+}
+
+impl Eq for Members {}
+
 impl From<ById> for Members {
     fn from(by_id: ById) -> Self {
         let digest = by_id.iter().map(|(&node, member)| share_of(node, member)).sum();
-        Self { placement: placement_of(&by_id), digest, by_id }
+        Self { placement: Arc::default(), digest, by_id }
     }
 }
 

@@ -7,9 +7,9 @@ use paddock_api::types::NewDisk;
 use paddock_dev::Process;
 use paddock_load::Disks;
 
-use super::Plan;
 use super::results::{MIB, Results};
 use super::stage::Stage;
+use super::{DISK_BYTES, Plan};
 use crate::system::{disk_name, process};
 use crate::{Error, interrupt, trace};
 
@@ -26,7 +26,7 @@ pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Result
 }
 
 pub(super) fn create_disks(stage: &Stage, results: &mut Results) -> Result<(), Error> {
-    let disk = |number| NewDisk { name: disk_name(number), size: stage.plan.disk_bytes };
+    let disk = |number| NewDisk { name: disk_name(number), size: DISK_BYTES };
     let disks: Vec<_> = (0..stage.plan.disks).map(disk).collect();
     let (epoch, began) = (stage.admin.status()?.epoch, Instant::now());
     stage.admin.create_disks(&disks)?;

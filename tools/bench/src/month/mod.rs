@@ -4,6 +4,7 @@
 
 mod costs;
 mod events;
+pub(crate) mod objects;
 mod results;
 mod stage;
 
@@ -21,6 +22,7 @@ use crate::{Error, cores, interrupt};
 
 /// A disk's first objects lie in this many different slots, which are all that it has.
 const STRIPE_WIDTH: u64 = 16;
+const DISK_BYTES: u64 = 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES);
 
 /// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start
 #[derive(Debug, clap::Args)]
@@ -36,6 +38,9 @@ pub(crate) struct Args {
     /// Storage nodes. The numbers of zones, disks, gateways and victims follow from it [default: 600]
     #[arg(long, value_parser = clap::value_parser!(u16).range(6..))]
     nodes: Option<u16>,
+    /// Disks of 50 GB, of which one in twenty is loaded [default: 40,000 for every 600 nodes]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(20..))]
+    disks: Option<u32>,
     /// Operations a second [default: 10,000 for every 600 nodes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -68,7 +73,6 @@ struct Plan {
     zones: usize,
     gateways: usize,
     disks: usize,
-    disk_bytes: u64,
     loaded_disks: usize,
     rate: u32,
     #[serde(with = "humantime_serde")]
@@ -99,13 +103,13 @@ impl Args {
         let fitting = if self.quick { (3 * cores()).clamp(15, 60) } else { 600 };
         let nodes = self.nodes.map_or(fitting, usize::from);
         let share = |of_600: usize| (of_600 * nodes).div_ceil(600);
+        let disks = self.disks.map_or(share(40_000), |disks| disks as usize);
         Plan {
             nodes,
             zones: (nodes / 3).clamp(3, 20),
             gateways: share(8),
-            disks: share(40_000),
-            disk_bytes: 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES),
-            loaded_disks: share(2000),
+            disks,
+            loaded_disks: disks / 20,
             rate: self.rate.unwrap_or_else(|| share(10_000).try_into().expect("at most 65,535 nodes")),
             away: self.away,
             outage: self.outage,

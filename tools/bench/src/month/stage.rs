@@ -52,7 +52,10 @@ impl Stage {
     /// Returns how long it took until everything had three good copies in the right place.
     pub(super) fn settle(&self) -> Result<Duration, Error> {
         let began = Instant::now();
-        self.admin.wait(interrupt::PATIENCE, |_| {})?;
+        // In short waits, so that Ctrl-C is noticed.
+        interrupt::until("the cluster has settled", || {
+            Ok(self.admin.wait(Duration::from_secs(5), |_| {}).is_ok())
+        })?;
         Ok(began.elapsed())
     }
 

@@ -103,3 +103,10 @@ fn bytes_in_status(pid: i32, field: &str) -> u64 {
     let kib = |line: &str| line.strip_prefix(field)?.split_whitespace().next()?.parse::<u64>().ok();
     status.lines().find_map(kib).unwrap_or(0) << 10
 }
+
+/// From files, whether by system calls or by direct I/O on a ring.
+pub(crate) fn read_bytes(pid: i32) -> u64 {
+    let counts = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let count = |name| counts.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+    count("rchar:").max(count("read_bytes:")).unwrap_or(0)
+}

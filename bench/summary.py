@@ -1,0 +1,76 @@
+#!/usr/bin/env python3
+"""Sums up what host.sh has recorded. Give it a folder that holds a copy of each host's LOGS folder."""
+
+import json
+import re
+import sys
+from collections import defaultdict
+from datetime import datetime
+from pathlib import Path
+from statistics import median
+
+
+def by_label(root, suffix):
+    files = defaultdict(list)
+    for path in sorted(root.glob(f"*/*{suffix}")):
+        files[path.stem].append(path)
+    return sorted(files.items())
+
+
+def loads(root):
+    for label, paths in by_label(root, ".json"):
+        runs = [json.loads(path.read_text()) for path in paths]
+        total = lambda name: sum(run.get(name, 0) for run in runs)
+        spread = lambda name: f"{median(run[name] for run in runs):.1f} to {max(run[name] for run in runs):.1f} ms"
+        wrong = sum(sum(run["violations"].values()) for run in runs)
+        print(
+            f"{label}: {len(runs)} hosts, {total('operations_per_second'):.0f} operations a second, "
+            f"{total('errors')} errors, {wrong} wrong answers, {total('stalled_disks')} disks stalled\n"
+            f"  median to worst host: p50 {spread('p50_ms')}, p99.9 {spread('p999_ms')}, "
+            f"longest stall {spread('longest_stall_ms')}, generator's lag p99.9 {spread('generator_lag_p999_ms')}"
+        )
+
+
+def busy_percent(path):
+    before, after = ([int(ticks) for ticks in line.split()[1:9]] for line in path.read_text().splitlines())
+    spent = [later - earlier for earlier, later in zip(before, after)]
+    return 100 * (1 - (spent[3] + spent[4]) / sum(spent))
+
+
+def cpus(root):
+    for label, paths in by_label(root, ".cpu"):
+        shares = [busy_percent(path) for path in paths]
+        print(f"{label}: the median host was {median(shares):.0f}% busy, and the busiest {max(shares):.0f}%")
+
+
+def moment(line):
+    return datetime.fromisoformat(line.split()[0].rstrip("Z"))
+
+
+def epochs(root):
+    """The hosts' clocks must agree. Only a process that was running already counts, not one that catches up."""
+    installs = defaultdict(list)
+    for path in root.glob("*/*.log"):
+        is_in = False
+        for line in path.read_text().splitlines():
+            epoch = re.search(r"installed an epoch epoch=(\d+)", line)
+            if epoch and is_in:
+                installs[int(epoch[1])].append(moment(line))
+            if "has started" in line or "this node is away" in line:
+                is_in = False
+            is_in |= "this node is up" in line
+    timeline = [
+        (min(times), f"epoch {epoch} reached {len(times)} nodes in {(max(times) - min(times)).total_seconds() * 1000:.0f} ms")
+        for epoch, times in installs.items()
+    ]
+    for path in root.glob("*/marks"):
+        timeline += [(moment(line), f"{path.parent.name}: {line.split()[1]}") for line in path.read_text().splitlines()]
+    for at, what in sorted(timeline):
+        print(at.time().isoformat(timespec="milliseconds"), what)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    for part in (loads, cpus, epochs):
+        part(Path(sys.argv[1]))
