@@ -124,7 +124,6 @@ impl Args {
             threads: cores().div_ceil(8),
             reconnect: true,
             patience: interrupt::PATIENCE,
-            punctual: true,
             ..Options::default()
         };
         costs::attach_and_fill(&mut disks, stage, results)?;
