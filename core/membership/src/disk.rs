@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Migration};
+use crate::{History, Migration, Rare};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -27,7 +27,7 @@ pub struct Disk {
     /// The attachment is a node's, made for upkeep. It gives way to any guest.
     pub caretaken: bool,
     pub migration: Option<Migration>,
-    pub history: History,
+    pub history: Rare<History>,
     pub limits: Limits,
 }
 

@@ -1,7 +1,11 @@
 //! A disk's past: its layers, the snapshots that name them, and the upkeep that they need.
 
+use std::sync::LazyLock;
+
 use paddock_types::{Generation, LayerId, Position};
 use serde::{Deserialize, Serialize};
+
+use crate::Usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -49,6 +53,13 @@ pub enum Origin {
     Layer(LayerId),
     /// A flattening: all that the snapshot under a clone shows.
     Base(LayerId),
+}
+
+impl Usual for History {
+    fn usual() -> &'static Self {
+        static NONE: LazyLock<History> = LazyLock::new(History::default);
+        &NONE
+    }
 }
 
 impl History {

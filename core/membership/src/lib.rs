@@ -14,6 +14,7 @@ mod format;
 mod health;
 mod history;
 mod member;
+mod rare;
 mod refusal;
 mod report;
 mod safety;
@@ -37,6 +38,7 @@ pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts
 pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};
 pub use member::{Absence, Intent, Member, MemberState, Reservation};
 pub use paddock_placement::slot_of;
+pub use rare::{Rare, Usual};
 pub use refusal::{Refusal, Unsafe};
 pub use report::{GatewayReport, Heard, Rates, Report, Reports, StoreReport};
 pub use slot::{Holder, Move, Slot};

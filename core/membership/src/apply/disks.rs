@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Disk, History, Layer, Limits, Refusal};
+use crate::{Disk, Layer, Limits, Rare, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -31,7 +31,7 @@ impl Change<'_> {
             kept: 0,
             caretaken: false,
             migration: None,
-            history: History::default(),
+            history: Rare::default(),
             limits: Limits::default(),
         };
         self.acquire(disk.slots(), self.state.epoch());

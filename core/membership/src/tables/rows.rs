@@ -13,9 +13,11 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const PAGE_ROWS: usize = 32;
-const BOOK_PAGES: usize = 128;
-const BOOKS: usize = SLOT_COUNT as usize / PAGE_ROWS / BOOK_PAGES;
+/// With its reference counts a page takes 256 bytes. Were it larger, one entry that creates many disks or moves
+/// many slots would copy most of the table, and the heap would stay as large as both copies.
+const PAGE_ROWS: usize = 6;
+const BOOK_PAGES: usize = 62;
+const BOOKS: usize = (SLOT_COUNT as usize).div_ceil(PAGE_ROWS * BOOK_PAGES);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Rows {
