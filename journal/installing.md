@@ -44,5 +44,10 @@ next line of the guide was refused for having two zones. A node now reports read
 installed. It does so after five seconds regardless: after a cold start its arrival needs the other hosts,
 and the operator may be starting them one by one.
 
-The three hosts share one kernel, and the guest is a boot sector. The Grafana dashboard's queries are
-checked by `promtool` and against the metrics that a cluster exports, but we have not seen it in Grafana.
+The test's hosts share one kernel, so we also typed the guide once on three separate machines, with the
+release package and only the addresses changed. They do not boot with systemd, so each ran it in a container
+on the machine's own network. The VM booted, and restarting a node under a checked load of 300 operations a
+second gave no error and a longest stall of 14 ms. In both trials the guest is a boot sector, not an installer.
+
+The Grafana dashboard's queries are checked by `promtool` and against the metrics that a cluster exports,
+but we have not seen it in Grafana.
