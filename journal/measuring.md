@@ -46,8 +46,9 @@ busy loops (three runs of 3 s, on a machine that was busy otherwise too):
 | nice -20 | 2.7-3.5 ms | 0.28-4.2 ms |
 | real-time (FIFO) | 0.13-0.17 ms | 0.15-0.20 ms |
 
-At normal priority the p99 was all ours, thirty times the server's. We expected nice to cure it; it only halved the
-lateness. The benchmarks now use real-time priority where they may. The closed loop does not, since it never sleeps.
+So we chose real-time priority, and that was wrong. On a real cluster it *made* a tail, which its lateness did not show:
+see [the slowest requests](slowest-requests.md). The generator now runs at normal priority. Its lateness, about 1.4 ms
+at p99.9 under half of the peak load, is part of every latency that we report.
 
 One thread on one core made and checked 171,000 operations of 4 KiB a second against nbdkit, or 107,000 of the mixed
 sizes (1.9 GiB/s). With 4 KiB, four fifths of its time was in the kernel.

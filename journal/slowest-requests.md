@@ -1,0 +1,61 @@
+# What makes the slowest requests
+
+The goal: through any fault in a reboot wave, at half of the peak load, no stall over 100 ms and a p99.9 within twice the
+calm one. The first run at full size (30 nodes, 32 cores, nothing else on the machine) had no error and no wrong byte,
+copied 1.01 to 1.04 bytes for each one missed, and failed all the rest: stalls of 110 to 440 ms, *in the calm scenario
+too*, and up to 106 s until three copies. Two further runs did not finish within their 330 s. There were four causes,
+and two were in the benchmark.
+
+## The peak was of another load
+
+Each generator thread ran its own closed loop. Threads with quiet disks ran ahead of the one with the busiest, so the
+peak was that of a flatter load, and "half of it" was more than half for the busiest disk. The threads now move in step.
+We found this by reading, and did not measure it apart from the next one.
+
+## The generator's priority made the tail
+
+With 10 nodes on 8 cores, the calm p99.9 was 2.7 ms at a quarter of the peak and 50 to 77 ms at half, with half of the
+cores idle. At 23,000 operations a second, one run of each:
+
+| Guess | Change | calm p99.9, ms |
+| --- | --- | --- |
+| | none | 73 |
+| the gateway's fairness holds the busiest disk back | fairness off (and from here on) | 60 |
+| closed TCP windows; the kernel counted 5,400 | 4 MiB receive buffers | 50 |
+| BBR paces loopback | CUBIC | 81 |
+| one generator thread is too few | two; four | 16; 13 |
+| real-time priority | normal priority, one thread | 4.5 |
+
+We had given the generator real-time priority [so that it would not make the tail](measuring.md). Its thread was busy 70%
+of the time, and the likely mechanism is that a gateway thread that it woke was queued on its core and could not preempt
+it. The clue was that more generator threads helped although the generator's own lateness was small. A measure of
+lateness shows what the machine does to the generator, and not what the generator does to the machine.
+
+After that, no zone scenario needed any change to hedging, to epochs or to the goodbye: 8 to 42 ms at worst in 25 runs.
+
+## Health never came to rest under load
+
+A gateway counted a write as owed to its third holder once it was overdue by the hedging delay, about a millisecond.
+Among 32 workers under load one always was, so `paddock wait` returned only by luck. A write now counts after 250 ms,
+when its holder counts as silent. Dropped writes count at once, as before.
+
+## A fixed pace for moves was too fast, or too slow
+
+Moves ran at 96 MiB/s on each receiver while guests were about. When a node was lost all the others received at once,
+the cores ran out, and the busiest disk fell behind its schedule.
+
+| Pace | lost node: stall, ms | times calm p99.9 | three copies, s | six join: stall, ms | times calm p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| 96 MiB/s (two runs) | 98, 140 | 27, 34 | 4.9 | 51, 68 | 11, 12 |
+| 32 MiB/s (one run) | 15 | 1.9 | 9.3 | 50 | 7.5 |
+| slow down at answers over 2 ms (one run) | 29 | 1.8 | 12 | 27 | 3.8 |
+| **over 3 ms** (six runs; four joins) | 13-29 | 1.3-2.2 | 8.8-16 | 28-39 | 3.6-7.6 |
+| over 5 ms (one run) | 15 | 1.4 | 9.3 | 40 | 2.9 |
+
+A lower fixed rate did as well for a lost node, but it would triple the time to fill a 10 TB newcomer on hardware that
+has room to spare. A move's queries wait in the same queues as guests' requests, so it now takes a slow answer as the
+sign to slow down, between 12 and 96 MiB/s. The threshold hardly matters within this range. Catching up keeps its fixed
+pace: it is short, and ends the time with two copies.
+
+A join still costs more than three times the calm p99.9. The median rises too, from 0.35 to 0.55 ms, whatever the pace:
+the same cores then carry 16 nodes, and every write to a moving slot has four holders.
