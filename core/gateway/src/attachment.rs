@@ -84,17 +84,17 @@ impl Attached {
     }
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
-    pub(crate) fn admits(&self, disk: &Disk, piece: &Piece) -> bool {
+    pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
         match self.subject {
             Some(Subject::Visit(_)) => !piece.purpose.writes(),
-            _ => self.is_serving() && !is_claimed(disk) && !may_seal(disk),
+            _ => self.is_serving() && !cx.view.is_claimed(disk) && !may_seal(disk),
         }
     }
 
     /// Whether background work may start now.
-    pub(crate) fn has_leisure(&self, disk: &Disk) -> bool {
+    pub(crate) fn has_leisure(&self, cx: &Context, disk: &Disk) -> bool {
         self.is_serving()
-            && !is_claimed(disk)
+            && !cx.view.is_claimed(disk)
             && (disk.caretaken || !self.clients.is_empty() || !self.openers.is_empty())
     }
 
@@ -164,7 +164,7 @@ impl Attached {
             Event::Attach { disk: disk.id, to, replaces }
         } else if self.subject.is_some() {
             self.let_in(cx, disk);
-            let must_claim = !self.deferred.is_empty() && !is_claimed(disk);
+            let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
             return must_claim.then_some(Event::Claim { disk: disk.id, by: me.gateway });
         } else {
             return self.knock(cx, disk);
@@ -216,8 +216,8 @@ impl Attached {
         let needed = !self.clients.is_empty()
             || !self.deferred.is_empty()
             || disk.caretaken && disk.history.needs_upkeep();
-        self.awaits_drain = !needed || is_claimed(disk) || may_seal(disk);
-        if drained && (!needed || is_claimed(disk)) {
+        self.awaits_drain = !needed || cx.view.is_claimed(disk) || may_seal(disk);
+        if drained && (!needed || cx.view.is_claimed(disk)) {
             self.stage = Stage::Detaching(generation);
             return Some(Event::Detach { disk: disk.id, generation });
         }
@@ -245,10 +245,6 @@ impl Attached {
             });
         }
     }
-}
-
-fn is_claimed(disk: &Disk) -> bool {
-    disk.migration.is_some_and(|migration| migration.claimed)
 }
 
 /// The guest is paused for the drain only, and not for the sweep, which may take long.

@@ -131,7 +131,9 @@ impl Gateway {
                 .for_each(|sweep| sweep.end_round(&mut self.links));
         }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
-            let steady = attached.is_serving() && !(new_epoch && attached.upkeep.sweep.is_some());
+            let steady = attached.is_serving()
+                && !attached.awaits_drain
+                && !(new_epoch && attached.upkeep.sweep.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
         };
         for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
@@ -241,7 +243,9 @@ impl Gateway {
         for (part, piece) in pieces.into_iter().enumerate() {
             let owner = Owner::Guest { request: self.submitted, part };
             match attached.as_deref_mut() {
-                Some(attached) if !attached.deferred.is_empty() || !attached.admits(state, &piece) => {
+                Some(attached)
+                    if !attached.deferred.is_empty() || !attached.admits(&self.cx, state, &piece) =>
+                {
                     attached.deferred.push((piece, owner));
                     deferred = true;
                 }
@@ -330,14 +334,17 @@ impl Gateway {
             }
         }
         if let Some(disk) = view.disk(id) {
-            let admitted =
-                attached.deferred.iter().take_while(|(piece, _)| attached.admits(disk, piece)).count();
+            let admitted = attached
+                .deferred
+                .iter()
+                .take_while(|(piece, _)| attached.admits(&self.cx, disk, piece))
+                .count();
             for ((piece, owner), subject) in
                 attached.deferred.drain(..admitted).zip(attached.subject.into_iter().cycle())
             {
                 self.operations.start(&self.cx, subject, piece, owner);
             }
-            let leisure = attached.has_leisure(disk);
+            let leisure = attached.has_leisure(&self.cx, disk);
             let upkeep = leisure
                 .then(|| attached.upkeep.advance(&mut self.cx, &mut self.links, &mut self.operations, disk));
             let act = attached.act(&mut self.cx, self.me, disk, self.operations.has_drained(id));

@@ -1,6 +1,6 @@
 //! Who may attach a disk: its guest's gateway, the destination of a migration, or a caretaker.
 
-use paddock_types::{GatewayId, NodeId, ObjectIndex};
+use paddock_types::{GatewayId, NodeId, ObjectIndex, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attachment, Disk, GatewayMember, State};
@@ -9,8 +9,8 @@ use crate::{Attachment, Disk, GatewayMember, State};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Migration {
     pub to: GatewayId,
-    /// The destination has a write waiting, so the holder is to drain and detach.
-    pub claimed: bool,
+    /// When the destination last said that it has a write waiting.
+    pub claimed: Option<Position>,
 }
 
 impl State {
@@ -19,13 +19,17 @@ impl State {
         self.running(disk.attachment?).filter(|_| !disk.caretaken)
     }
 
+    /// Whether the holder is to drain and detach. A claim lasts only as long as the process that made it.
+    pub fn is_claimed(&self, disk: &Disk) -> bool {
+        let Some(Migration { to, claimed: Some(claimed) }) = disk.migration else { return false };
+        self.gateway(to).is_some_and(|destination| destination.live && destination.since <= claimed)
+    }
+
     /// Whether no other live gateway has the disk or has claimed it. A gateway may always replace its own
     /// attachments (R5).
     pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
-        let promised_to_another = disk.migration.is_some_and(|migration| {
-            let live = self.gateway(migration.to).is_some_and(|gateway| gateway.live);
-            migration.claimed && live && migration.to != to.gateway
-        });
+        let promised_to_another =
+            self.is_claimed(disk) && disk.migration.is_some_and(|migration| migration.to != to.gateway);
         disk.attachment.is_some_and(|held| held.gateway == to.gateway)
             || self.live_holder(disk).is_none() && !promised_to_another
     }
@@ -39,7 +43,7 @@ impl State {
             let restarted = self.gateway(held.gateway).is_none_or(|gateway| gateway.session != held.session);
             self.running(held).is_none() && (disk.caretaken || restarted || disk.history.pending.is_some())
         };
-        disk.history.needs_upkeep() && disk.migration.is_none() && disk.attachment.is_none_or(abandoned)
+        disk.history.needs_upkeep() && !self.is_claimed(disk) && disk.attachment.is_none_or(abandoned)
     }
 
     /// The disks that this node's own gateway should adopt now.

@@ -46,6 +46,13 @@ pub enum Work {
     StallsForLoss,
     /// Runs that ended early, because the seats forgot the mark that would have shown a rollback.
     LateRollbacks,
+    Snapshots,
+    SnapshotsRestored,
+    Clones,
+    /// Folds and flattenings.
+    Transfers,
+    Migrations,
+    ArchiveReads,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::EnumIter)]

@@ -2,18 +2,20 @@
 
 use std::cell::RefCell;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{Detail, Fault, Totals, Trace, Work, run};
+use paddock_sim::{ARCHIVE_SEEDS, Detail, Fault, Totals, Trace, Work, run};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
 
-#[test]
-fn every_promise_holds_through_every_kind_of_fault() {
+fn run_all(seeds: Range<u64>) -> Totals {
     let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let share = |first| (first..SEEDS).step_by(threads).map(|seed| run(seed, None)).collect::<Vec<_>>();
+    let share = |first| {
+        (seeds.start + first..seeds.end).step_by(threads).map(|seed| run(seed, None)).collect::<Vec<_>>()
+    };
     let outcomes: Vec<_> = thread::scope(|scope| {
         let shares: Vec<_> = (0..threads as u64).map(|first| scope.spawn(move || share(first))).collect();
         shares.into_iter().flat_map(|share| share.join().unwrap()).collect()
@@ -22,6 +24,20 @@ fn every_promise_holds_through_every_kind_of_fault() {
     for outcome in outcomes {
         totals += outcome.unwrap_or_else(|failure| panic!("{failure}"));
     }
+    totals
+}
+
+#[test]
+fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fault() {
+    let totals = run_all(ARCHIVE_SEEDS..ARCHIVE_SEEDS + SEEDS);
+    for work in [Work::Snapshots, Work::SnapshotsRestored, Work::Clones, Work::Transfers, Work::Migrations] {
+        assert!(totals.work[&work] > SEEDS / 8, "too few {work:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_through_every_kind_of_fault() {
+    let totals = run_all(0..SEEDS);
 
     // A simulator that has quietly stopped doing something would pass for ever.
     for fault in Fault::iter() {

@@ -34,8 +34,7 @@ impl Change<'_> {
         disk.unswept |= earlier.is_some();
         (disk.generation, disk.caretaken) = (generation, caretaken);
         // A migration outlasts a restart of its source, and ends when the disk gets there.
-        disk.migration
-            .take_if(|migration| migration.to == to.gateway || migration.claimed && earlier.is_none());
+        disk.migration.take_if(|migration| migration.to == to.gateway && !caretaken);
         Ok(())
     }
 
@@ -51,13 +50,13 @@ impl Change<'_> {
             return Err(Refusal::NoSuchGateway);
         }
         let to = to.filter(|&to| holder.is_none_or(|holder| holder.gateway != to));
-        self.disk_mut(id).migration = to.map(|to| Migration { to, claimed: false });
+        self.disk_mut(id).migration = to.map(|to| Migration { to, claimed: None });
         Ok(())
     }
 
     pub(super) fn claim(&mut self, id: DiskId, by: GatewayId) -> Outcome {
         require(self.disk(id)?.migration.is_some_and(|migration| migration.to == by))?;
-        self.disk_mut(id).migration = Some(Migration { to: by, claimed: true });
+        self.disk_mut(id).migration = Some(Migration { to: by, claimed: Some(self.state.position) });
         Ok(())
     }
 

@@ -130,6 +130,7 @@ impl Goal {
             }
             // The second source is for slack: it covers a disk that was rolled back too little to notice.
             Aim::Read | Aim::CatchUp | Aim::Repair => !self.merged.is_empty() && none_prompt,
+            // A peer that is merely slow is waited for, or a slow network would never be patrolled at all.
             Aim::Patrol(_) => candidates().all(|node| sources.is_shunned(cx, node)),
             Aim::Rebuild if slot.loss_accepted => unmerged.iter().all(|&node| is_out(node)),
             Aim::Rebuild => merged.len() == 2,

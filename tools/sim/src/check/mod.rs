@@ -58,6 +58,8 @@ pub enum Violation {
     WaitedForDetection { host: String, waiting: String },
     #[error("faults have stopped, but {waiting}")]
     Stalled { waiting: String },
+    #[error("operation {tag} read {found:?} from {export}, which can only hold one of {possible:?}")]
+    WrongHistory { export: String, tag: u64, found: Option<u64>, possible: Vec<u64> },
     #[error("a panic: {0}")]
     Panic(String),
 }

@@ -73,10 +73,9 @@ impl Inspection {
     pub(crate) fn read_block(&mut self, disk: &Disk, block: u64) -> Option<Blocks> {
         let (object, range) = locate(disk, block);
         let ObjectId { slot, layer, index } = object;
-        self.store.submit(
-            0,
-            Op::Read { slot, layers: [layer].into_iter().collect(), index, range, with_data: true },
-        );
+        // These disks are never rolled back, so all their layers are in one chain.
+        let layers = disk.history.sealed.iter().copied().chain([layer]).collect();
+        self.store.submit(0, Op::Read { slot, layers, index, range, with_data: true });
         self.device.run(Time::ZERO, &mut self.store).expect("a copy's syncs do not fail");
         match self.store.poll_done().expect("a device without delays finishes a read at once") {
             (_, Ok(Done::Blocks(blocks))) => Some(blocks),

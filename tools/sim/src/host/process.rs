@@ -291,7 +291,14 @@ impl Process {
         }
         let Some(gateway) = &mut self.gateway else { return };
         match input {
-            ToGateway::Install(view) => gateway.install(now, view),
+            ToGateway::Install(view) => {
+                gateway.install(now, Arc::clone(&view));
+                let node =
+                    view.members().find(|(_, member)| GatewayId::of(&member.name) == self.attachment.gateway);
+                node.into_iter()
+                    .flat_map(|(node, _)| view.wards_of(node))
+                    .for_each(|ward| gateway.adopt(now, &ward.name));
+            }
             ToGateway::Open(client, name) => gateway.open(now, client, &name),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
             ToGateway::Close(client) => gateway.close(now, client),

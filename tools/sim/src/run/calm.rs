@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{Command, Disk, Intent, MemberState};
 use paddock_types::Time;
 
+use super::archive::Archive;
 use super::workload::Pace;
 use super::{Run, unrest};
 use crate::check::Violation;
@@ -28,6 +29,7 @@ impl Run {
         self.settle(|run| run.unfinished_io().or_else(|| run.unswept()).or_else(|| unrest(&run.world)))?;
         self.serve_beside_a_paused_node()?;
         self.read_everything()?;
+        self.read_archive()?;
         self.workload.pace = Pace::Closed;
         self.settle(|run| run.attached().or_else(|| unrest(&run.world)))?;
         self.world.check_records()?;
@@ -56,6 +58,7 @@ impl Run {
         let world = &mut self.world;
         trace!(world, Events, "the storm is over");
         self.nemesis.end();
+        self.archive.iter_mut().for_each(|archive| archive.rest(world));
         self.workload.pace = Pace::Idle;
         world.network.calm();
         world.dams.clear();
@@ -143,6 +146,43 @@ impl Run {
             }
         }
         self.settle(Self::unfinished_io)
+    }
+
+    /// Every fold and pending snapshot ends, and then every disk and snapshot still holds what it should.
+    fn read_archive(&mut self) -> Result<(), Violation> {
+        let Some(everything) = self.archive.as_ref().map(Archive::everything) else { return Ok(()) };
+        let busy = |run: &Self| {
+            run.archive.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
+        };
+        let unkempt = |run: &Self| {
+            // A holder that is gone for good keeps its disk until an operator takes it over.
+            let head = run.world.head();
+            let is_kept = |disk: &Disk| {
+                disk.attachment.is_some()
+                    && !disk.caretaken
+                    && head.live_holder(disk).is_none()
+                    && !head.may_adopt(disk)
+            };
+            let mut disks = head.disks().filter(|disk| !is_kept(disk) && !run.world.may_stay_damaged());
+            disks
+                .find(|disk| disk.history.needs_upkeep())
+                .map(|disk| format!("{} needs upkeep: {disk:?}", disk.name))
+        };
+        self.settle(|run| busy(run).or_else(|| unkempt(run)))?;
+        for (export, place) in everything {
+            for _ in 0..VISIT {
+                let begun = self
+                    .archive
+                    .as_mut()
+                    .is_none_or(|archive| archive.try_io(&mut self.world, &export, place, None));
+                self.settle(busy)?;
+                if begun {
+                    break;
+                }
+            }
+        }
+        self.archive.iter_mut().for_each(|archive| archive.rest(&mut self.world));
+        Ok(())
     }
 
     /// Waits until nothing is left to wait for, with an operator who does only what the design asks of one.
@@ -244,7 +284,14 @@ impl Run {
     }
 
     fn unswept(&self) -> Option<String> {
-        self.world.head().disks().find(|disk| disk.unswept).map(|disk| format!("{} is not swept", disk.name))
+        // Only a disk that is open gets swept, and the archive's are not. A seal pauses its guest until it
+        // is ordered, which may take an election, so the trials of hung nodes wait for it.
+        let is_open = |id| self.workload.disks.iter().any(|plan| plan.id == Some(id));
+        self.world
+            .head()
+            .disks()
+            .find(|disk| (disk.unswept || disk.history.needs_seal()) && is_open(disk.id))
+            .map(|disk| format!("{} is not swept", disk.name))
     }
 
     fn attached(&self) -> Option<String> {
@@ -255,7 +302,7 @@ impl Run {
         self.world
             .head()
             .disks()
-            .find(|disk| disk.attachment.is_some_and(|to| is_running(to.session)))
+            .find(|disk| !disk.caretaken && disk.attachment.is_some_and(|to| is_running(to.session)))
             .map(|disk| format!("{} is still attached", disk.name))
     }
 }

@@ -3,6 +3,7 @@
 //! The seed draws everything: the cluster, the load, which kinds of fault there are at all, and how
 //! often. A run with few kinds goes deep where one with every kind would only thrash.
 
+mod archive;
 mod calm;
 mod nemesis;
 mod strikes;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use paddock_types::Time;
 
+use self::archive::Archive;
 use self::nemesis::Nemesis;
 pub(crate) use self::unrest::unrest;
 use self::workload::Workload;
@@ -25,6 +27,9 @@ use crate::setup::Setup;
 use crate::totals::{Totals, Work};
 use crate::trace::Trace;
 use crate::world::World;
+
+/// Seeds from here on also take snapshots, make clones and migrate disks.
+pub const ARCHIVE_SEEDS: u64 = 1_000_000_000;
 
 /// A seed that broke a promise.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -38,6 +43,7 @@ pub struct Failure {
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
         let mut run = Run::new(Dice::new(seed), trace)?;
+        run.archive = (seed >= ARCHIVE_SEEDS).then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
         match run.storm().and_then(|()| run.calm()) {
             Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
             other => other?,
@@ -51,6 +57,7 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
 struct Run {
     world: World,
     workload: Workload,
+    archive: Option<Archive>,
     nemesis: Nemesis,
     storm: Duration,
 }
@@ -67,7 +74,7 @@ impl Run {
         let mut world = World::new(setup, dice.fork(), trace)?;
         let workload = Workload::draw(dice.fork(), &world, storm, duel);
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
-        Ok(Self { world, workload, nemesis, storm })
+        Ok(Self { world, workload, archive: None, nemesis, storm })
     }
 
     fn storm(&mut self) -> Result<(), Violation> {
@@ -98,13 +105,14 @@ impl Run {
     }
 
     fn advance(&mut self, limit: Time) -> Result<(), Violation> {
-        let Self { world, workload, nemesis, .. } = self;
+        let Self { world, workload, archive, nemesis, .. } = self;
         loop {
             while let Some(sighting) = world.sightings.pop_front() {
                 workload.see(world, &sighting);
+                archive.iter_mut().try_for_each(|archive| archive.see(world, &sighting))?;
                 nemesis.see(world, &sighting)?;
             }
-            let cue = workload.due().min(nemesis.due());
+            let cue = archive.iter().map(Archive::due).fold(workload.due().min(nemesis.due()), Time::min);
             if world.step(cue.min(limit))? {
                 continue;
             }
@@ -112,6 +120,7 @@ impl Run {
                 return Ok(());
             }
             workload.act(world);
+            archive.iter_mut().for_each(|archive| archive.act(world));
             nemesis.act(world, workload)?;
         }
     }

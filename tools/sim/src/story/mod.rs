@@ -267,7 +267,7 @@ impl Cluster {
             match sighting {
                 Sighting::Opened(client, result) => drop(self.opened.insert(client, result)),
                 Sighting::Done { tag, result, .. } => drop(self.answers.insert(tag, result)),
-                Sighting::Dropped(_) | Sighting::Stopped(_) | Sighting::NewHead(_) => {}
+                _ => {}
             }
         }
     }

@@ -6,7 +6,7 @@ use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
 use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
 
-use super::{Ending, Happening, Sighting, World};
+use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, World};
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
@@ -47,6 +47,12 @@ impl World {
             }
             Effect::Install(view) => self.install(host, &view)?,
             Effect::Census(census) => self.census = Some(census),
+            Effect::Opened(client, result) if client.0 >= ARCHIVE_TAGS => {
+                self.sightings.push_back(Sighting::ArchiveOpened(client, result.is_ok()));
+            }
+            Effect::Done(tag, result) if tag >= ARCHIVE_TAGS => {
+                self.sightings.push_back(Sighting::ArchiveDone(tag, result))
+            }
             Effect::Opened(client, result) => self.opened(client, result),
             Effect::Done(tag, result) => self.done(tag, &result)?,
             Effect::Exit(exit) => self.exit(host, &exit)?,

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_gateway::{ClientId, IoError, OpenError};
+use paddock_gateway::{ClientId, IoError, OpenError, Outcome};
 use paddock_group::{Census, Role};
 use paddock_membership::{Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, Time};
@@ -33,6 +33,9 @@ use crate::network::Network;
 use crate::setup::Setup;
 use crate::totals::Totals;
 use crate::trace::{Trace, trace};
+
+/// Clients and operations from this number on are the archive's, which judges them itself.
+pub(crate) const ARCHIVE_TAGS: u64 = 1_000_000_000;
 
 pub(crate) struct World {
     pub(crate) setup: Setup,
@@ -80,6 +83,8 @@ pub(crate) enum Sighting {
         operation: Operation,
         result: Result<Vec<Value>, IoError>,
     },
+    ArchiveOpened(ClientId, bool),
+    ArchiveDone(u64, Result<Outcome, IoError>),
     /// The client's gateway has stopped.
     Dropped(Client),
     /// A process has ended, by a fault or by itself.

@@ -1,0 +1,268 @@
+//! A second load, for snapshots, clones, rollbacks, folds and migrations, under the same faults.
+//!
+//! Its disks have one operation under way at a time, so a plain model says what every disk and snapshot
+//! may hold. Overlapping operations are the first load's business.
+
+mod model;
+mod operator;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use paddock_gateway::{ClientId, Io, IoError, Outcome};
+use paddock_membership::{ProposalId, State};
+use paddock_types::{BLOCK_BYTES, GatewayId, OBJECT_BYTES, Time};
+
+use self::model::{Contents, ZERO};
+use crate::check::Violation;
+use crate::dice::Dice;
+use crate::host::{HostId, Input, ToGateway};
+use crate::totals::Work;
+use crate::trace::trace;
+use crate::world::{ARCHIVE_TAGS, Sighting, World};
+
+/// Offsets and lengths: a whole block, two halves of one, and a block that only a grown disk has.
+const PLACES: [(u64, u32); 4] = [(0, 4096), (BLOCK, 2048), (BLOCK + 2048, 2048), (2 * OBJECT_BYTES, 4096)];
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+pub(super) struct Archive {
+    dice: Dice,
+    followed: State,
+    ordered: BTreeSet<ProposalId>,
+    /// Of every disk and snapshot that exists, and of the snapshots that were asked for.
+    contents: BTreeMap<String, Contents>,
+    pending: BTreeMap<String, Contents>,
+    clients: BTreeMap<ClientId, Client>,
+    /// Where a disk was ever to migrate. Reads there may be ahead of the migration, and need not be stable.
+    destinations: BTreeSet<(String, GatewayId)>,
+    names: u64,
+    next_tag: u64,
+    gap: Duration,
+    due: Time,
+    /// A loss was accepted or entries were missed, after which anything may be read.
+    given_up: bool,
+}
+
+struct Client {
+    export: String,
+    host: HostId,
+    is_open: bool,
+    operation: Option<Operation>,
+}
+
+#[derive(Clone, Copy)]
+struct Operation {
+    tag: u64,
+    place: usize,
+    writes: Option<u64>,
+}
+
+impl Archive {
+    pub(super) fn new(dice: Dice, world: &World, storm: Duration) -> Self {
+        let (ordered, contents, pending, clients, destinations) = Default::default();
+        let followed = State::clone(world.head());
+        let (gap, due) = (storm / 150, Time::ZERO);
+        Self {
+            dice,
+            followed,
+            ordered,
+            contents,
+            pending,
+            clients,
+            destinations,
+            names: 0,
+            next_tag: ARCHIVE_TAGS,
+            gap,
+            due,
+            given_up: false,
+        }
+    }
+
+    pub(super) fn due(&self) -> Time {
+        self.due
+    }
+
+    pub(super) fn act(&mut self, world: &mut World) {
+        if world.now() < self.due {
+            return;
+        }
+        self.due = world.now() + Duration::from_micros(1) + self.dice.up_to(self.gap);
+        let export = self.dice.any(self.contents.keys()).cloned();
+        match (self.dice.below(12), export) {
+            (0..3, _) | (_, None) => self.command(world),
+            (3, Some(export)) => {
+                self.hang_up(world, |client| client.export == export && client.operation.is_none())
+            }
+            (_, Some(export)) => {
+                let place = self.dice.below(PLACES.len());
+                let writes = (!export.contains('@') && self.dice.one_in(2))
+                    .then(|| self.dice.pick(&[self.next_tag, self.next_tag, ZERO]));
+                self.try_io(world, &export, place, writes);
+            }
+        }
+    }
+
+    /// Starts nothing more of its own accord, and lets go of its disks.
+    pub(super) fn rest(&mut self, world: &mut World) {
+        self.due = Time::NEVER;
+        self.hang_up(world, |client| client.operation.is_none());
+    }
+
+    /// Every place of every disk and snapshot.
+    pub(super) fn everything(&self) -> Vec<(String, usize)> {
+        self.contents.keys().flat_map(|name| (0..PLACES.len()).map(|place| (name.clone(), place))).collect()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.clients.values().any(|client| !client.is_open || client.operation.is_some())
+    }
+
+    /// Starts an operation, or opens the export so that a later try can. Says whether there is nothing left to try.
+    pub(super) fn try_io(
+        &mut self,
+        world: &mut World,
+        export: &str,
+        place: usize,
+        writes: Option<u64>,
+    ) -> bool {
+        let (offset, length) = PLACES[place];
+        let size = paddock_gateway::Export::of(&self.followed, export).map_or(0, |export| export.size);
+        let of_export = || self.clients.iter().filter(|(_, client)| client.export == export);
+        if offset >= size || !self.contents.contains_key(export) {
+            return true;
+        }
+        if of_export().any(|(_, client)| !client.is_open || client.operation.is_some()) {
+            return false;
+        }
+        let migration = self.followed.disk_named(export).and_then(|disk| disk.migration);
+        let is_destination =
+            |&host: &HostId| migration.is_some_and(|to| to.to == GatewayId::of(&world.host(host).name));
+        let unopened = world
+            .running()
+            .find(is_destination)
+            .filter(|&host| of_export().all(|(_, client)| client.host != host));
+        let Some(id) = self
+            .dice
+            .any(of_export().map(|(&id, _)| id))
+            .filter(|_| unopened.is_none() || self.due == Time::NEVER)
+        else {
+            let host = unopened.or(self.dice.any(world.running()));
+            host.filter(|&host| world.takes_guests(host))
+                .into_iter()
+                .for_each(|host| self.open(world, export, host));
+            return false;
+        };
+        let tag = self.draw_tag();
+        let io = match writes {
+            None => Io::Read { offset, length },
+            Some(ZERO) => Io::Zero { offset, length },
+            Some(value) => Io::Write { offset, data: value.to_le_bytes().repeat(length as usize / 8).into() },
+        };
+        if let (Some(value), Some(contents)) = (writes, self.contents.get_mut(export)) {
+            contents.allow(place, value);
+            self.changed(export);
+        }
+        trace!(world, Events, "the archive begins {tag} on {export}, place {place}, writing {writes:?}");
+        let client = self.clients.get_mut(&id).expect("it was just picked");
+        client.operation = Some(Operation { tag, place, writes });
+        world.hand(client.host, Input::Gateway(ToGateway::Submit(id, tag, io)));
+        true
+    }
+
+    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) -> Result<(), Violation> {
+        self.follow(world);
+        match *sighting {
+            Sighting::ArchiveOpened(id, true) => {
+                self.clients.get_mut(&id).into_iter().for_each(|client| client.is_open = true)
+            }
+            Sighting::ArchiveOpened(id, false) => drop(self.clients.remove(&id)),
+            Sighting::Stopped(host) => self.clients.retain(|_, client| client.host != host),
+            Sighting::ArchiveDone(tag, ref result) => self.judge(world, tag, result)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn judge(
+        &mut self,
+        world: &mut World,
+        tag: u64,
+        result: &Result<Outcome, IoError>,
+    ) -> Result<(), Violation> {
+        let answered = self.clients.iter_mut().find_map(|(&id, client)| {
+            Some((id, client.operation.take_if(|operation| operation.tag == tag)?, &*client))
+        });
+        let Some((id, Operation { place, writes, .. }, client)) = answered else { return Ok(()) };
+        let (export, may_visit) = (
+            client.export.clone(),
+            self.destinations
+                .contains(&(client.export.clone(), GatewayId::of(&world.host(client.host).name))),
+        );
+        trace!(world, Events, "the archive ends {tag}: {:?}", result.as_ref().map(value_of));
+        match (result, writes, self.contents.get_mut(&export)) {
+            (Ok(_), Some(value), Some(contents)) => contents.settle(place, value),
+            (Ok(outcome), None, Some(contents)) => {
+                let (found, possible) = (value_of(outcome), contents.possible(place));
+                let Some(value) = found.filter(|value| possible.contains(value)) else {
+                    return Err(Violation::WrongHistory {
+                        export,
+                        tag,
+                        found,
+                        possible: possible.into_iter().collect(),
+                    });
+                };
+                if !may_visit {
+                    contents.settle(place, value);
+                }
+                world.totals.did(Work::ArchiveReads, 1);
+            }
+            (Err(IoError::Fenced), ..) => self.close(world, id),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, world: &mut World, export: &str, host: HostId) {
+        let id = ClientId(self.draw_tag());
+        trace!(world, Events, "the archive opens {export} on {}", world.host(host).name);
+        self.clients.insert(id, Client { export: export.into(), host, is_open: false, operation: None });
+        world.hand(host, Input::Gateway(ToGateway::Open(id, export.into())));
+    }
+
+    fn hang_up(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
+        let ids: Vec<_> =
+            self.clients.iter().filter(|(_, client)| which(client)).map(|(&id, _)| id).collect();
+        ids.into_iter().for_each(|id| self.close(world, id));
+    }
+
+    fn close(&mut self, world: &mut World, id: ClientId) {
+        if let Some(client) = self.clients.remove(&id) {
+            world.hand(client.host, Input::Gateway(ToGateway::Close(id)));
+        }
+    }
+
+    fn give_up(&mut self, world: &mut World) {
+        self.hang_up(world, |_| true);
+        (self.given_up, self.due) = (true, Time::NEVER);
+        self.contents.clear();
+        self.pending.clear();
+    }
+
+    fn changed(&mut self, disk: &str) {
+        let of_disk = self.pending.iter_mut().filter(|(name, _)| name.split('@').next() == Some(disk));
+        of_disk.for_each(|(_, pending)| pending.include(&self.contents[disk]));
+    }
+
+    fn draw_tag(&mut self) -> u64 {
+        self.next_tag += 1;
+        self.next_tag
+    }
+}
+
+/// `None` unless the bytes are one value, over and over.
+fn value_of(outcome: &Outcome) -> Option<u64> {
+    let Outcome::Data(parts) = outcome else { return None };
+    let data = parts.concat();
+    let first = data.first_chunk()?;
+    data.chunks(first.len()).all(|word| word == first).then_some(u64::from_le_bytes(*first))
+}

@@ -1,0 +1,118 @@
+//! The operator of the archive: gives commands at random, and follows what the cluster makes of them.
+
+use paddock_membership::{Command, Disk, Event, State};
+use paddock_types::{GatewayId, OBJECT_BYTES};
+
+use super::Archive;
+use super::model::Contents;
+use crate::totals::Work;
+use crate::world::World;
+
+const MOST_DISKS: usize = 4;
+const MOST_SNAPSHOTS: usize = 4;
+
+impl Archive {
+    pub(super) fn command(&mut self, world: &mut World) {
+        let head = world.head();
+        let through =
+            self.dice.any(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
+        self.names += 1;
+        let name = format!("a{}", self.names);
+        let command = match self.dice.any(head.disks()) {
+            _ if self.contents.is_empty() => Some(Command::CreateDisk { name, size: OBJECT_BYTES }),
+            Some(disk) => self.draw_command(world, disk, name),
+            None => None,
+        };
+        if let (Some(host), Some(command)) = (through, command) {
+            world.command(host, command);
+        }
+    }
+
+    fn draw_command(&mut self, world: &World, disk: &Disk, name: String) -> Option<Command> {
+        let snapshot = self.dice.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
+        let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
+        // The other guests' disks get snapshots too, under their overlapping I/O, but are not rewound or copied.
+        let is_ours = self.contents.contains_key(&disk.name);
+        Some(match self.dice.below(if is_ours { 16 } else { 8 }) {
+            0..5 if disk.history.snapshots.len() < MOST_SNAPSHOTS => {
+                if let Some(contents) = self.contents.get(&disk.name) {
+                    self.pending.insert(format!("{}@{name}", disk.name), contents.clone());
+                }
+                Command::Snapshot { disk: id, name }
+            }
+            0..8 => Command::RemoveSnapshot { disk: id, name: snapshot? },
+            8 | 9 if disks < MOST_DISKS => Command::Clone { disk: id, snapshot: snapshot?, name },
+            8 | 9 => Command::RemoveDisk { disk: id, force: true },
+            10 | 11 => Command::Flatten { disk: id },
+            12 | 13 => Command::RollBack { disk: id, snapshot: snapshot? },
+            14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
+            _ => {
+                let to = self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name));
+                Command::Migrate { disk: id, to }
+            }
+        })
+    }
+
+    /// Brings the model up to the newest state. Commands may be ordered late, so only the order says what happened.
+    pub(super) fn follow(&mut self, world: &mut World) {
+        let head = world.head().clone();
+        if self.followed.position() == head.position() {
+            return;
+        }
+        let entries = head.entries_after(self.followed.position());
+        if entries.is_empty() {
+            // A process that starts may install entries that nobody showed, such as the founder's first.
+            self.followed = State::clone(&head);
+            if self.names > 0 && head.disks().any(|disk| disk.name.starts_with('a')) {
+                self.give_up(world);
+            }
+        }
+        for entry in entries {
+            let earlier = self.followed.clone();
+            let applied = self.followed.apply(&entry);
+            for (proposal, (_, outcome)) in entry.proposals.iter().zip(applied.outcomes) {
+                if outcome.is_ok() && self.ordered.insert(proposal.id) {
+                    self.take_effect(world, &earlier, &proposal.event);
+                }
+            }
+            let taken: Vec<_> =
+                self.pending.extract_if(.., |name, _| self.followed.snapshot_named(name).is_some()).collect();
+            world.totals.did(Work::Snapshots, taken.len());
+            self.contents.extend(taken);
+            let state = &self.followed;
+            self.contents
+                .retain(|name, _| state.disk_named(name).is_some() || state.snapshot_named(name).is_some());
+        }
+    }
+
+    fn take_effect(&mut self, world: &mut World, earlier: &State, event: &Event) {
+        let snapshot_of = |archive: &Self, disk, snapshot: &str| {
+            let disk = earlier.disk(disk).expect("the operator saw the disk").name.clone();
+            (archive.contents[&format!("{disk}@{snapshot}")].clone(), disk)
+        };
+        match event {
+            _ if self.given_up => {}
+            Event::Command(Command::CreateDisk { name, .. }) if name.starts_with('a') => {
+                self.contents.insert(name.clone(), Contents::default());
+            }
+            Event::Command(Command::Clone { disk, snapshot, name }) => {
+                self.contents.insert(name.clone(), snapshot_of(self, *disk, snapshot).0);
+                world.totals.did(Work::Clones, 1);
+            }
+            Event::Command(Command::RollBack { disk, snapshot }) => {
+                let (contents, name) = snapshot_of(self, *disk, snapshot);
+                self.contents.insert(name.clone(), contents);
+                self.changed(&name);
+                self.hang_up(world, |client| client.export == name);
+                world.totals.did(Work::SnapshotsRestored, 1);
+            }
+            &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
+                self.destinations.extend(earlier.disk(disk).map(|disk| (disk.name.clone(), to)));
+            }
+            Event::Command(Command::AcceptLoss { .. }) => self.give_up(world),
+            Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
+            Event::Claim { .. } => world.totals.did(Work::Migrations, 1),
+            _ => {}
+        }
+    }
+}
