@@ -37,6 +37,11 @@ two for its fold. Taking a snapshot or a clone makes none.
 A disk that no guest has open has no gateway to do this work. One of its holders *adopts* it with its own gateway. That
 attachment gives way to any guest at once, at the price of a sweep.
 
+At first a pending snapshot also let a node take the disk from a gateway that was reported gone, fencing it; I had judged
+that worth it. An audit showed what it meant: a nightly snapshot and a five-second network fault gave a VM I/O errors.
+Now the state remembers whom the caretaker *displaced*, until any guest attaches. That gateway takes the disk back and
+starts its operations again, and its guest sees only a wait.
+
 ## Migration
 
 QEMU opens the disk on the destination while the source still writes, and may read it there early. It gives no signal at
@@ -47,3 +52,10 @@ first sector when it starts, which would fence the running guest.
 
 **Limit.** Until it has the disk, the destination cannot write back or rewrite. Its reads are never older than an
 acknowledged write, but if the source crashes in mid-write, two of them may disagree about that one write.
+
+## What the simulator found
+
+Seeds from 1,000,000,000 add a second load that takes snapshots, clones, rolls back, flattens and migrates under all the
+usual faults, against a model of what each disk and snapshot may hold. It found no wrong byte, and two stalls: a migration
+that nobody completed kept a disk's snapshot from ever being taken, and a claim outlived the destination that made it. A test
+with real processes found a third: flattening a clone that had grown asked for slots that its base never had, for ever.

@@ -33,6 +33,8 @@ pub(crate) struct Attached {
     pub must_renew: bool,
     /// Something is to be proposed as soon as the last operation has ended.
     pub awaits_drain: bool,
+    /// A caretaker has the disk. The clients wait until it has been taken back.
+    is_displaced: bool,
     pub upkeep: Upkeep,
     /// The last event proposed, and when to propose it again if it has had no effect.
     proposed: Option<(Event, Time)>,
@@ -86,7 +88,7 @@ impl Attached {
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
     pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
         match self.subject {
-            Some(Subject::Visit(_)) => !piece.purpose.writes(),
+            Some(Subject::Visit(_)) => !piece.purpose.writes() && !self.is_displaced,
             _ => self.is_serving() && !cx.view.is_claimed(disk) && !may_seal(disk),
         }
     }
@@ -115,13 +117,14 @@ impl Attached {
             self.stage = mine.map_or(Stage::Detached, Stage::Serving);
             (self.adopting, self.must_renew, self.knocked) = (false, false, None);
         }
+        self.is_displaced = self.subject.is_some() && disk.is_some_and(|disk| disk.displaced == Some(me));
         let subject = disk.and_then(|disk| {
             let fence = Fence { disk: disk.id, generation: disk.generation };
             let was_holder = matches!(self.subject, Some(Subject::Disk(_)));
             let expected = disk.migration.is_some_and(|migration| migration.to == me.gateway);
             match self.stage {
                 Stage::Detached | Stage::Attaching(_) => {
-                    (expected && !was_holder).then_some(Subject::Visit(fence))
+                    (expected && !was_holder || self.is_displaced).then_some(Subject::Visit(fence))
                 }
                 _ => Some(Subject::Disk(fence)),
             }
@@ -162,7 +165,7 @@ impl Attached {
             Event::Adopt { disk: disk.id, to, replaces }
         } else if for_guest && cx.view.may_attach(disk, me) {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if self.subject.is_some() {
+        } else if self.subject.is_some() && !self.is_displaced {
             self.let_in(cx, disk);
             let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
             return must_claim.then_some(Event::Claim { disk: disk.id, by: me.gateway });

@@ -328,7 +328,7 @@ impl Gateway {
         let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject);
         if attached.observe(self.me, view.disk(id)) {
             attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
-            self.operations.leave_generation(&self.cx, &mut self.links, id, attached.subject);
+            attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
             if let (Some(earlier), None) = (earlier, attached.subject) {
                 self.fence_clients(&mut attached, earlier);
             }

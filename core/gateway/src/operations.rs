@@ -97,30 +97,24 @@ impl Operations {
         }
     }
 
-    /// Ends the generation of `disk`'s operations. A guest's start again, in their order, as `next`'s; or fail,
-    /// if there is none. Starting a write again is safe because a generation that replaces a busy one is unswept.
-    pub(crate) fn leave_generation(
-        &mut self,
-        cx: &Context,
-        links: &mut Links,
-        disk: DiskId,
-        next: Option<Subject>,
-    ) {
+    /// Ends the generation of `disk`'s operations, and returns a guest's pieces, in their order, to be started
+    /// again. That is safe for a write because a generation that replaces a busy one is unswept.
+    pub(crate) fn leave_generation(&mut self, links: &mut Links, disk: DiskId) -> Vec<(Piece, Owner)> {
         let of_disk =
             |operation: &Operation| operation.subject.fence().is_some_and(|fence| fence.disk == disk);
         let ended: Vec<_> =
             self.running.extract_if(.., |_, running| of_disk(&running.0)).map(|(_, ended)| *ended).collect();
         self.locks.clear(disk);
+        let mut unfinished = Vec::new();
         for (operation, owner) in ended {
             operation.round().inspect(|round| round.end(links));
-            match (next, owner) {
-                (Some(_), _) if operation.is_out_of_space() => {
-                    self.fail(owner, operation.subject, IoError::NoSpace)
-                }
-                (Some(next), Owner::Guest { .. }) => self.start(cx, next, operation.piece, owner),
-                _ => self.fail(owner, operation.subject, IoError::Fenced),
+            match owner {
+                _ if operation.is_out_of_space() => self.fail(owner, operation.subject, IoError::NoSpace),
+                Owner::Guest { .. } => unfinished.push((operation.piece, owner)),
+                Owner::Sweep | Owner::Copier { .. } => self.fail(owner, operation.subject, IoError::Fenced),
             }
         }
+        unfinished
     }
 
     pub(crate) fn fail(&mut self, owner: Owner, subject: Subject, error: IoError) {

@@ -36,13 +36,9 @@ impl State {
 
     /// Whether the disk needs upkeep and has no gateway to do it.
     ///
-    /// A holder that was reported gone may be only paused, and taking its disk would fail its guest.
-    /// That is worth it for a snapshot, which an operator is waiting for, and not for tidying up.
+    /// A holder that was reported gone may be only cut off. It is then `displaced`, and takes the disk back.
     pub fn may_adopt(&self, disk: &Disk) -> bool {
-        let abandoned = |held: Attachment| {
-            let restarted = self.gateway(held.gateway).is_none_or(|gateway| gateway.session != held.session);
-            self.running(held).is_none() && (disk.caretaken || restarted || disk.history.pending.is_some())
-        };
+        let abandoned = |held: Attachment| self.running(held).is_none();
         disk.history.needs_upkeep() && !self.is_claimed(disk) && disk.attachment.is_none_or(abandoned)
     }
 

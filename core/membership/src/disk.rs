@@ -26,6 +26,9 @@ pub struct Disk {
     pub kept: u64,
     /// The attachment is a node's, made for upkeep. It gives way to any guest.
     pub caretaken: bool,
+    /// The gateway that a caretaker took the disk from, if no guest has had it since. That gateway may be
+    /// only cut off, and may take the disk back: nothing that it could read has changed.
+    pub displaced: Option<Attachment>,
     pub migration: Option<Migration>,
     pub history: Rare<History>,
     pub limits: Limits,

@@ -32,6 +32,7 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         let earlier = disk.attachment.replace(to);
         disk.unswept |= earlier.is_some();
+        disk.displaced = earlier.filter(|_| !disk.caretaken).or(disk.displaced).filter(|_| caretaken);
         (disk.generation, disk.caretaken) = (generation, caretaken);
         // A migration outlasts a restart of its source, and ends when the disk gets there.
         disk.migration.take_if(|migration| migration.to == to.gateway && !caretaken);
@@ -61,7 +62,8 @@ impl Change<'_> {
     }
 
     pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
-        if self.disk(id)?.attachment.is_some() {
+        let disk = self.disk(id)?;
+        if disk.attachment.or(disk.displaced).is_some() {
             self.fence(id);
         }
         Ok(())
@@ -72,6 +74,7 @@ impl Change<'_> {
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.attachment, disk.unswept) = (generation, None, true);
+        (disk.caretaken, disk.displaced) = (false, None);
     }
 
     /// Applies a gateway's notice, unless its generation has been fenced.

@@ -30,6 +30,7 @@ impl Change<'_> {
             knocks: 0,
             kept: 0,
             caretaken: false,
+            displaced: None,
             migration: None,
             history: Rare::default(),
             limits: Limits::default(),

@@ -50,6 +50,7 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         // What an undrained writer left goes with the old top, and so needs no sweep.
         (disk.generation, disk.attachment, disk.migration, disk.unswept) = (generation, None, None, false);
+        (disk.caretaken, disk.displaced) = (false, None);
         disk.history.sealed.push(disk.top);
         (disk.top, disk.history.pending) = (top, None);
         self.review_layers(id);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, Disk, Intent, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_types::Time;
 
 use super::archive::Archive;
@@ -155,15 +155,7 @@ impl Run {
             run.archive.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
         };
         let unkempt = |run: &Self| {
-            // A holder that is gone for good keeps its disk until an operator takes it over.
-            let head = run.world.head();
-            let is_kept = |disk: &Disk| {
-                disk.attachment.is_some()
-                    && !disk.caretaken
-                    && head.live_holder(disk).is_none()
-                    && !head.may_adopt(disk)
-            };
-            let mut disks = head.disks().filter(|disk| !is_kept(disk) && !run.world.may_stay_damaged());
+            let mut disks = run.world.head().disks().filter(|_| !run.world.may_stay_damaged());
             disks
                 .find(|disk| disk.history.needs_upkeep())
                 .map(|disk| format!("{} needs upkeep: {disk:?}", disk.name))
