@@ -55,6 +55,8 @@ struct Operation {
     tag: u64,
     place: usize,
     writes: Option<u64>,
+    /// A rollback was ordered while it ran, and it may take effect on either side of that.
+    straddles: bool,
 }
 
 impl Archive {
@@ -164,7 +166,7 @@ impl Archive {
         }
         trace!(world, Events, "the archive begins {tag} on {export}, place {place}, writing {writes:?}");
         let client = self.clients.get_mut(&id).expect("it was just picked");
-        client.operation = Some(Operation { tag, place, writes });
+        client.operation = Some(Operation { tag, place, writes, straddles: false });
         world.hand(client.host, Input::Gateway(ToGateway::Submit(id, tag, io)));
         true
     }
@@ -192,7 +194,7 @@ impl Archive {
         let answered = self.clients.iter_mut().find_map(|(&id, client)| {
             Some((id, client.operation.take_if(|operation| operation.tag == tag)?, &*client))
         });
-        let Some((id, Operation { place, writes, .. }, client)) = answered else { return Ok(()) };
+        let Some((id, Operation { place, writes, straddles, .. }, client)) = answered else { return Ok(()) };
         let (export, may_visit) = (
             client.export.clone(),
             self.destinations
@@ -200,6 +202,7 @@ impl Archive {
         );
         trace!(world, Events, "the archive ends {tag}: {:?}", result.as_ref().map(value_of));
         match (result, writes, self.contents.get_mut(&export)) {
+            _ if straddles => self.close(world, id),
             (Ok(_), Some(value), Some(contents)) => contents.settle(place, value),
             (Ok(outcome), None, Some(contents)) => {
                 let (found, possible) = (value_of(outcome), contents.possible(place));
@@ -239,6 +242,17 @@ impl Archive {
         if let Some(client) = self.clients.remove(&id) {
             world.hand(client.host, Input::Gateway(ToGateway::Close(id)));
         }
+    }
+
+    fn roll_back(&mut self, world: &mut World, disk: &str, mut contents: Contents) {
+        self.hang_up(world, |client| client.export == disk && client.operation.is_none());
+        let clients = self.clients.values_mut().filter(|client| client.export == disk);
+        for operation in clients.flat_map(|client| &mut client.operation) {
+            operation.straddles = true;
+            operation.writes.into_iter().for_each(|value| contents.allow(operation.place, value));
+        }
+        self.contents.insert(disk.into(), contents);
+        self.changed(disk);
     }
 
     fn give_up(&mut self, world: &mut World) {

@@ -101,9 +101,7 @@ impl Archive {
             }
             Event::Command(Command::RollBack { disk, snapshot }) => {
                 let (contents, name) = snapshot_of(self, *disk, snapshot);
-                self.contents.insert(name.clone(), contents);
-                self.changed(&name);
-                self.hang_up(world, |client| client.export == name);
+                self.roll_back(world, &name, contents);
                 world.totals.did(Work::SnapshotsRestored, 1);
             }
             &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
