@@ -84,6 +84,8 @@ Each of these failed a seed, and the check was changed instead of the system.
   host. It now times the I/O alone, with the same limit. The trial beside a hung replica still demands that every disk opens.
 - **Rot was counted as repaired while it lay in a page that nothing read yet** (2246). It now counts until those bytes are
   overwritten. In return, a damaged read is now a failure unless two copies were lost at once.
+- **A disk was put back twice to the same state** (40126), while the return from the first time was still on its way.
+  That return accounted for the loss, so the second need not be distrusted again.
 - Four were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
   finished something without I/O; the operator added no node when all had been removed; and a guest opened a name that had
   passed to a new disk.

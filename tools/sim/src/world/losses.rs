@@ -190,6 +190,18 @@ impl World {
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
         }
+        // The late return of a process that had an old disk accounts for all that came before it. Since that
+        // process stored nothing, a disk that was put in after it has lost nothing more.
+        if self
+            .losses
+            .iter()
+            .any(|loss| loss.host == id && loss.life < life && !loss.returned && loss.harm != Harm::Rot)
+        {
+            self.losses
+                .iter_mut()
+                .filter(|loss| loss.host == id && loss.life >= life)
+                .for_each(|loss| loss.judged = true);
+        }
         for loss in
             self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.returned)
         {
