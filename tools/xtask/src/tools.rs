@@ -43,14 +43,38 @@ fn is_installed(program: &str) -> bool {
     which::which(program).is_ok() || which::which_in(program, Some("/usr/sbin"), "/").is_ok()
 }
 
+/// `--no-remove`: better to fail than to take away something that the machine's owner installed.
+const INSTALL: [&str; 3] = ["install", "--no-install-recommends", "--no-remove"];
+
 fn install(shell: &Shell, package: &str) -> xshell::Result<()> {
-    // `--no-remove`: better to fail than to take away something that the machine's owner installed.
-    let arguments = ["install", "--no-install-recommends", "--no-remove", package];
-    apt_get(shell)?.args(arguments).run().or_else(|_| {
-        // Where part of QEMU came from backports, the rest must come from there too.
-        let release = cmd!(shell, "sh -c '. /etc/os-release && echo $VERSION_CODENAME'").read()?;
-        apt_get(shell)?.args(arguments).args(["--target-release", &format!("{release}-backports")]).run()
-    })
+    apt_get(shell)?.args(INSTALL).arg(package).run().or_else(|_| install_from_backports(shell, package))
+}
+
+/// Where part of QEMU came from backports, the rest must come from there too. The machine may not list
+/// that source, so this uses a list of its own, with the machine's mirror, and leaves its settings alone.
+fn install_from_backports(shell: &Shell, package: &str) -> xshell::Result<()> {
+    let release = cmd!(shell, "sh -c '. /etc/os-release && echo $VERSION_CODENAME'").read()?;
+    let (format, of_release) = ("$(REPO_URI)", format!("Codename: {release}"));
+    let mirrors =
+        cmd!(shell, "apt-get indextargets --format {format} 'Origin: Debian' {of_release}").read()?;
+    let mirror = mirrors.lines().next().unwrap_or_default();
+    let scratch = shell.create_temp_dir()?;
+    let (list, lists) =
+        (scratch.path().join("sources.list"), shell.create_dir(scratch.path().join("lists"))?);
+    shell
+        .write_file(&list, format!("deb {mirror} {release} main\ndeb {mirror} {release}-backports main\n"))?;
+    let own = [
+        format!("-oDir::Etc::sourcelist={}", list.display()),
+        "-oDir::Etc::sourceparts=-".to_owned(),
+        format!("-oDir::State::lists={}", lists.display()),
+    ];
+    apt_get(shell)?.args(&own).arg("update").run()?;
+    apt_get(shell)?
+        .args(&own)
+        .args(INSTALL)
+        .arg(package)
+        .arg(format!("--target-release={release}-backports"))
+        .run()
 }
 
 fn apt_get(shell: &Shell) -> xshell::Result<Cmd<'_>> {
