@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::system::{System, process};
 
+const SKEWED: &str = "--bssplit=4k/70:16k/20:64k/9:256k/1 --random_distribution=zipf:0.9";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum, strum::Display)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
@@ -23,6 +25,8 @@ pub(crate) enum Job {
     ReadPeak,
     /// As those, with 70% reads
     MixedPeak,
+    /// As those, but from 4 to 256 KiB long and drawn by Zipf's law, so that some blocks are hot
+    SkewedPeak,
     /// Random 4 KiB reads, 128 at a time on one disk
     ReadOneDisk,
     /// Sequential 1 MiB writes, 4 at a time on every disk
@@ -47,18 +51,19 @@ impl Job {
         disks: &[Uri],
         duration: Duration,
     ) -> Result<Figures, Error> {
-        let (pattern, size, depth, disks) = match self {
-            Self::WriteLatency => ("randwrite", "4k", 1, &disks[..1]),
-            Self::ReadLatency => ("randread", "4k", 1, &disks[..1]),
-            Self::WritePeak => ("randwrite", "4k", 32, disks),
-            Self::ReadPeak => ("randread", "4k", 32, disks),
-            Self::MixedPeak => ("randrw", "4k", 32, disks),
-            Self::ReadOneDisk => ("randread", "4k", 128, &disks[..1]),
-            Self::WriteStream => ("write", "1m", 4, disks),
-            Self::ReadStream => ("read", "1m", 4, disks),
+        let (pattern, blocks, depth, disks) = match self {
+            Self::WriteLatency => ("randwrite", "--bs=4k", 1, &disks[..1]),
+            Self::ReadLatency => ("randread", "--bs=4k", 1, &disks[..1]),
+            Self::WritePeak => ("randwrite", "--bs=4k", 32, disks),
+            Self::ReadPeak => ("randread", "--bs=4k", 32, disks),
+            Self::MixedPeak => ("randrw", "--bs=4k", 32, disks),
+            Self::SkewedPeak => ("randrw", SKEWED, 32, disks),
+            Self::ReadOneDisk => ("randread", "--bs=4k", 128, &disks[..1]),
+            Self::WriteStream => ("write", "--bs=1m", 4, disks),
+            Self::ReadStream => ("read", "--bs=1m", 4, disks),
         };
         let options = format!(
-            "--ioengine=nbd --rw={pattern} --rwmixread=70 --bs={size} --iodepth={depth} --runtime={}ms --time_based \
+            "--ioengine=nbd --rw={pattern} --rwmixread=70 {blocks} --iodepth={depth} --runtime={}ms --time_based \
              --norandommap --randrepeat=0 --group_reporting --unified_rw_reporting=1 --lat_percentiles=1 \
              --percentile_list=50:99 --output-format=json",
             duration.as_millis()
