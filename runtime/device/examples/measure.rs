@@ -1,6 +1,6 @@
 //! Measures the store alone, on one thread and a real file, which it deletes afterwards.
 //!
-//! `cargo run --release -p paddock-device --example measure -- FOLDER io|layers|objects [COUNT] [threads]`
+//! `cargo run --release -p paddock-device --example measure -- FOLDER io|cold|mixed|layers|objects [COUNT] [threads]`
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use common::{Loop, settings, write};
 use fastrand::Rng;
 use paddock_device::Engine;
-use paddock_store::Op;
+use paddock_store::{Op, Settings};
 use paddock_types::{BlockRange, LayerId, ObjectId, ObjectIndex, SlotId};
 
 const CAPACITY: u64 = 10 << 40;
@@ -26,10 +26,13 @@ fn main() {
     let count = rest.first().map(|count| count.parse().expect("COUNT is a number of objects"));
     let engine = rest.get(1).map(|_| Engine::Threads);
     let file = tempfile::NamedTempFile::new_in(folder).unwrap();
-    let node = Loop::open(file.path(), settings(CAPACITY), engine);
+    // A full node's cache holds next to none of its tables.
+    let cache_bytes = if scenario == "cold" { 0 } else { settings(CAPACITY).cache_bytes };
+    let node = Loop::open(file.path(), Settings { cache_bytes, ..settings(CAPACITY) }, engine);
     println!("{:?} engine; empty: {}", node.driver.engine(), footprint(file.path()));
     match scenario.as_str() {
-        "io" => io(node, count.unwrap_or(512)),
+        "mixed" => mixed(node, count.unwrap_or(512), file.path()),
+        "io" | "cold" => io(node, count.unwrap_or(512)),
         "layers" => layers(node, count.unwrap_or(64)),
         "objects" => objects(node, count.unwrap_or(2_500_000), file.path()),
         other => panic!("there is no scenario {other}"),
@@ -61,6 +64,48 @@ fn io(mut node: Loop, objects: u64) {
     }
 }
 
+/// Skewed traffic of many sizes over full objects, what that does to large reads, and a start after a kill.
+fn mixed(mut node: Loop, objects: u64, path: &Path) {
+    let (data, mut random, mut sequence) = (noise(4 << 20), Rng::with_seed(1), 1);
+    measure(&mut node, "fill", 2, Some(objects), |nth| {
+        write(object(nth, 0), BlockRange::OBJECT, 1, data.clone())
+    });
+    println!("filled: {}", footprint(path));
+    // The first of each pair is there to reach a steady state.
+    for (name, is_mixed) in [("4 KiB write", false), ("4 KiB write", false), ("mixed", true), ("mixed", true)]
+    {
+        measure(&mut node, name, 256, Some(objects * 512), |_| {
+            let (object, range) = if is_mixed {
+                skewed(&mut random, objects)
+            } else {
+                (object(random.u64(..objects), 0), blocks(random.u64(..1024), 1))
+            };
+            sequence += 1;
+            if is_mixed && random.f64() < 0.6 {
+                return read(object, range, 1);
+            }
+            write(object, range, sequence, data.slice(..range.bytes()))
+        });
+    }
+    measure(&mut node, "1 MiB read", 4, None, |nth| {
+        read(object(nth / 4 % objects, 0), blocks(nth % 4 * 256, 256), 1)
+    });
+    reopen(node, path);
+}
+
+/// From 4 to 256 KiB, at a block drawn by Zipf's law with exponent 0.9. The hot ones are scattered.
+fn skewed(random: &mut Rng, objects: u64) -> (ObjectId, BlockRange) {
+    let count = match random.u8(..100) {
+        0..70 => 1,
+        70..90 => 4,
+        90..99 => 16,
+        _ => 64,
+    };
+    let rank = (1.0 + random.f64() * (((objects * 1024) as f64).powf(0.1) - 1.0)).powi(10);
+    let mut place = Rng::with_seed(rank.floor().to_bits());
+    (object(place.u64(..objects), 0), blocks(place.u64(..=1024 - u64::from(count)), count))
+}
+
 /// A full base layer under 31 layers that have each changed 1% of every object.
 fn layers(mut node: Loop, objects: u64) {
     let (whole, small, mut random) = (noise(4 << 20), noise(4096), Rng::with_seed(1));
@@ -84,6 +129,10 @@ fn objects(mut node: Loop, objects: u64, path: &Path) {
     let zero = |nth, sequence| write(object(nth, 0), blocks(0, 1), sequence, Bytes::new());
     measure(&mut node, "create", 64, Some(objects), |nth| zero(nth, 1));
     measure(&mut node, "rewrite", 64, Some(objects), |nth| zero(random.u64(..objects), 2 + nth));
+    reopen(node, path);
+}
+
+fn reopen(node: Loop, path: &Path) {
     println!("running: {}", footprint(path));
     drop(node);
     let began = Instant::now();
@@ -93,7 +142,7 @@ fn objects(mut node: Loop, objects: u64, path: &Path) {
 
 /// Keeps `depth` operations outstanding, until `count` are done or the phase is over.
 fn measure(node: &mut Loop, name: &str, depth: u64, count: Option<u64>, mut next: impl FnMut(u64) -> Op) {
-    let (began, cpu, calls) = (Instant::now(), cpu_time(), system_calls());
+    let (began, cpu, work) = (Instant::now(), cpu_time(), device_work());
     let (mut submitted, mut latencies) = (0, Vec::new());
     let micros = || u32::try_from(began.elapsed().as_micros()).unwrap();
     loop {
@@ -108,14 +157,15 @@ fn measure(node: &mut Loop, name: &str, depth: u64, count: Option<u64>, mut next
         node.turn(PHASE, |since, _| latencies.push(micros() - u32::try_from(since).unwrap()));
     }
     let (elapsed, done) = (began.elapsed(), submitted as f64);
+    let after = device_work();
+    let [reads, writes, kib] = [0, 1, 2].map(|nth| (after[nth] - work[nth]) as f64 / done);
     latencies.sort_unstable();
     let [median, tail, longest] =
         [500, 999, 1000].map(|per_mille| latencies[(latencies.len() - 1) * per_mille / 1000]);
     println!(
-        "{name:<18} depth {depth:<3} {:>8.0}/s  CPU {:>6.1} µs  {:.2} reads and writes  p50 {median} p99.9 {tail} max {longest} µs",
+        "{name:<18} depth {depth:<3} {:>8.0}/s  CPU {:>6.1} µs  {reads:.2} reads  {writes:.2} writes of {kib:.1} KiB  p50 {median} p99.9 {tail} max {longest} µs",
         done / elapsed.as_secs_f64(),
         (cpu_time() - cpu).as_secs_f64() * 1e6 / done,
-        (system_calls() - calls) as f64 / done,
     );
 }
 
@@ -150,9 +200,16 @@ fn footprint(path: &Path) -> String {
     format!("{now} MiB of memory (peak {peak}), {} KiB on disk", fs::metadata(path).unwrap().blocks() / 2)
 }
 
-/// Those of io_uring do not count.
-fn system_calls() -> u64 {
-    field("/proc/self/io", "syscr:") + field("/proc/self/io", "syscw:")
+/// Reads, writes and KiB written: by the folder's device for anybody, or else by our system calls.
+fn device_work() -> [u64; 3] {
+    let device = fs::metadata(env::args().nth(1).unwrap()).unwrap().dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    let Ok(stat) = fs::read_to_string(format!("/sys/dev/block/{major}:{minor}/stat")) else {
+        let [reads, writes, bytes] = ["syscr:", "syscw:", "wchar:"].map(|name| field("/proc/self/io", name));
+        return [reads, writes, bytes >> 10];
+    };
+    let fields: Vec<u64> = stat.split_whitespace().map(|field| field.parse().unwrap()).collect();
+    [fields[0], fields[4], fields[6] / 2]
 }
 
 fn field(file: &str, name: &str) -> u64 {

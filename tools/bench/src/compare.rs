@@ -9,6 +9,7 @@ use paddock_load::Disks;
 use paddock_load::units::parse_size;
 use serde::Serialize;
 
+use crate::device::DeviceWork;
 use crate::fio::{Figures, Job};
 use crate::system::{Ceph, Floor, Paddock, Shape, Site, System};
 use crate::{Error, cores, interrupt, trace};
@@ -111,7 +112,7 @@ impl Args {
         for number in 1..=self.runs {
             for Series { job, runs, .. } in &mut all {
                 interrupt::sleep(Duration::from_millis(100))?;
-                let figures = job.run(&*system, &uris, self.duration)?;
+                let figures = job.run(&*system, &uris, dir, self.duration)?;
                 eprintln!("{kind}, run {number}: {job}: {:.0} ops/s", figures.operations_per_second);
                 runs.push(figures);
             }
@@ -151,6 +152,18 @@ impl Series {
         }
         cell
     }
+
+    /// The worst of the runs, and the device's work in the last. None if no device was used.
+    fn device_row(&self) -> Option<Vec<String>> {
+        let DeviceWork { reads, read_kib, writes, written_kib, flushes } =
+            self.runs.last()?.device_work_per_operation?;
+        let (longest, held) =
+            (self.sorted(|run| run.longest_ms).pop()?, self.sorted(|run| run.held_percent)[0]);
+        let worst =
+            [self.job.to_string(), self.system.to_string(), format!("{longest:.0}"), format!("{held:.0}%")];
+        let work = [reads, read_kib, writes, written_kib, flushes].map(|share| format!("{share:.2}"));
+        Some(worst.into_iter().chain(work).collect())
+    }
 }
 
 impl fmt::Display for Results {
@@ -163,6 +176,22 @@ impl fmt::Display for Results {
         let header = ["job", "system", "ops/s", "p50, µs", "p99, µs", "CPU µs an op"];
         writeln!(f, "On {} cores. Each cell: median (range), and times better than Ceph.\n", self.cores)?;
         writeln!(f, "{}\n", crate::table(2, &header, self.series.iter().map(row)).trim_fmt())?;
+        let rows: Vec<_> = self.series.iter().filter_map(Series::device_row).collect();
+        if !rows.is_empty() {
+            let header = [
+                "job",
+                "system",
+                "longest, ms",
+                "held",
+                "reads",
+                "KiB read",
+                "writes",
+                "KiB written",
+                "flushes",
+            ];
+            writeln!(f, "The worst run's steadiness, and the device's work for each operation.\n")?;
+            writeln!(f, "{}\n", crate::table(2, &header, rows.into_iter()).trim_fmt())?;
+        }
         // One line for scripts.
         write!(f, "{}:", self.series[0].system)?;
         for series in self.series.iter().filter(|series| series.system == self.series[0].system) {

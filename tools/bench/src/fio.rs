@@ -1,12 +1,16 @@
 //! The fio jobs that every system gets, over NBD.
 
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use paddock_load::Uri;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::device::DeviceWork;
+use crate::error::{Error, cannot};
 use crate::system::{System, process};
 
 const SKEWED: &str = "--bssplit=4k/70:16k/20:64k/9:256k/1 --random_distribution=zipf:0.9";
@@ -40,8 +44,12 @@ pub(crate) struct Figures {
     pub(crate) operations_per_second: f64,
     pub(crate) p50_us: f64,
     pub(crate) p99_us: f64,
+    pub(crate) longest_ms: f64,
+    /// The rate in the run's slowest tenth, as a share of that in its first.
+    pub(crate) held_percent: f64,
     /// Over every process but fio.
     pub(crate) cpu_us_per_operation: f64,
+    pub(crate) device_work_per_operation: Option<DeviceWork>,
 }
 
 impl Job {
@@ -49,6 +57,7 @@ impl Job {
         self,
         system: &dyn System,
         disks: &[Uri],
+        folder: &Path,
         duration: Duration,
     ) -> Result<Figures, Error> {
         let (pattern, blocks, depth, disks) = match self {
@@ -70,21 +79,45 @@ impl Job {
         );
         let mut fio = Command::new("fio");
         fio.args(options.split(' '));
+        let logs = tempfile::tempdir().map_err(cannot("create a folder in", &std::env::temp_dir()))?;
+        fio.arg(format!("--write_iops_log={}/rate", logs.path().display()));
+        // A little short, because fio does not log a period that ends with the run.
+        let tenth = duration * 99 / 1000;
+        fio.arg(format!("--log_avg_msec={}", tenth.as_millis()));
         for (number, uri) in disks.iter().enumerate() {
             fio.arg(format!("--name=disk{number}")).arg(format!("--uri={uri}"));
         }
 
         let members = system.members()?;
         let cpu_time = || members.iter().map(|member| process::cpu_time(member.pid)).sum::<Duration>();
-        let before = cpu_time();
+        let (before, device_before) = (cpu_time(), DeviceWork::under(folder));
         let Output { jobs: [Group { mixed: totals }] } = process::json(&mut fio)?;
         Ok(Figures {
             operations_per_second: totals.iops,
             p50_us: totals.lat_ns.percentile.p50 / 1e3,
             p99_us: totals.lat_ns.percentile.p99 / 1e3,
+            longest_ms: totals.lat_ns.max / 1e6,
+            held_percent: held_percent(logs.path(), tenth)?,
+            device_work_per_operation: DeviceWork::under(folder)
+                .zip(device_before)
+                .map(|(work, before)| work.for_each(totals.total_ios, before)),
             cpu_us_per_operation: cpu_time().saturating_sub(before).as_secs_f64() * 1e6 / totals.total_ios,
         })
     }
+}
+
+/// Each line of fio's logs starts with the end of a tenth, in milliseconds, and one disk's rate in it.
+fn held_percent(logs: &Path, tenth: Duration) -> Result<f64, Error> {
+    let (mut rates, tenth) = (BTreeMap::new(), tenth.as_millis().max(1));
+    for log in fs::read_dir(logs).map_err(cannot("list", logs))?.flatten() {
+        let text = fs::read_to_string(log.path()).map_err(cannot("read", &log.path()))?;
+        for mut fields in text.lines().map(|line| line.split(", ").flat_map(str::parse::<u128>)) {
+            let (Some(end), Some(rate)) = (fields.next(), fields.next()) else { continue };
+            *rates.entry((end + tenth / 2) / tenth).or_insert(0) += rate;
+        }
+    }
+    let rate = |nth| rates.get(&nth).map_or(0.0, |&rate| rate as f64);
+    Ok((1..=10).map(rate).fold(f64::INFINITY, f64::min) / rate(1) * 100.0)
 }
 
 #[derive(Deserialize)]
@@ -106,6 +139,7 @@ struct Totals {
 
 #[derive(Deserialize)]
 struct Latency {
+    max: f64,
     percentile: Percentiles,
 }
 

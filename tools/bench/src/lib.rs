@@ -4,6 +4,7 @@
 //! benchmark runs on any build of Paddock and on its peers.
 
 mod compare;
+mod device;
 mod error;
 mod fio;
 mod interrupt;
