@@ -38,7 +38,7 @@ impl Settings {
             fresh_id,
             capacity_bytes,
             checkpoint_bytes: 4 * MIB,
-            backlog_bytes: 24 * MIB,
+            backlog_bytes: 64 * MIB,
             cache_bytes: 32 * MIB,
             large_write_bytes: 64 * KIB,
         }
