@@ -8,8 +8,8 @@ use std::sync::Arc;
 use paddock_api::types::{Kind, Problem};
 use paddock_device::{FileError, StoreFile};
 use paddock_membership::View;
-use paddock_store::{InspectedBlock, Inspection, Losses};
-use paddock_types::{BLOCK_BYTES, BlockRange, Content, ObjectId, ObjectIndex};
+use paddock_store::{InspectedBlock, Inspection};
+use paddock_types::{BLOCK_BYTES, BlockRange, Content, Losses, ObjectId, ObjectIndex};
 use serde::Serialize;
 
 use crate::context::{Context, Outcome, failed};

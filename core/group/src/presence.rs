@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Arrival, Departure, Event, Lost, Outcome, ProposalId, Refusal, State};
-use paddock_types::{Epoch, Mark, NodeId, Peer, Time};
+use paddock_membership::{Arrival, Departure, Event, Outcome, ProposalId, Refusal, State};
+use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Time};
 
 use crate::output::Outbox;
 use crate::pulse::{Grant, Stay};
@@ -30,7 +30,7 @@ pub(crate) struct Presence {
 
 struct Returning {
     found: Mark,
-    lost: Lost,
+    lost: Losses,
     /// This process's latest return epoch when the return was asked for.
     after: Option<Epoch>,
 }
@@ -56,7 +56,7 @@ impl Presence {
         }
     }
 
-    pub(crate) fn request_return(&mut self, state: &State, found: Mark, lost: Lost) {
+    pub(crate) fn request_return(&mut self, state: &State, found: Mark, lost: Losses) {
         self.returning = Some(Returning { found, lost, after: self.return_epoch(state) });
     }
 

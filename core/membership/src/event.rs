@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use paddock_types::{DiskId, Epoch, GatewayId, Generation, Mark, NodeId, Peer, Position, SlotId};
+use paddock_types::{DiskId, Epoch, GatewayId, Generation, Losses, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attachment, Command, Disk, Format, Session, State, Transfer};
@@ -182,8 +182,8 @@ impl Event {
             Self::Rebuilt { slots, .. } | Self::Command(Command::AcceptLoss { slots }) => slots.len() * 3,
             Self::Filled { moves, .. } => moves.len() * 12,
             Self::Arrive(arrival) => match &arrival.lost {
-                Lost::Slots(slots) => 512 + slots.len() * 3,
-                Lost::Nothing | Lost::Everything => 512,
+                Losses::Slots(slots) => 512 + slots.len() * 3,
+                Losses::None | Losses::All => 512,
             },
             Self::Marks(marks) => marks.len() * 32,
             Self::GraceUsed(nodes) => nodes.len() * 24,
@@ -214,16 +214,7 @@ pub struct Arrival {
     pub found: Mark,
     /// The highest mark in the answers of a majority of seats.
     pub heard: Option<Mark>,
-    pub lost: Lost,
-}
-
-/// The slots whose stamps a store knows that it has lost.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lost {
-    #[default]
-    Nothing,
-    Slots(Vec<SlotId>),
-    Everything,
+    pub lost: Losses,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

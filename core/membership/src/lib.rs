@@ -32,7 +32,7 @@ pub use command::Command;
 pub use custody::Migration;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
 pub use epoch::EpochRecord;
-pub use event::{Arrival, Departure, Entry, Event, Lost, Proposal, ProposalId, Rebalance, Step, Used};
+pub use event::{Arrival, Departure, Entry, Event, Proposal, ProposalId, Rebalance, Step, Used};
 pub use format::Format;
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};
 pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};

@@ -4,6 +4,7 @@ mod cluster;
 
 use cluster::*;
 use paddock_membership::*;
+use paddock_types::Losses;
 use paddock_types::*;
 
 #[test]
@@ -115,7 +116,7 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
     );
     assert_eq!(distrusted(|it| it.found.store = StoreId(9)), 16, "another store");
     assert_eq!(
-        distrusted(|it| it.lost = Lost::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
+        distrusted(|it| it.lost = Losses::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
         1
     );
 }

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use paddock_membership::{Event, StoreReport, View};
-use paddock_store::{Losses, Store};
-use paddock_types::{Epoch, Mark, NodeId, Position, Time};
+use paddock_store::Store;
+use paddock_types::{Epoch, Losses, Mark, NodeId, Position, Time};
 use paddock_wire::{Reply, Request};
 
 use crate::context::{Context, Job};

@@ -3,8 +3,8 @@
 //! Every start, every absence and every loss of stamps makes a return epoch, before which the node
 //! answers nothing and writes nothing. The mark that it reports is thus the mark that it found.
 
-use paddock_store::{Losses, Op};
-use paddock_types::{Epoch, Time};
+use paddock_store::Op;
+use paddock_types::{Epoch, Losses, Time};
 
 use crate::Output;
 use crate::context::{Context, Job};

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use paddock_types::{Content, Digest, Epoch, LayerId, ObjectId, ObjectIndex, SlotId, Stamp, Version};
+use paddock_types::{Content, Digest, Epoch, LayerId, Losses, ObjectId, ObjectIndex, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Losses;
 use crate::layout::{Extent, Table};
 use crate::space::Place;
 use crate::table::Entry;

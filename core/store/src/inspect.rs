@@ -2,7 +2,7 @@
 
 use std::io;
 
-use paddock_types::{BlockRange, Digest, Epoch, Mark, ObjectId, SlotId, Version};
+use paddock_types::{BlockRange, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Version};
 
 use crate::contents::Pending;
 use crate::device::read_pages;
@@ -11,7 +11,7 @@ use crate::layout::PAGE;
 use crate::recovery::Recovered;
 use crate::table::checksum;
 use crate::table_cache::Presence;
-use crate::{Device, Losses, OpenError, Owner};
+use crate::{Device, OpenError, Owner};
 
 #[derive(Debug)]
 pub struct Inspection<D> {

@@ -42,7 +42,7 @@ pub use inspect::{InspectedBlock, Inspection};
 #[cfg(feature = "log-structured")]
 pub use log::LogStore as Store;
 pub use memory::MemoryDevice;
-pub use op::{Done, Losses, Op, OpError};
+pub use op::{Done, Op, OpError};
 pub use settings::{Owner, Settings};
 #[cfg(feature = "log-structured")]
 pub use store::Store as ExtentStore;

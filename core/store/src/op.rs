@@ -1,7 +1,6 @@
 //! What a store can be asked to do.
 
 use paddock_types::{BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, SlotId};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// The operations on one slot take effect in the order of their submission.
@@ -59,41 +58,6 @@ pub enum OpError {
     /// Reads of a slot fail for as long as it is listed as lost, and so does the write that finds the loss.
     #[error("the store has lost stamps of this slot")]
     LostStamps,
-}
-
-/// The slots in which a block may have a lower stamp than the store once reported.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Losses {
-    #[default]
-    None,
-    /// In ascending order.
-    Slots(Vec<SlotId>),
-    All,
-}
-
-impl Losses {
-    /// Beyond this many, a list would not fit a page of the catalogue, and the disk is dying anyway.
-    const MOST_SLOTS: usize = 512;
-
-    pub fn contains(&self, slot: SlotId) -> bool {
-        match self {
-            Self::None => false,
-            Self::Slots(slots) => slots.binary_search(&slot).is_ok(),
-            Self::All => true,
-        }
-    }
-
-    pub(crate) fn with(&self, slot: SlotId) -> Self {
-        match self {
-            _ if self.contains(slot) => self.clone(),
-            Self::None => Self::Slots(vec![slot]),
-            Self::Slots(slots) if slots.len() < Self::MOST_SLOTS => {
-                let (below, above) = slots.split_at(slots.partition_point(|&lost| lost < slot));
-                Self::Slots([below, &[slot], above].concat())
-            }
-            Self::Slots(_) | Self::All => Self::All,
-        }
-    }
 }
 
 pub(crate) type Reply = (u64, Result<Done, OpError>);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use paddock_types::ObjectId;
+use paddock_types::{Losses, ObjectId};
 
 use crate::catalogue::Catalogue;
 use crate::checkpoint::Root;
@@ -19,7 +19,7 @@ use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table};
 use crate::table::checksum;
 use crate::table_cache::Presence;
-use crate::{Device, Losses, OpenError, parity};
+use crate::{Device, OpenError, parity};
 
 #[derive(Debug)]
 pub(crate) struct Recovered {

@@ -4,6 +4,7 @@ mod blocks;
 mod digest;
 mod geometry;
 mod ids;
+mod losses;
 mod time;
 
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
@@ -12,4 +13,5 @@ pub use geometry::{BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectI
 pub use ids::{
     DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Mark, NodeId, Peer, Position, SlotId, StoreId,
 };
+pub use losses::Losses;
 pub use time::Time;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_group::{Census, Control, Exit, Message, News, Output, Write};
-use paddock_membership::{Entry, EpochRecord, Event, Format, Lost, MemberState, Outcome, ProposalId, View};
+use paddock_membership::{Entry, EpochRecord, Event, Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
-use paddock_types::{Mark, NodeId, Peer, Position, Time};
+use paddock_types::{Losses, Mark, NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
@@ -29,7 +29,7 @@ pub(crate) enum Mail {
     Persisted,
     Propose(Event),
     Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
-    Return { found: Mark, lost: Lost },
+    Return { found: Mark, lost: Losses },
     Offer(Vec<Arc<Entry>>),
     Behind { position: Position, hint: Option<NodeId> },
     Census(oneshot::Sender<Arc<Census>>),

@@ -10,10 +10,9 @@ use std::time::Duration;
 use mio::Token;
 use paddock_credentials::Credential;
 use paddock_device::{Driver, Progress};
-use paddock_membership::Lost;
 use paddock_net::{Accepted, Lane, LinkEvent, LinkId, Links};
 use paddock_replica::{Caller, Output, Replica, ScrubProgress, Tuning};
-use paddock_store::{Losses, Owner, Settings, Store};
+use paddock_store::{Owner, Settings, Store};
 use paddock_types::{Epoch, NodeId, Peer, StoreId, Time};
 use paddock_wire::{Reply, Request};
 use tokio::sync::oneshot;
@@ -177,9 +176,7 @@ impl DataThread {
                 Output::Request { to, request } => self.links.send(to, |head| request.encode(head)),
                 Output::Propose(event) => self.handle.propose(event),
                 Output::Behind(position) => control.offer(control::Mail::Behind { position, hint: None }),
-                Output::Return { found, lost } => {
-                    control.post(control::Mail::Return { found, lost: event_form(lost) })
-                }
+                Output::Return { found, lost } => control.post(control::Mail::Return { found, lost }),
             }
         }
     }
@@ -189,13 +186,5 @@ impl DataThread {
         let mut reports = self.handle.0.reports();
         reports.store = Some(self.replica.report());
         reports.counters = self.replica.counters();
-    }
-}
-
-fn event_form(losses: Losses) -> Lost {
-    match losses {
-        Losses::None => Lost::Nothing,
-        Losses::Slots(slots) => Lost::Slots(slots),
-        Losses::All => Lost::Everything,
     }
 }

@@ -6,8 +6,8 @@ mod receive;
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, EpochRecord, Event, Lost, Proposal, ProposalId, View};
-use paddock_types::{Mark, NodeId, Peer, Position, Time};
+use paddock_membership::{Entry, EpochRecord, Event, Proposal, ProposalId, View};
+use paddock_types::{Losses, Mark, NodeId, Peer, Position, Time};
 
 use crate::census::Censuses;
 use crate::chair::Chair;
@@ -136,7 +136,7 @@ impl Control {
     }
 
     /// Joins or returns (R10), as soon as a majority of seats have said which mark they heard last.
-    pub fn request_return(&mut self, _: Time, found: Mark, lost: Lost) {
+    pub fn request_return(&mut self, _: Time, found: Mark, lost: Losses) {
         self.presence.request_return(self.ledger.state(), found, lost);
     }
 

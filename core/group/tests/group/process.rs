@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_group::{Census, Config, Control, Exit, Output, Pulse, PulseOutput, Write};
-use paddock_membership::{Lost, Outcome, ProposalId, View};
-use paddock_types::{Epoch, Mark, Peer, Time};
+use paddock_membership::{Outcome, ProposalId, View};
+use paddock_types::{Epoch, Losses, Mark, Peer, Time};
 
 pub(crate) struct Process {
     pub(crate) control: Control,
@@ -126,7 +126,7 @@ impl Process {
         let Peer::Node(node) = self.peer else { return };
         if !self.returning && (self.returned.is_none() || !view.is_present(node)) {
             self.returning = true;
-            self.control.request_return(now, self.found, Lost::Nothing);
+            self.control.request_return(now, self.found, Losses::None);
         }
     }
 }

@@ -1,18 +1,18 @@
 //! Distrust (R10), and the operator's last resort when too little is trusted (R12).
 
-use paddock_types::{Epoch, NodeId, SlotId};
+use paddock_types::{Epoch, Losses, NodeId, SlotId};
 
 use super::{Change, Outcome, any, require};
 use crate::safety::two_of;
-use crate::{Holder, Lost, Refusal, Step};
+use crate::{Holder, Refusal, Step};
 
 impl Change<'_> {
-    pub(super) fn distrust(&mut self, node: NodeId, lost: &Lost) {
+    pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
         let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
         let slots: Vec<_> = match lost {
-            Lost::Nothing => return,
-            Lost::Slots(slots) => slots.iter().copied().filter(holds).collect(),
-            Lost::Everything => self.state.slots_of(node).collect(),
+            Losses::None => return,
+            Losses::Slots(slots) => slots.iter().copied().filter(holds).collect(),
+            Losses::All => self.state.slots_of(node).collect(),
         };
         for slot in slots {
             if self.state.distrusted.insert((node, slot)).is_none() {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use paddock_types::{Epoch, GatewayId, Mark, NodeId};
+use paddock_types::{Epoch, GatewayId, Losses, Mark, NodeId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Absence, Arrival, Departure, Intent, Lost, Member, MemberState, Refusal, Used};
+use crate::{Absence, Arrival, Departure, Intent, Member, MemberState, Refusal, Used};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
@@ -27,7 +27,7 @@ impl Change<'_> {
         }
         // A process that never let go of its store cannot have had it rolled back.
         let intact = arrival.session == member.session || is_intact(arrival, member);
-        let lost = if intact { &arrival.lost } else { &Lost::Everything };
+        let lost = if intact { &arrival.lost } else { &Losses::All };
         self.come_back(node, arrival, lost);
         Ok(())
     }
@@ -56,7 +56,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn come_back(&mut self, node: NodeId, arrival: &Arrival, lost: &Lost) {
+    fn come_back(&mut self, node: NodeId, arrival: &Arrival, lost: &Losses) {
         self.state.members.update(node, |member| {
             member.state = MemberState::CatchingUp;
             member.return_epoch = self.epoch;
@@ -68,7 +68,7 @@ impl Change<'_> {
         self.distrust(node, lost);
         self.call_off_moves_into(node);
         self.set_live(&arrival.name, arrival.session);
-        self.cause(node, if *lost == Lost::Nothing { "returned" } else { "returned with data missing" });
+        self.cause(node, if *lost == Losses::None { "returned" } else { "returned with data missing" });
     }
 
     pub(super) fn leave(

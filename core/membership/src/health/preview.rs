@@ -1,8 +1,8 @@
-use paddock_types::Mark;
+use paddock_types::{Losses, Mark};
 use serde::{Deserialize, Serialize};
 
 use crate::space::Space;
-use crate::{Arrival, Command, Lost, Refusal, Reports, Session, State};
+use crate::{Arrival, Command, Refusal, Reports, Session, State};
 
 /// What a command would set moving, beyond what is to move anyway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Preview {
             follows: None,
             found: Mark::default(),
             heard: None,
-            lost: Lost::Nothing,
+            lost: Losses::None,
         };
         Ok(Self::between(state, &state.supposing_join(&arrival)?, reports))
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::*;
+use paddock_types::Losses;
 use paddock_types::*;
 
 pub const GIB: u64 = 1 << 30;
@@ -109,7 +110,7 @@ impl Cluster {
             follows: self.state.member(id(name)).map(|member| member.return_epoch),
             found: self.store(name).mark,
             heard: None,
-            lost: Lost::Nothing,
+            lost: Losses::None,
         }
     }
 

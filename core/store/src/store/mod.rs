@@ -10,7 +10,7 @@ mod write;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use paddock_types::{Digest, Epoch, Mark, ObjectId, SlotId};
+use paddock_types::{Digest, Epoch, Losses, Mark, ObjectId, SlotId};
 use slab::Slab;
 
 use self::delivery::Delivery;
@@ -25,7 +25,7 @@ use crate::label::Label;
 use crate::op::Reply;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
-use crate::{Done, Losses, OpError, Settings};
+use crate::{Done, OpError, Settings};
 
 /// Blocks and their versions, kept on one device.
 ///

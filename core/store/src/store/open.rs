@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use paddock_types::StoreId;
+use paddock_types::{Losses, StoreId};
 use slab::Slab;
 
 use super::{Ios, Queue, Store};
@@ -14,7 +14,7 @@ use crate::layout::PAGE;
 use crate::recovery::Recovered;
 use crate::space::{Limits, Place, Space};
 use crate::unsettled::Unsettled;
-use crate::{Action, Device, Losses, OpenError, Settings};
+use crate::{Action, Device, OpenError, Settings};
 
 impl Store {
     /// Recovers the store on the device, or formats the device if it is blank.

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use paddock_types::{BlockRange, Blocks, Epoch, ObjectId, SlotId, Stamp};
+use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp};
 use rustc_hash::FxHashSet;
 
 use super::Store;
@@ -15,7 +15,7 @@ use crate::commit::Item;
 use crate::index::{Change, Record, layer_objects, slot_objects};
 use crate::layout::PAGE;
 use crate::table_cache::Presence;
-use crate::{Done, Losses, Op, OpError};
+use crate::{Done, Op, OpError};
 
 /// Tables are fetched ahead for this many operations that wait behind another.
 const LOOK_AHEAD: usize = 256;

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use paddock_store::{Action, Device, Done, Inspection, Losses, MemoryDevice, Op, OpError, Outcome, Store};
-use paddock_types::{BlockRange, Content, Digest, ObjectId, SlotId};
+use paddock_store::{Action, Device, Done, Inspection, MemoryDevice, Op, OpError, Outcome, Store};
+use paddock_types::{BlockRange, Content, Digest, Losses, ObjectId, SlotId};
 
 use crate::for_each_seed;
 use crate::model::{SlotModel, slot_of};

@@ -2,11 +2,9 @@
 
 use std::io;
 
-use paddock_store::{
-    Action, Device, Done, Inspection, Io, Losses, MemoryDevice, Op, OpError, Outcome, Store,
-};
+use paddock_store::{Action, Device, Done, Inspection, Io, MemoryDevice, Op, OpError, Outcome, Store};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{BlockRange, Epoch, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time};
 
 use crate::bench::{Bench, FIRST, MIB, read, settings, version, write};
 use crate::crashes::Dying;

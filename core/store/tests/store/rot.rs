@@ -1,8 +1,8 @@
 //! Damage anywhere on the device is mended, shown as a damaged block, or listed as a loss.
 
 use fastrand::Rng;
-use paddock_store::{Action, Device, Losses, MemoryDevice, Op, OpError, OpenError, Outcome, Store};
-use paddock_types::{Content, Epoch, Version};
+use paddock_store::{Action, Device, MemoryDevice, Op, OpError, OpenError, Outcome, Store};
+use paddock_types::{Content, Epoch, Losses, Version};
 
 use crate::bench::{Bench, version, write};
 use crate::for_each_seed;

@@ -1,10 +1,8 @@
 //! One promise at a time.
 
-use paddock_store::{
-    Action, Device, Done, Losses, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store,
-};
+use paddock_store::{Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store};
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectIndex, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, LayerId, Losses, NodeId, ObjectIndex, SlotId, Time};
 
 use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
 use crate::crashes::Dying;

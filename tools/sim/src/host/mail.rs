@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use paddock_gateway::{ClientId, Export, Io, IoError, OpenError, Outcome};
 use paddock_group::{Beat, Census, Exit, Message, News, Notice, Write};
-use paddock_membership::{Entry, Event, Lost, View};
+use paddock_membership::{Entry, Event, View};
 use paddock_replica::Caller;
-use paddock_types::{Epoch, Mark, NodeId, Peer, Position, Time};
+use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Position, Time};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
@@ -43,7 +43,7 @@ pub(crate) enum ToControl {
     Propose(Event),
     /// A proposal of the replica's.
     Notice(Event),
-    Return(Mark, Lost),
+    Return(Mark, Losses),
     Offer(Vec<Arc<Entry>>),
     Behind(Position, Option<NodeId>),
     Goodbye,

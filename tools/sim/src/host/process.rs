@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use paddock_gateway::{self as gateway, Gateway};
 use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
-use paddock_membership::{Attachment, Disk, Lost, Report, View};
+use paddock_membership::{Attachment, Disk, Report, View};
 use paddock_replica::{self as replica, Replica};
-use paddock_store::{Losses, MemoryDevice, Store};
+use paddock_store::{MemoryDevice, Store};
 use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Time};
 
 use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
@@ -256,9 +256,7 @@ impl Process {
                     }
                     replica::Output::Propose(event) => to_control(ToControl::Notice(event)),
                     replica::Output::Behind(position) => to_control(ToControl::Behind(position, None)),
-                    replica::Output::Return { found, lost } => {
-                        to_control(ToControl::Return(found, lost_of(lost)))
-                    }
+                    replica::Output::Return { found, lost } => to_control(ToControl::Return(found, lost)),
                 });
             }
             if now < self.disk_hung_until {
@@ -326,13 +324,5 @@ impl Process {
             });
         }
         gateway.deadline()
-    }
-}
-
-fn lost_of(losses: Losses) -> Lost {
-    match losses {
-        Losses::None => Lost::Nothing,
-        Losses::Slots(slots) => Lost::Slots(slots),
-        Losses::All => Lost::Everything,
     }
 }

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use paddock_membership::{Member, MemberState, State, View};
-use paddock_store::{Losses, MemoryDevice};
-use paddock_types::{BLOCK_BYTES, Content, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
+use paddock_store::MemoryDevice;
+use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
 
 use super::{Ending, World};
 use crate::check::Violation;
