@@ -10,8 +10,8 @@ use paddock_types::{Generation, Time};
 use paddock_wire::Fence;
 
 use crate::context::Context;
-use crate::operation::Piece;
 use crate::operations::Owner;
+use crate::piece::Piece;
 use crate::subject::Subject;
 use crate::upkeep::Upkeep;
 use crate::{ClientId, Export, OpenError, Output};

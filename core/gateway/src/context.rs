@@ -17,6 +17,10 @@ pub(crate) struct Context {
     sequence: u64,
 }
 
+/// Names an operation, or a sweep, to the locks and links that will wake it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OperationId(pub u64);
+
 impl Context {
     pub(crate) fn new(view: Arc<View>, tuning: Tuning) -> Self {
         Self { now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }

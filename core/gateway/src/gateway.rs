@@ -1,3 +1,5 @@
+mod tending;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
@@ -10,8 +12,8 @@ use crate::attachment::{Attached, Opener};
 use crate::context::Context;
 use crate::guest::GuestRequest;
 use crate::links::Links;
-use crate::operation::Yield;
 use crate::operations::{News, Operations, Owner};
+use crate::piece::Yield;
 use crate::subject::Subject;
 use crate::{ClientId, Export, Io, IoError, OpenError, Outcome, Tuning};
 
@@ -301,71 +303,6 @@ impl Gateway {
             && let Some(request) = self.requests.remove(&number)
         {
             self.finish(request);
-        }
-    }
-
-    fn greet_strangers(&mut self) {
-        for (name, opener @ Opener { client, .. }) in mem::take(&mut self.strangers) {
-            if let Some(disk) = self.cx.view.disk_named(&name).map(|disk| disk.id) {
-                self.clients.insert(client, (disk, None));
-                self.disks.entry(disk).or_insert_with(|| Attached::new(name)).openers.push(opener);
-                self.tend(disk);
-            } else if let Some((disk, snapshot)) = self.cx.view.snapshot_named(&name) {
-                self.clients.insert(client, (disk.id, Some(snapshot.id)));
-                let result = Ok(Export { size: snapshot.size, read_only: true });
-                self.cx.out.push_back(Output::Opened { client, result });
-            } else if self.cx.now - opener.since >= self.cx.tuning.patience {
-                self.cx.out.push_back(Output::Opened { client, result: Err(OpenError::NotFound { name }) });
-            } else {
-                self.strangers.push((name, opener));
-            }
-        }
-    }
-
-    /// Brings one disk's attachment, operations and upkeep into line with the view.
-    fn tend(&mut self, id: DiskId) {
-        let Some(mut attached) = self.disks.remove(&id) else { return };
-        let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject);
-        if attached.observe(self.me, view.disk(id)) {
-            attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
-            attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
-            if let (Some(earlier), None) = (earlier, attached.subject) {
-                self.fence_clients(&mut attached, earlier);
-            }
-        }
-        if let Some(disk) = view.disk(id) {
-            let admitted = attached
-                .deferred
-                .iter()
-                .take_while(|(piece, _)| attached.admits(&self.cx, disk, piece))
-                .count();
-            for ((piece, owner), subject) in
-                attached.deferred.drain(..admitted).zip(attached.subject.into_iter().cycle())
-            {
-                self.operations.start(&self.cx, subject, piece, owner);
-            }
-            let leisure = attached.has_leisure(&self.cx, disk);
-            let upkeep = leisure
-                .then(|| attached.upkeep.advance(&mut self.cx, &mut self.links, &mut self.operations, disk));
-            let act = attached.act(&mut self.cx, self.me, disk, self.operations.has_drained(id));
-            self.timers.extend(upkeep.flatten().into_iter().chain(act).map(|at| (at, id)));
-        } else {
-            for opener in attached.openers.drain(..) {
-                self.clients.remove(&opener.client);
-                self.strangers.push((attached.name.clone(), opener));
-            }
-        }
-        if !attached.is_unused() {
-            self.disks.insert(id, attached);
-        }
-    }
-
-    fn fence_clients(&mut self, attached: &mut Attached, lost: Subject) {
-        for client in attached.clients.drain(..) {
-            self.clients.remove(&client);
-        }
-        for (_, owner) in attached.deferred.drain(..) {
-            self.operations.fail(owner, lost, IoError::Fenced);
         }
     }
 }

@@ -20,6 +20,7 @@ mod links;
 mod locks;
 mod operation;
 mod operations;
+mod piece;
 mod reading;
 mod round;
 mod subject;

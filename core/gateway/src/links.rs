@@ -11,8 +11,7 @@ use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 
 use crate::Output;
-use crate::context::Context;
-use crate::operation::OperationId;
+use crate::context::{Context, OperationId};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;

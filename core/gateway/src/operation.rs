@@ -6,21 +6,19 @@
 use bytes::Bytes;
 use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
-use paddock_types::{BlockRange, Blocks, Content, Generation, LayerId, NodeId, ObjectIndex, Stamp, Version};
+use paddock_types::{Blocks, Content, LayerId, NodeId, Stamp, Version};
 use paddock_wire::{Answer, Ask, Fence, Reply, Target, WriteKind};
 
 use crate::IoError;
 use crate::compose::{overlay, patch, remedy, sure_zeroes};
-use crate::context::Context;
+use crate::context::{Context, OperationId};
 use crate::links::Links;
 use crate::locks::Access;
+use crate::piece::{Piece, Purpose, Yield};
 use crate::reading::{Caution, Question, Reading};
 use crate::round::Round;
 use crate::subject::Subject;
 use crate::tally::{Burial, Finding};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct OperationId(pub u64);
 
 #[derive(Debug)]
 pub(crate) struct Operation {
@@ -32,50 +30,6 @@ pub(crate) struct Operation {
     /// A holder had no room for this read's remedy, so it has started again to look for a cheaper one.
     frugal: bool,
     phase: Phase,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Piece {
-    pub index: ObjectIndex,
-    pub range: BlockRange,
-    pub purpose: Purpose,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum Purpose {
-    Read,
-    /// Which blocks are zeroes or, with `since`, were not written in that generation or later.
-    Status {
-        since: Option<Generation>,
-    },
-    Write(Bytes),
-    Zero,
-    /// Changes part of one block: a read, then a write.
-    Patch {
-        at: usize,
-        data: Bytes,
-    },
-    /// Gives a fresh stamp to each block that lacks one of this generation, for the sweep.
-    Rewrite,
-    /// Finds the versions of a transfer's blocks, or with `copy` copies them.
-    Transfer {
-        transfer: Transfer,
-        copy: bool,
-    },
-}
-
-impl Purpose {
-    pub(crate) fn writes(&self) -> bool {
-        !matches!(self, Self::Read | Self::Status { .. })
-    }
-}
-
-#[derive(Debug)]
-pub(crate) enum Yield {
-    Done,
-    Blocks(Blocks),
-    /// For each block, whether it is sure to read as zeroes.
-    Zeroes(Vec<bool>),
 }
 
 #[derive(Debug)]

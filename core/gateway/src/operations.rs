@@ -6,10 +6,11 @@ use paddock_types::{DiskId, NodeId, Time};
 use paddock_wire::{Fence, Reply};
 
 use crate::IoError;
-use crate::context::Context;
+use crate::context::{Context, OperationId};
 use crate::links::Links;
 use crate::locks::Locks;
-use crate::operation::{Operation, OperationId, Piece, Progress, Yield};
+use crate::operation::{Operation, Progress};
+use crate::piece::{Piece, Yield};
 use crate::subject::Subject;
 use crate::transfer::Page;
 

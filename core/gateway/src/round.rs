@@ -10,9 +10,8 @@ use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Answer, Ask, Refusal, Reply, RequestId};
 use smallvec::SmallVec;
 
-use crate::context::Context;
+use crate::context::{Context, OperationId};
 use crate::links::{Fate, Links};
-use crate::operation::OperationId;
 
 #[derive(Debug)]
 pub(crate) struct Round {

@@ -11,9 +11,9 @@ use paddock_placement::{slot_of, slots_of};
 use paddock_types::{BlockRange, Blocks, Lineage, NodeId, ObjectIndex, SlotId, Stamp, Time};
 use paddock_wire::{Answer, Ask, Fence, MAX_DATA_BLOCKS, ObjectPage, Reply, Target};
 
-use crate::context::Context;
+use crate::context::{Context, OperationId};
 use crate::links::Links;
-use crate::operation::{OperationId, Piece, Purpose};
+use crate::piece::{Piece, Purpose};
 use crate::round::Round;
 
 #[derive(Debug)]

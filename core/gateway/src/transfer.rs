@@ -8,7 +8,7 @@ use paddock_types::{BlockRange, ObjectIndex, Time, Version};
 
 use crate::IoError;
 use crate::context::Context;
-use crate::operation::{Piece, Purpose, Yield};
+use crate::piece::{Piece, Purpose, Yield};
 
 /// Few and small, because the guest's own I/O shares the links.
 const AT_ONCE: usize = 4;

@@ -1,0 +1,92 @@
+//! Keeps clients and disks in line with the view: who has opened what, and what each disk does next.
+
+use std::mem;
+use std::sync::Arc;
+
+use paddock_membership::Disk;
+use paddock_types::DiskId;
+
+use super::{Gateway, Output};
+use crate::attachment::{Attached, Opener};
+use crate::subject::Subject;
+use crate::{Export, IoError, OpenError};
+
+impl Gateway {
+    /// Takes each client to the disk or snapshot that it named, if the view has one by now.
+    pub(super) fn greet_strangers(&mut self) {
+        for (name, opener @ Opener { client, .. }) in mem::take(&mut self.strangers) {
+            if let Some(disk) = self.cx.view.disk_named(&name).map(|disk| disk.id) {
+                self.clients.insert(client, (disk, None));
+                self.disks.entry(disk).or_insert_with(|| Attached::new(name)).openers.push(opener);
+                self.tend(disk);
+            } else if let Some((disk, snapshot)) = self.cx.view.snapshot_named(&name) {
+                self.clients.insert(client, (disk.id, Some(snapshot.id)));
+                let result = Ok(Export { size: snapshot.size, read_only: true });
+                self.cx.out.push_back(Output::Opened { client, result });
+            } else if self.cx.now - opener.since >= self.cx.tuning.patience {
+                self.cx.out.push_back(Output::Opened { client, result: Err(OpenError::NotFound { name }) });
+            } else {
+                self.strangers.push((name, opener));
+            }
+        }
+    }
+
+    /// Brings one disk's attachment, operations and upkeep into line with the view.
+    pub(super) fn tend(&mut self, id: DiskId) {
+        let Some(mut attached) = self.disks.remove(&id) else { return };
+        let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject);
+        if attached.observe(self.me, view.disk(id)) {
+            attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
+            attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
+            if let (Some(earlier), None) = (earlier, attached.subject) {
+                self.fence_clients(&mut attached, earlier);
+            }
+        }
+        if let Some(disk) = view.disk(id) {
+            self.start_deferred(&mut attached, disk);
+            self.advance(&mut attached, disk);
+        } else {
+            self.estrange_openers(&mut attached);
+        }
+        if !attached.is_unused() {
+            self.disks.insert(id, attached);
+        }
+    }
+
+    fn fence_clients(&mut self, attached: &mut Attached, lost: Subject) {
+        for client in attached.clients.drain(..) {
+            self.clients.remove(&client);
+        }
+        for (_, owner) in attached.deferred.drain(..) {
+            self.operations.fail(owner, lost, IoError::Fenced);
+        }
+    }
+
+    /// Stops at the first piece that must still wait, so that none overtakes another.
+    fn start_deferred(&mut self, attached: &mut Attached, disk: &Disk) {
+        let admitted =
+            attached.deferred.iter().take_while(|(piece, _)| attached.admits(&self.cx, disk, piece)).count();
+        for ((piece, owner), subject) in
+            attached.deferred.drain(..admitted).zip(attached.subject.into_iter().cycle())
+        {
+            self.operations.start(&self.cx, subject, piece, owner);
+        }
+    }
+
+    /// Lets the upkeep and the attachment each take a step, and notes when they want the next.
+    fn advance(&mut self, attached: &mut Attached, disk: &Disk) {
+        let upkeep = attached
+            .has_leisure(&self.cx, disk)
+            .then(|| attached.upkeep.advance(&mut self.cx, &mut self.links, &mut self.operations, disk));
+        let act = attached.act(&mut self.cx, self.me, disk, self.operations.has_drained(disk.id));
+        self.timers.extend(upkeep.flatten().into_iter().chain(act).map(|at| (at, disk.id)));
+    }
+
+    /// The disk is gone, but another may be made under its name.
+    fn estrange_openers(&mut self, attached: &mut Attached) {
+        for opener in attached.openers.drain(..) {
+            self.clients.remove(&opener.client);
+            self.strangers.push((attached.name.clone(), opener));
+        }
+    }
+}

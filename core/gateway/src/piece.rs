@@ -1,0 +1,49 @@
+//! The unit of work: some blocks of one object, what to do with them, and what comes of it.
+
+use bytes::Bytes;
+use paddock_membership::Transfer;
+use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Piece {
+    pub index: ObjectIndex,
+    pub range: BlockRange,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Purpose {
+    Read,
+    /// Which blocks are zeroes or, with `since`, were not written in that generation or later.
+    Status {
+        since: Option<Generation>,
+    },
+    Write(Bytes),
+    Zero,
+    /// Changes part of one block: a read, then a write.
+    Patch {
+        at: usize,
+        data: Bytes,
+    },
+    /// Gives a fresh stamp to each block that lacks one of this generation, for the sweep.
+    Rewrite,
+    /// Finds the versions of a transfer's blocks, or with `copy` copies them.
+    Transfer {
+        transfer: Transfer,
+        copy: bool,
+    },
+}
+
+impl Purpose {
+    pub(crate) fn writes(&self) -> bool {
+        !matches!(self, Self::Read | Self::Status { .. })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Yield {
+    Done,
+    Blocks(Blocks),
+    /// For each block, whether it is sure to read as zeroes.
+    Zeroes(Vec<bool>),
+}
