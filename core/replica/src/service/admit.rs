@@ -1,0 +1,141 @@
+//! The way in: whether a request may be served now, and what the store must do for it.
+
+use paddock_membership::Slot;
+use paddock_placement::slot_of;
+use paddock_store::Op;
+use paddock_types::{BlockRange, ObjectId, ObjectIndex, Peer, Position, SlotId};
+use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
+use smallvec::SmallVec;
+
+use super::{Address, Admitted, Caller, Parts, Shape, reply};
+use crate::context::{Context, Job, read_one_layer};
+use crate::fence::{Halt, check_epoch, check_generation, check_writer};
+use crate::merge::Merge;
+
+const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
+const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
+
+/// Hands the request to the store, or answers it at once.
+pub(super) fn admit(
+    Parts { cx, standing, merge }: &mut Parts,
+    caller: Caller,
+    request: &Request,
+) -> Result<(), Halt> {
+    check_epoch(&cx.view, request.epoch)?;
+    let merge = merge.as_deref_mut().ok_or(Halt::Wait)?;
+    if !standing.has_lease(cx) {
+        return Err(Halt::Refuse(Refusal::NotServing));
+    }
+    if cx.is_overloaded() {
+        return Err(NOT_READY);
+    }
+    let to = Address::of(caller, request);
+    let Plan { slot, fence, shape, op } = match &request.ask {
+        Ask::Ping => {
+            // The answer follows those to every earlier write, which tells the gateway which ones were lost.
+            let (epoch, slot) = (request.epoch, SlotId::default());
+            cx.submit(
+                Job::Answer(Admitted { to, epoch, slot, fence: None, shape: Shape::Stored }),
+                Op::Barrier,
+            );
+            return Ok(());
+        }
+        Ask::Missed { slots } => {
+            slots.iter().for_each(|&slot| merge.repair(cx, slot));
+            reply(cx, to, request.epoch, Answer::Done);
+            return Ok(());
+        }
+        &Ask::Write { fence, index, ref blocks, kind } => {
+            let disk = check_generation(&cx.view, fence)?;
+            check_writer(&cx.view, disk, caller.peer)?;
+            let layer = match kind {
+                WriteKind::Guest | WriteKind::Remedy => Some(disk.top),
+                WriteKind::Transfer(into) => {
+                    disk.history.transfer.map(|transfer| transfer.into).filter(|&wanted| wanted == into)
+                }
+            };
+            let sound = index.offset() < disk.size && blocks.highest_stamp().generation <= fence.generation;
+            // A disk can grow, and a transfer begin, without an epoch.
+            let unknown = if request.position > cx.view.position() { Halt::Behind } else { INVALID };
+            let object =
+                ObjectId { slot: disk.slot_of(index), layer: layer.filter(|_| sound).ok_or(unknown)?, index };
+            let op = Op::Write { object, blocks: blocks.clone(), may_use_reserve: kind != WriteKind::Guest };
+            Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
+        }
+        &Ask::Read { target, index, range, with_data } => {
+            plan_read(cx, merge, request.position, target, (index, range, with_data))?
+        }
+        &Ask::Survey { fence, slot, from } => {
+            let layer = check_generation(&cx.view, fence)?.top;
+            if !may_vouch(cx, slot)? || merge.is_behind(slot) {
+                return Err(NOT_READY);
+            }
+            Plan { slot, fence: Some(fence), shape: Shape::Survey { layer, from }, op: Op::Barrier }
+        }
+        Ask::Merge(_) if matches!(caller.peer, Peer::Gateway(_)) => return Err(INVALID),
+        // Slots and layers come and go without an epoch, and both sides must mean the same ones.
+        Ask::Merge(_) if request.position > cx.view.position() => return Err(Halt::Behind),
+        &Ask::Merge(query) => plan_query(cx, query)?,
+    };
+    cx.take_up(slot, cx.tenure(slot).ok_or(NOT_READY)?);
+    if let Shape::Stored | Shape::Blocks = shape {
+        cx.guest_seen = Some(cx.now);
+        *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
+    }
+    cx.submit(Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape }), op);
+    Ok(())
+}
+
+struct Plan {
+    slot: SlotId,
+    fence: Option<Fence>,
+    shape: Shape,
+    op: Op,
+}
+
+fn plan_read(
+    cx: &mut Context,
+    merge: &mut Merge,
+    sender: Position,
+    target: Target,
+    (index, range, with_data): (ObjectIndex, BlockRange, bool),
+) -> Result<Plan, Halt> {
+    let (top, fence) = match target {
+        Target::Disk(fence) => (check_generation(&cx.view, fence)?.top, Some(fence)),
+        Target::Sealed(layer) | Target::Layer(layer) => (layer, None),
+    };
+    let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
+    let slot = slot_of(cx.view.layer(top).ok_or(unknown)?.lineage, index);
+    if !may_vouch(cx, slot)? {
+        return Err(NOT_READY);
+    }
+    let layers: SmallVec<_> =
+        cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
+    if !merge.has_caught_up(cx, slot, &layers, index) {
+        return Err(Halt::Wait);
+    }
+    Ok(Plan { slot, fence, shape: Shape::Blocks, op: Op::Read { slot, layers, index, range, with_data } })
+}
+
+/// A source is a trusted old holder. It need not have caught up, so two returning nodes can help each other.
+fn plan_query(cx: &Context, query: Query) -> Result<Plan, Halt> {
+    let (id, slot) = (query.slot(), holding(cx, query.slot())?);
+    if !slot.is_old_holder(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
+        return Err(NOT_READY);
+    }
+    let op = match query {
+        Query::Summary { .. } => Op::Barrier,
+        Query::Runs { object } => read_one_layer(object, BlockRange::OBJECT, false),
+        Query::Blocks { object, range, with_data } => read_one_layer(object, range, with_data),
+    };
+    Ok(Plan { slot: id, fence: None, shape: Shape::Query(query), op })
+}
+
+/// A newcomer may always say what it has: its answer never counts among the two old ones.
+fn may_vouch(cx: &Context, slot: SlotId) -> Result<bool, Halt> {
+    Ok(!holding(cx, slot)?.is_old_holder(cx.me) || cx.view.trusts(cx.me, slot))
+}
+
+fn holding(cx: &Context, slot: SlotId) -> Result<Slot, Halt> {
+    cx.view.slot(slot).filter(|slot| slot.tenure(cx.me).is_some()).ok_or(NOT_READY)
+}

@@ -1,0 +1,49 @@
+//! The way out: makes an answer of the store's result, if the fence still lets it be given (R7).
+
+use paddock_store::{Done, OpError};
+use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_wire::{Answer, ObjectPage, Query, Refusal};
+
+use super::{Admitted, Parts, Shape};
+use crate::context::{Context, StoreResult, whole_layer};
+use crate::fence::{Halt, check_epoch, check_generation};
+use crate::merge::compare;
+
+pub(super) fn conclude(
+    Parts { cx, merge, .. }: &mut Parts,
+    admitted: &Admitted,
+    result: StoreResult,
+) -> Result<Answer, Halt> {
+    let done = result.map_err(|error| match error {
+        OpError::Full => Halt::Refuse(Refusal::Full),
+        OpError::LostStamps => Halt::Refuse(Refusal::NotServing),
+    })?;
+    // A write stands under the epoch that admitted it, because nothing was answered under a later one until now.
+    if let Shape::Stored = admitted.shape {
+        return Ok(Answer::Done);
+    }
+    check_epoch(&cx.view, admitted.epoch)?;
+    admitted.fence.map(|fence| check_generation(&cx.view, fence)).transpose()?;
+    let merge = merge.as_deref_mut().ok_or(Halt::Refuse(Refusal::NotServing))?;
+    if let Done::Blocks(blocks) = &done {
+        merge.mend(cx, admitted.slot, blocks);
+    }
+    Ok(match (admitted.shape, done) {
+        (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => Answer::Blocks(blocks),
+        (Shape::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
+            Answer::Runs(compare::runs(object, &blocks))
+        }
+        (Shape::Query(Query::Summary { first, last, digest }), Done::Ok) => {
+            Answer::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
+        }
+        (Shape::Survey { layer, from }, Done::Ok) => Answer::Objects(survey(cx, admitted.slot, layer, from)),
+        (shape, done) => unreachable!("the store answered {shape:?} with {done:?}"),
+    })
+}
+
+fn survey(cx: &Context, slot: SlotId, layer: LayerId, from: ObjectIndex) -> ObjectPage {
+    let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
+    let mut objects = cx.store.objects(range).map(|(object, digest)| (object.index, digest));
+    let page = objects.by_ref().take(cx.tuning.survey_objects).collect();
+    ObjectPage { objects: page, next: objects.next().map(|(index, _)| index) }
+}

@@ -1,0 +1,172 @@
+//! Answers requests: admits each through the fence, has the store do it, and replies.
+//!
+//! R7 rests on two things. The store makes a read, or a barrier, wait for every write before it. And
+//! whatever says what the store holds passes the fence a second time, just before it is sent.
+
+mod admit;
+mod conclude;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::sync::Arc;
+
+use paddock_membership::Entry;
+use paddock_types::{Epoch, LayerId, ObjectIndex, Peer, Position, SlotId, Time};
+use paddock_wire::{Answer, Ask, Fence, MAX_FRAME_BYTES, Query, Refusal, Reply, Request, RequestId};
+
+use self::admit::admit;
+use self::conclude::conclude;
+use crate::Output;
+use crate::context::{Context, StoreResult};
+use crate::fence::Halt;
+use crate::merge::Merge;
+use crate::standing::Standing;
+
+/// Who sent a request, and over which link its reply returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub link: u64,
+    pub peer: Peer,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Service {
+    /// Requests that wait for an event or a merge, oldest first.
+    held: VecDeque<Held>,
+    held_bytes: usize,
+    /// The position up to which each link has been sent entries, so that many refusals bring them once.
+    informed: BTreeMap<u64, Position>,
+}
+
+#[derive(Debug)]
+struct Held {
+    caller: Caller,
+    request: Request,
+    until: Time,
+}
+
+/// A request that the store is working on.
+#[derive(Debug)]
+pub(crate) struct Admitted {
+    to: Address,
+    epoch: Epoch,
+    slot: SlotId,
+    fence: Option<Fence>,
+    shape: Shape,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Address {
+    link: u64,
+    id: RequestId,
+    position: Position,
+}
+
+/// How the store's result becomes an answer.
+#[derive(Clone, Copy, Debug)]
+enum Shape {
+    Stored,
+    Blocks,
+    Survey { layer: LayerId, from: ObjectIndex },
+    Query(Query),
+}
+
+/// The rest of the replica, as far as answering needs it.
+pub(crate) struct Parts<'a> {
+    pub cx: &'a mut Context,
+    pub standing: &'a Standing,
+    /// `None` unless the node has returned.
+    pub merge: Option<&'a mut Merge>,
+}
+
+impl Service {
+    pub(crate) fn request(&mut self, parts: &mut Parts, caller: Caller, request: Request) {
+        let until = parts.cx.now + parts.cx.tuning.hold;
+        self.try_request(parts, Held { caller, request, until });
+    }
+
+    /// Tries every held request again, after something that it may have waited for.
+    pub(crate) fn release(&mut self, parts: &mut Parts) {
+        self.held_bytes = 0;
+        for held in mem::take(&mut self.held) {
+            self.try_request(parts, held);
+        }
+    }
+
+    pub(crate) fn forget_links(&mut self) {
+        self.informed.clear();
+    }
+
+    pub(crate) fn expire(&mut self, cx: &mut Context) {
+        while let Some(Held { caller, request, .. }) = self.held.pop_front_if(|held| held.until <= cx.now) {
+            self.held_bytes -= weight(&request);
+            self.refuse(cx, Address::of(caller, &request), Halt::Wait);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.held.front().map_or(Time::NEVER, |held| held.until)
+    }
+
+    pub(crate) fn store_done(&mut self, parts: &mut Parts, admitted: &Admitted, result: StoreResult) {
+        match conclude(parts, admitted, result) {
+            Ok(answer) => reply(parts.cx, admitted.to, admitted.epoch, answer),
+            Err(halt) => self.refuse(parts.cx, admitted.to, halt),
+        }
+    }
+
+    fn try_request(&mut self, parts: &mut Parts, held: Held) {
+        let Err(halt) = admit(parts, held.caller, &held.request) else { return };
+        if let Halt::Behind = halt {
+            parts.cx.fall_behind(held.request.position);
+        }
+        if matches!(halt, Halt::Behind | Halt::Wait) && self.held_bytes < parts.cx.tuning.hold_bytes {
+            self.held_bytes += weight(&held.request);
+            self.held.push_back(held);
+        } else {
+            parts.cx.counters.stale_epoch_refusals += u64::from(held.request.epoch < parts.cx.view.epoch());
+            self.refuse(parts.cx, Address::of(held.caller, &held.request), halt);
+        }
+    }
+
+    fn refuse(&mut self, cx: &mut Context, to: Address, halt: Halt) {
+        let refusal = match halt {
+            Halt::Stale => Refusal::Stale(self.news_for(cx, to)),
+            Halt::Behind | Halt::Wait => Refusal::NotReady,
+            Halt::Refuse(refusal) => refusal,
+        };
+        reply(cx, to, cx.view.epoch(), Answer::Refused(refusal));
+    }
+
+    fn news_for(&mut self, cx: &Context, to: Address) -> Vec<Arc<Entry>> {
+        if self.informed.insert(to.link, cx.view.position()) == Some(cx.view.position()) {
+            return Vec::new();
+        }
+        let mut bytes = 0;
+        let fits = |entry: &Arc<Entry>| {
+            bytes += entry.bytes();
+            bytes < MAX_FRAME_BYTES / 2
+        };
+        cx.view.entries_after(to.position).into_iter().take_while(fits).collect()
+    }
+}
+
+impl Address {
+    fn of(caller: Caller, request: &Request) -> Self {
+        Self { link: caller.link, id: request.id, position: request.position }
+    }
+}
+
+fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: Answer) {
+    let reply = Reply { id: to.id, epoch, position: cx.view.position(), answer };
+    cx.out.push_back(Output::Reply { link: to.link, reply });
+}
+
+fn weight(request: &Request) -> usize {
+    // A held request keeps the buffer that it arrived in, so even a small one weighs something.
+    4096 + match &request.ask {
+        Ask::Write { blocks, .. } => blocks.data.len() + size_of_val(blocks.spans.as_slice()),
+        Ask::Missed { slots } => size_of_val(slots.as_slice()),
+        _ => 0,
+    }
+}
