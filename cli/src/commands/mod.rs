@@ -13,7 +13,6 @@ mod manual;
 mod node;
 mod recovery;
 mod rescue;
-mod roll;
 mod scrub;
 mod status;
 mod web;

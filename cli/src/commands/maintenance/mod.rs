@@ -1,10 +1,11 @@
-use std::time::Duration;
+mod roll;
+mod terms;
 
-use humantime::{format_duration, parse_duration};
-use paddock_api::types::Reservation;
+use humantime::format_duration;
 use serde_json::json;
 
-use super::roll::Roll;
+use self::roll::Roll;
+use self::terms::Terms;
 use crate::context::{Context, Outcome};
 use crate::words::{list, table};
 
@@ -36,16 +37,6 @@ pub(crate) enum Command {
     Roll(Roll),
 }
 
-#[derive(clap::Args)]
-pub(crate) struct Terms {
-    /// The reservation ends by itself after this long
-    #[arg(long = "for", default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
-    lasts: Duration,
-    /// A longer grace period for these nodes, while they are reserved
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
-    grace: Option<Duration>,
-}
-
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
@@ -72,12 +63,5 @@ impl Command {
             Self::Roll(roll) => roll.run(context, &client)?,
         }
         Ok(())
-    }
-}
-
-impl Terms {
-    pub(super) fn reservation(&self, nodes: &[String]) -> Reservation {
-        let grace_seconds = self.grace.map(|grace| grace.as_secs());
-        Reservation { nodes: nodes.to_vec(), lasts_seconds: self.lasts.as_secs(), grace_seconds }
     }
 }

@@ -17,7 +17,7 @@ use paddock_api::types::{Kind, Node, Problem};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use super::maintenance::Terms;
+use super::terms::Terms;
 use crate::context::{Context, Outcome, progress_bar};
 use crate::words::{count, list};
 
