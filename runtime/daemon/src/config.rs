@@ -4,9 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use bytesize::ByteSize;
 use paddock_membership::Format;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 use toml_edit::{Array, DocumentMut, value};
 
 use crate::{DaemonError, GatewayConfig};
@@ -30,8 +30,8 @@ pub struct Config {
 pub struct NodeConfig {
     pub address: SocketAddr,
     pub data: PathBuf,
-    #[serde(serialize_with = "exactly")]
-    pub capacity: ByteSize,
+    #[serde(rename = "capacity", deserialize_with = "size")]
+    pub capacity_bytes: u64,
     pub zone: Option<String>,
     #[serde(default = "NodeConfig::default_weight")]
     pub weight: u32,
@@ -115,8 +115,8 @@ impl NodeConfig {
     pub const USUAL_WEIGHT: u32 = 100;
 
     pub fn new(address: SocketAddr, data: PathBuf, capacity_bytes: u64) -> Self {
-        let (capacity, weight) = (ByteSize(capacity_bytes), Self::default_weight());
-        Self { address, data, capacity, zone: None, weight, device: None, authority: None }
+        let weight = Self::default_weight();
+        Self { address, data, capacity_bytes, zone: None, weight, device: None, authority: None }
     }
 
     fn default_weight() -> u32 {
@@ -141,7 +141,12 @@ fn explained(text: &str) -> String {
     lines.join("\n") + "\n"
 }
 
-/// A size would otherwise be written rounded.
-fn exactly<S: Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_u64(size.as_u64())
+/// A number of bytes, or a size as the command line reads it: every suffix is a power of 1024.
+fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let bytes = match toml::Value::deserialize(deserializer)? {
+        toml::Value::Integer(bytes) => bytes.try_into().ok(),
+        toml::Value::String(text) => parse_size::Config::new().with_binary().parse_size(text).ok(),
+        _ => None,
+    };
+    bytes.ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))
 }

@@ -62,7 +62,7 @@ impl OpenStore {
     ) -> Result<(Self, Arc<Data>), DaemonError> {
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
         let owner = Owner { cluster, node: NodeId::of(&credential.identity().name) };
-        let settings = Settings::new(owner, StoreId(rand::random()), node.capacity.as_u64());
+        let settings = Settings::new(owner, StoreId(rand::random()), node.capacity_bytes);
         let (driver, store) = Driver::open(&store_path(node), settings)?;
         let turns = Turns::new(clock)?;
         driver.register(turns.registry(), DEVICE)?;

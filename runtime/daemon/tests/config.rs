@@ -23,11 +23,20 @@ fn the_example_loads_with_every_option_turned_on_and_is_saved_unchanged() {
     let node = config.node.as_mut().unwrap();
     assert_eq!(node.authority, Some(folder.path().join("authority.pem")));
     assert_eq!(node.data, Path::new("/var/lib/paddock"));
-    assert_eq!(node.capacity.as_u64(), 10 << 40);
+    assert_eq!(node.capacity_bytes, 10 << 40);
 
-    node.capacity.0 += 1;
+    node.capacity_bytes += 1;
     config.save(&folder.path().join("saved.toml")).unwrap();
     assert_eq!(Config::load(&folder.path().join("saved.toml")).unwrap(), config);
+}
+
+#[test]
+fn a_capacity_means_what_it_means_on_the_command_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let with = |capacity| load(folder.path(), Config::EXAMPLE.replace(r#""10 TiB""#, capacity));
+
+    assert_eq!(with("'50G'").unwrap().node.unwrap().capacity_bytes, 50 << 30);
+    assert!(with("'plenty'").unwrap_err().to_string().contains("not a size"));
 }
 
 #[test]

@@ -261,7 +261,7 @@ impl NodeArgs {
 fn stores(node: &NodeConfig) -> String {
     format!(
         "\n  it stores up to {} in {}",
-        size(node.capacity.as_u64()),
+        size(node.capacity_bytes),
         paddock_daemon::store_path(node).display()
     )
 }
