@@ -23,8 +23,6 @@ mod inspect;
 mod journal;
 mod label;
 mod layout;
-#[cfg(feature = "log-structured")]
-mod log;
 mod memory;
 mod op;
 mod parity;
@@ -39,12 +37,7 @@ mod unsettled;
 pub use device::{Action, Device, Io, IoId, Outcome};
 pub use error::OpenError;
 pub use inspect::{InspectedBlock, Inspection};
-#[cfg(feature = "log-structured")]
-pub use log::LogStore as Store;
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError};
 pub use settings::{Owner, Settings};
-#[cfg(feature = "log-structured")]
-pub use store::Store as ExtentStore;
-#[cfg(not(feature = "log-structured"))]
 pub use store::Store;
