@@ -32,8 +32,9 @@ nearly all of R4 and R8: sweeps and merges tidy up a dead writer's write within 
 behind at the right moment.
 
 So the storms got the stories' tool, holding back one kind of message between chosen hosts, and one run in three became a
-duel over one block. The next 40,000 seeds found bugs 5 to 8 below. [docs/simulator.md](../docs/simulator.md) has the
-table for the present mix. It is why the stories stay: a million seeds would not replace them.
+duel over one block. The next 40,000 seeds found bugs 5 to 8 below. But it helped less with the mutants than I had
+hoped: 1,000 seeds now notice 18 ([the table](../docs/simulator.md#teeth)), and still few of those about R4 and R8.
+It is why the stories stay: a million seeds would not replace them.
 
 ## Bugs found
 
