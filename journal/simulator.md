@@ -21,7 +21,7 @@ all blocks at up to two random bytes instead.
 a copy of the device and recovers a store from it, so it also catches a store that answers before its sync. It is too
 dear for every acknowledgement, so seeded runs sample it, and stories do it always.
 
-**Speed.** A run takes about 50 ms of one core, and passes about 10,000 messages. The profile is flat: the largest entry
+**Speed.** A run takes 60 ms of one core (40,000 seeds, without link-time optimisation), and passes 10,000 messages. The profile is flat: the largest entry
 is `memmove`, with 8%. So nothing was tuned.
 
 ## Random faults miss the finest races
@@ -87,6 +87,7 @@ Each of these failed a seed, and the check was changed instead of the system.
   overwritten. In return, a damaged read is now a failure unless two copies were lost at once.
 - **A disk was put back twice to the same state** (40126), while the return from the first time was still on its way.
   That return accounted for the loss, so the second need not be distrusted again.
+- **A removal that was taken back in the same entry looked like grace cut short** (59007).
 - Four were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
   finished something without I/O; the operator added no node when all had been removed; and a guest opened a name that had
   passed to a new disk.

@@ -13,7 +13,7 @@ use std::{fs, io, thread};
 use clap::Parser;
 use paddock_sim::{Detail, Totals, Trace};
 
-/// The cores allocate a great deal, and this takes a fifth off a run.
+/// The cores allocate a great deal, on every thread at once.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

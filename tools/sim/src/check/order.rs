@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Intent, Member, MemberState, State, View};
+use paddock_membership::{Command, Entry as Ordered, Event, Intent, Member, MemberState, State, View};
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
@@ -86,6 +86,11 @@ impl Order {
                 MemberState::CatchingUp | MemberState::Out => {}
             }
             let expired = self.head.member(node).is_some_and(|member| has_expired(was, member));
+            // An operator may remove an absent node and take that back, all within one entry.
+            let removal = Event::Command(Command::SetIntent { node, intent: Intent::Remove });
+            let removes =
+                |entry: &Arc<Ordered>| entry.proposals.iter().any(|proposal| proposal.event == removal);
+            let expired = expired && !self.head.entries_after(earlier.position()).iter().any(removes);
             if expired && *away < earlier.settings().grace && !self.clocks_skewed {
                 return Err(Violation::GraceCutShort { host: was.name.clone(), away: *away });
             }
