@@ -1,0 +1,31 @@
+# The journal
+
+One entry for each key decision, written when it was made: the problem, the options with their figures, and the wrong
+guesses. An entry tells how things stood then. [The design](../docs/design.md) tells how they stand now.
+
+| Entry | The question |
+| --- | --- |
+| **Keeping data** | |
+| [Replication](replication.md) | How do three copies stay right with no primary? |
+| [The merge](merge.md) | How does a node copy only what it missed? |
+| [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
+| [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
+| [Placement](placement.md) | Which three nodes get a slot? |
+| [The store](store.md) | How are blocks laid out, against power loss and rot? |
+| [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
+| **Serving guests** | |
+| [The transport](transport.md) | How do processes talk, and on which threads? |
+| [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
+| [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
+| [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
+| [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
+| **Operating** | |
+| [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
+| [Credentials](security.md) | How does a process prove who it is? |
+| [Installing](installing.md) | What does a real systemd need? |
+| [Upgrades](upgrades.md) | How do two releases run side by side? |
+| [The web page](web-page.md) | How does any node show the whole cluster? |
+| **Checking** | |
+| [The simulator](simulator.md) | What did it find, and where was it wrong? |
+| [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
+| [Measuring](measuring.md) | How is a figure made that can be trusted? |
