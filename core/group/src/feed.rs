@@ -7,10 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use paddock_membership::Entry;
 use paddock_types::{Peer, Position, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::ledger::Ledger;
-use crate::message::Statement;
+use crate::message::{Piece, Statement};
 use crate::order::Log;
 use crate::output::Outbox;
 
@@ -43,15 +42,6 @@ struct Encoded {
     position: Position,
     bytes: Bytes,
     until: Time,
-}
-
-/// Part of an encoded snapshot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    pub(crate) position: Position,
-    pub(crate) offset: usize,
-    pub(crate) bytes: Bytes,
-    pub(crate) is_last: bool,
 }
 
 /// The committed part of the log.

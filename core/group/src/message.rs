@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Proposal};
+use bytes::Bytes;
+use paddock_membership::{Entry, Proposal, Session};
 use paddock_types::{Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Count;
 use crate::codec::{self, FormatError};
-use crate::feed::Piece;
-use crate::order::RaftMessage;
-use crate::restart::{Inquiry, Testimony};
+use crate::order::{RaftMessage, SeatMark};
+use crate::pulse::Sighting;
 
 /// From one [`Control`](crate::Control) to another.
 #[derive(Clone, Debug)]
@@ -77,6 +77,35 @@ pub(crate) enum Statement {
         asked: Time,
         count: Count,
     },
+}
+
+/// Part of an encoded snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub(crate) position: Position,
+    pub(crate) offset: usize,
+    pub(crate) bytes: Bytes,
+    pub(crate) is_last: bool,
+}
+
+/// What a seat that has restarted asks the others (R3).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    pub(crate) session: Session,
+    pub(crate) fence: Option<u64>,
+    pub(crate) position: Position,
+}
+
+/// What a seat says to one that has restarted. It leaves only once the term in it is durable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub(crate) session: Session,
+    pub(crate) position: Position,
+    /// `None` from a seat that knows that its own disk has lost something.
+    pub(crate) mark: Option<SeatMark>,
+    pub(crate) has_leader: bool,
+    /// Of the seat that asked.
+    pub(crate) sighting: Option<Sighting>,
 }
 
 impl From<Request> for Message {

@@ -15,10 +15,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{Session, State};
-use paddock_types::{NodeId, Position, Time};
-use serde::{Deserialize, Serialize};
+use paddock_types::{NodeId, Time};
 
-use crate::message::Statement;
+use crate::message::{Inquiry, Statement, Testimony};
 use crate::order::{Order, SeatMark, Tip};
 use crate::output::Outbox;
 use crate::pulse::Sighting;
@@ -46,25 +45,6 @@ pub(crate) struct Restart {
     /// A seat has heard a later mark than the disk has.
     refuted: bool,
     vouched_until: Time,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Inquiry {
-    session: Session,
-    fence: Option<u64>,
-    pub(crate) position: Position,
-}
-
-/// What a seat says to one that has restarted. It leaves only once the term in it is durable.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    session: Session,
-    pub(crate) position: Position,
-    /// `None` from a seat that knows that its own disk has lost something.
-    mark: Option<SeatMark>,
-    has_leader: bool,
-    /// Of the seat that asked.
-    sighting: Option<Sighting>,
 }
 
 impl Restart {

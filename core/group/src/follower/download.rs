@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use paddock_types::{NodeId, Position, Time};
 
-use crate::feed::Piece;
-use crate::message::Request;
+use crate::message::{Piece, Request};
 use crate::output::Outbox;
 
 const PATIENCE: Duration = Duration::from_millis(250);

@@ -19,9 +19,8 @@ use self::chase::Chase;
 use self::download::Download;
 use self::pull::Pull;
 use self::source::Source;
-use crate::feed::Piece;
 use crate::ledger::Snapshot;
-use crate::message::Request;
+use crate::message::{Piece, Request};
 use crate::output::Outbox;
 use crate::{Config, Output};
 
