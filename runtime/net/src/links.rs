@@ -137,12 +137,6 @@ impl Links {
         entry.want_write(link, &mut self.to_write);
     }
 
-    /// How much waits to be written to the node, beyond what its socket holds.
-    pub fn queued_bytes(&self, to: NodeId) -> usize {
-        let entry = self.routes.get(&Target::Node(to)).and_then(|route| self.entries.get(&route.link?));
-        entry.map_or(0, |entry| entry.outbox.len())
-    }
-
     /// Takes over a connection from the [`Listener`](crate::Listener).
     pub fn adopt(&mut self, accepted: Accepted) {
         let Accepted { mut link, identity, peer: from, early } = accepted;

@@ -34,11 +34,6 @@ impl Cluster {
         !self.world.dams[&hold.0].held.is_empty()
     }
 
-    /// Holds nothing more, but keeps what it has until it is released.
-    pub fn bypass(&mut self, hold: Hold) {
-        self.world.dams.get_mut(&hold.0).expect("it is still held").from.clear();
-    }
-
     /// What was held arrives now.
     pub fn release(&mut self, hold: Hold) {
         let dam = self.world.dams.remove(&hold.0).expect("it is still held");
