@@ -8,6 +8,7 @@ mod faults;
 mod guest;
 mod history;
 mod hosts;
+mod janitor;
 mod lifecycle;
 mod monitoring;
 mod nbd;

@@ -16,6 +16,8 @@ use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
+use crate::janitor;
+
 pub(crate) const PADDOCK: &str = env!("CARGO_BIN_EXE_paddock");
 /// How long anything that should happen may take. Only a failing test waits that long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
@@ -52,6 +54,8 @@ impl Rig {
     fn inside(scratch: Scratch, options: &Options) -> Self {
         let cluster = Cluster::launch(scratch.path(), PADDOCK, options, Lifetime::Handle).unwrap();
         let rig = Self { cluster, _scratch: scratch };
+        // Where the folder's path is too long for sockets, they lie elsewhere.
+        janitor::watch(rig.process("n1").socket.parent().unwrap());
         rig.await_service().unwrap();
         rig
     }
@@ -247,7 +251,9 @@ impl Scratch {
         let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
         let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
         *RUNNING.1.wait_while(running, |running| *running >= limit).unwrap() += 1;
-        Self(TempDir::with_prefix_in("paddock-test-", parent).unwrap())
+        let folder = TempDir::with_prefix_in("paddock-test-", parent).unwrap();
+        janitor::watch(folder.path());
+        Self(folder)
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -265,24 +271,23 @@ impl Drop for Scratch {
 /// A blank block device of 1 GiB, on a sparse file. It needs root.
 pub(crate) struct LoopDevice {
     pub(crate) path: String,
+    _open: fs::File,
 }
 
 impl LoopDevice {
     pub(crate) fn new(folder: &Path) -> Self {
         let file = folder.join("device");
         fs::File::create(&file).and_then(|file| file.set_len(1 << 30)).unwrap();
-        Self { path: succeed(Command::new("losetup").args(["--find", "--show"]).arg(file)).trim().to_owned() }
+        let path = succeed(Command::new("losetup").args(["--find", "--show"]).arg(file)).trim().to_owned();
+        // A device that is detached while open stays until it is closed, which a killed test does too.
+        let open = fs::File::open(&path).unwrap();
+        succeed(Command::new("losetup").args(["--detach", &path]));
+        Self { path, _open: open }
     }
 
     /// As `mknod` wants them.
     pub(crate) fn numbers(&self) -> String {
         let device = rustix::fs::stat(&self.path).unwrap().st_rdev;
         format!("{} {}", rustix::fs::major(device), rustix::fs::minor(device))
-    }
-}
-
-impl Drop for LoopDevice {
-    fn drop(&mut self) {
-        _ = Command::new("losetup").args(["--detach", &self.path]).status();
     }
 }

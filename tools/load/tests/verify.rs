@@ -149,11 +149,13 @@ impl Server {
 
     fn launch(folder: &TempDir) -> Child {
         let socket = folder.path().join("server");
-        let process = Command::new("qemu-nbd")
+        // It ends with the test, even with one that is killed.
+        let process = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL", "qemu-nbd"])
             .args(["--format=raw", "--persistent", "--shared=4", "--cache=unsafe", "--socket"])
             .args([&socket, &folder.path().join("image")])
             .spawn()
-            .expect("qemu-nbd, from Debian's qemu-utils, is installed");
+            .unwrap();
         wait_until(|| Client::open(&Uri::unix(&socket, ""), Duration::from_secs(5)).is_ok());
         process
     }

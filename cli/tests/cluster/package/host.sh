@@ -33,6 +33,8 @@ done
 container=$!
 echo "$container"
 
+# A signal to the whole test must not keep this from cleaning up.
+trap "" HUP INT TERM
 cat >/dev/null
 kill -KILL $(cat "/proc/$container/task/$container/children") || true
 wait "$container" || true

@@ -1,0 +1,58 @@
+//! Cleans up after the tests when they cannot: when they are killed, or abort.
+//!
+//! The janitor is a shell that reads a pipe, which closes however this process ends. Everything that a
+//! test starts inherits the pipe's reading end, at any depth, and is known by it. Nothing else is touched.
+
+use std::io::{self, PipeReader, PipeWriter, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::{env, fs};
+
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Signal, getpid, kill_process};
+
+use crate::rig::{Rig, Scratch, until};
+
+static PIPE: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(hire);
+
+/// Sees to it that the folder does not outlast this process, nor anything that is started from now on.
+pub(crate) fn watch(folder: &Path) {
+    (&PIPE.1).write_all(format!("{}\n", folder.display()).as_bytes()).unwrap();
+}
+
+#[expect(clippy::zombie_processes, reason = "its work begins when this process has ended")]
+fn hire() -> (PipeReader, PipeWriter) {
+    let (reader, writer) = io::pipe().unwrap();
+    let mut shell = Command::new("sh");
+    // In a process group of its own, it survives a signal to ours.
+    shell.args(["-c", include_str!("janitor.sh")]).process_group(0);
+    shell.stdin(reader.try_clone().unwrap()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    fcntl_setfd(&reader, FdFlags::empty()).unwrap();
+    (reader, writer)
+}
+
+#[test]
+fn a_test_that_is_killed_leaves_no_process_and_no_file_behind() {
+    const VICTIM: &str = "PADDOCK_TEST_VICTIM";
+    if env::var_os(VICTIM).is_some() {
+        let rig = Rig::new();
+        rig.pause(&["n1"]).unwrap();
+        println!("\nleaves {}", rig.dir().display());
+        kill_process(getpid(), Signal::KILL).unwrap();
+    }
+
+    let _turn = Scratch::new();
+    let mut victim = Command::new(env::current_exe().unwrap());
+    let output = victim.args(["--nocapture", "janitor::"]).env(VICTIM, "1").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    let folder =
+        said.lines().find_map(|line| line.strip_prefix("leaves ")).expect("the victim had a cluster");
+
+    let runs_there = |process: fs::DirEntry| {
+        fs::read_to_string(process.path().join("cmdline")).is_ok_and(|line| line.contains(folder))
+    };
+    until("its processes have ended", || !fs::read_dir("/proc").unwrap().flatten().any(runs_there));
+    until("its folder is gone", || !Path::new(folder).exists());
+}
