@@ -1,7 +1,7 @@
 //! The documents say nothing that the program does not do.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use paddock_api::types::Exception;
@@ -50,11 +50,7 @@ fn the_control_plane_s_example_makes_a_clone_and_can_be_repeated_at_another_node
 
 #[test]
 fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let files =
-        [root.clone(), root.join("docs")].into_iter().flat_map(|folder| fs::read_dir(folder).unwrap());
-    let pages =
-        files.map(|file| file.unwrap().path()).filter(|path| path.extension().is_some_and(|it| it == "md"));
+    let pages = [".", "docs"].into_iter().flat_map(pages_in);
     let mut mentions: Vec<String> = Code::ALL.iter().map(|code| code.next_step().replace(',', ";")).collect();
     for page in pages.map(|path| fs::read_to_string(path).unwrap()) {
         // Between backticks are both the blocks and the words that are set as code.
@@ -67,6 +63,23 @@ fn every_command_that_a_document_or_a_status_mentions_exists_with_those_options(
         // The words are parsed up to this one, and nothing is done.
         succeed(Command::new(PADDOCK).args(words).arg("--help"));
     }
+}
+
+#[test]
+fn every_link_in_a_document_leads_to_a_file() {
+    for page in [".", "docs", "journal"].into_iter().flat_map(pages_in) {
+        let text = fs::read_to_string(&page).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+        for link in links.filter(|link| !link.contains("://")) {
+            assert!(page.with_file_name(link).exists(), "{} links to {link}", page.display());
+        }
+    }
+}
+
+/// The Markdown files in one of the repository's folders.
+fn pages_in(folder: &str) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(folder)).unwrap();
+    files.map(|file| file.unwrap().path()).filter(|path| path.extension().is_some_and(|it| it == "md"))
 }
 
 /// The contents of a page's fenced blocks in one language.
