@@ -48,7 +48,11 @@ impl Rig {
 
     /// On the disk that holds the build, where syncs take time.
     pub(crate) fn on_disk(options: &Options) -> Self {
-        Self::inside(Scratch::under(env!("CARGO_TARGET_TMPDIR").as_ref()), options)
+        Self::under(env!("CARGO_TARGET_TMPDIR").as_ref(), options)
+    }
+
+    pub(crate) fn under(folder: &Path, options: &Options) -> Self {
+        Self::inside(Scratch::under(folder), options)
     }
 
     fn inside(scratch: Scratch, options: &Options) -> Self {

@@ -50,7 +50,9 @@ impl Place {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Limits {
-    pub(crate) capacity_bytes: u64,
+    capacity_bytes: u64,
+    /// The most data that the file system has room for, with what is stored already.
+    pub(crate) room_bytes: u64,
     /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
     pub(crate) sparse: bool,
     pub(crate) most_objects: u64,
@@ -75,11 +77,16 @@ impl Limits {
         }
         Ok(Self {
             capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
+            room_bytes: u64::MAX,
             sparse: label.fixed_bytes.is_none(),
             most_objects,
             extents: label.first_extent()..end,
             catalogue_extents,
         })
+    }
+
+    pub(crate) fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.min(self.room_bytes)
     }
 
     pub(crate) fn used_bytes(&self, index: &Index) -> u64 {
@@ -92,8 +99,8 @@ impl Limits {
 
     /// The last of the capacity is kept for write-backs and repairs, so that reads work on a full store.
     pub(crate) fn usable_bytes(&self, may_use_reserve: bool) -> u64 {
-        let reserve = (self.capacity_bytes / 32).max(self.bytes(1, 1));
-        self.capacity_bytes.saturating_sub(if may_use_reserve { 0 } else { reserve })
+        let reserve = (self.capacity_bytes() / 32).max(self.bytes(1, 1));
+        self.capacity_bytes().saturating_sub(if may_use_reserve { 0 } else { reserve })
     }
 }
 

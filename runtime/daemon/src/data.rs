@@ -66,6 +66,7 @@ impl OpenStore {
         let (driver, store) = Driver::open(&store_path(node), settings)?;
         let turns = Turns::new(clock)?;
         driver.register(turns.registry(), DEVICE)?;
+        driver.register_alarm(turns.registry(), DEVICE)?;
         let data =
             Data { thread: turns.thread(), device: driver.progress(), lease_micros: AtomicU64::new(0) };
         Ok((Self { driver, store, turns }, Arc::new(data)))

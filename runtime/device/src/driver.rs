@@ -11,6 +11,7 @@ use paddock_store::{Action, Io, IoId, Outcome, Settings, Store};
 
 use crate::pool::Pool;
 use crate::ring::Ring;
+use crate::room::Room;
 use crate::{FileError, Progress, StoreFile};
 
 /// Background work of this size takes about a quarter of a millisecond in memory.
@@ -27,6 +28,7 @@ pub struct Driver {
     /// What inline commits have written since the last slice of background work.
     written_bytes: u64,
     progress: Progress,
+    room: Room,
 }
 
 /// How operations are carried out.
@@ -64,13 +66,18 @@ impl Driver {
         engine: Option<Engine>,
     ) -> Result<(Self, Store), FileError> {
         let mut file = StoreFile::open(path)?;
-        let store = Store::open(&mut file, settings)
+        let mut store = Store::open(&mut file, settings)
             .map_err(|cause| FileError::Refused { path: path.into(), cause })?;
         let file = Arc::new(file);
         let wanted = engine.unwrap_or(if file.is_in_memory() { Engine::Inline } else { Engine::Ring });
-        let (engine, queue) =
-            start(wanted, &file).map_err(|cause| FileError::Io { path: path.into(), cause })?;
-        Ok((Self { file, engine, queue, pending: 0, written_bytes: 0, progress: Progress::new() }, store))
+        let failed = |cause| FileError::Io { path: path.into(), cause };
+        let (engine, queue) = start(wanted, &file).map_err(failed)?;
+        let mut room = Room::new().map_err(failed)?;
+        room.look(&file, &mut store).map_err(failed)?;
+        Ok((
+            Self { file, engine, queue, pending: 0, written_bytes: 0, progress: Progress::new(), room },
+            store,
+        ))
     }
 
     pub fn engine(&self) -> Engine {
@@ -80,6 +87,11 @@ impl Driver {
     /// For the thread that sends heartbeats.
     pub fn progress(&self) -> Progress {
         self.progress.clone()
+    }
+
+    /// Has an idle loop woken now and then, so that the store hears when its file system fills or empties.
+    pub fn register_alarm(&self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut SourceFd(&self.room.alarm()), token, Interest::READABLE)
     }
 
     /// Has the loop woken with this token when operations finish. The event itself needs no handling,
@@ -92,6 +104,7 @@ impl Driver {
     /// Starts what submitted operations wait for, and hands the store what has finished.
     /// If it returns true, the store has results: take them, and drive again if that submits more.
     pub fn drive(&mut self, store: &mut Store) -> io::Result<bool> {
+        self.room.look(&self.file, store)?;
         if self.queue.is_some() {
             self.exchange(store, Store::poll_io)?;
         } else {

@@ -9,6 +9,7 @@ mod file;
 mod pool;
 mod progress;
 mod ring;
+mod room;
 
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine};

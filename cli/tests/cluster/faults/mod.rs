@@ -4,6 +4,7 @@ mod fencing;
 mod network;
 mod overload;
 mod processes;
+mod space;
 mod stores;
 
 use std::collections::BTreeMap;

@@ -22,6 +22,7 @@ use crate::contents::Contents;
 use crate::index::slot_objects;
 use crate::journal::Journal;
 use crate::label::Label;
+use crate::layout::PAGE;
 use crate::op::Reply;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
@@ -102,8 +103,21 @@ impl Store {
         self.space.limits.used_bytes(&self.contents.index)
     }
 
+    /// As it was set, or less if there is no room for so much.
     pub fn capacity_bytes(&self) -> u64 {
-        self.space.limits.capacity_bytes
+        self.space.limits.capacity_bytes()
+    }
+
+    /// Says how much the store's file may still grow. A block device takes no notice.
+    ///
+    /// A write that fails on the device is fatal, so the store must be full before its file system is.
+    pub fn set_room(&mut self, bytes: u64) {
+        let journal = self.label.journal(0);
+        // Both journals, and as much again of what they hold, may not have taken their space yet.
+        let owed = 4 * (journal.end - journal.start) * PAGE;
+        if self.space.limits.sparse {
+            self.space.limits.room_bytes = self.used_bytes().saturating_add(bytes.saturating_sub(owed));
+        }
     }
 
     fn reply_after(&mut self, sequence: u64, token: u64, result: Result<Done, OpError>) {

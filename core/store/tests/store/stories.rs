@@ -67,6 +67,26 @@ fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes() {
 }
 
 #[test]
+fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it() {
+    let mut bench = Bench::new(settings(256 * MIB));
+    let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let mut refused_at = |file_system_bytes: u64, from| {
+        let refused = (from..).find(|&index| {
+            bench.store.set_room(file_system_bytes - bench.device_bytes());
+            bench.attempt(fill(index)) == Err(OpError::Full)
+        });
+        assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");
+        for index in 0..refused.unwrap() {
+            bench.apply(write(object(0, 0, index), 0..1024, version(file_system_bytes, Data)));
+        }
+        assert!(bench.device_bytes() < file_system_bytes);
+        refused.unwrap()
+    };
+    let first = refused_at(128 * MIB, 0);
+    assert!(first > 0 && refused_at(192 * MIB, first) > first);
+}
+
+#[test]
 fn zeroed_and_deleted_data_leaves_the_device() {
     let mut bench = Bench::new(settings(1024 * MIB));
     for index in 0..8 {

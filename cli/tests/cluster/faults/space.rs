@@ -1,0 +1,60 @@
+//! A file system that fills up under stores that have capacity to spare.
+
+use std::fs;
+use std::process::Command;
+
+use paddock_api::types::Status;
+use paddock_dev::Options;
+use paddock_load::nbd::{Errno, Error};
+use tempfile::TempDir;
+
+use crate::rig::{Rig, options, succeed, until};
+
+const MIB: u64 = 1 << 20;
+
+/// A small file system in memory.
+struct Mount(TempDir);
+
+impl Mount {
+    fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        succeed(Command::new("mount").args(["-t", "tmpfs", "-o", "size=512M", "tmpfs"]).arg(folder.path()));
+        Self(folder)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+fn warns(status: &Status) -> bool {
+    status.exceptions.iter().any(|exception| exception.code == "NEAR_FULL")
+}
+
+#[test]
+fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    rig.run("disk create vm 1G");
+    let (mut guest, data) = (rig.client("vm"), vec![7; 1 << 20]);
+    (0..32).for_each(|nth| guest.write(nth * MIB, &data).unwrap());
+    assert!(!warns(&rig.status()));
+
+    let stranger = mount.0.path().join("stranger");
+    fs::write(&stranger, vec![1; 300 << 20]).unwrap();
+    rig.until_status("the idle nodes warn", warns);
+    fs::remove_file(stranger).unwrap();
+    rig.until_status("the warning ends", |status| !warns(status));
+
+    let (end, refusal) = (32..).find_map(|nth| Some((nth, guest.write(nth * MIB, &data).err()?))).unwrap();
+    assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)) && end > 64, "{refusal} after {end} MiB");
+    rig.until_status("the full nodes warn", warns);
+    (0..end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == data));
+    (0..32).for_each(|nth| guest.write(nth * MIB, &data).unwrap());
+
+    guest.zero(0, 32 << 20).unwrap();
+    until("there is room again", || guest.write(end * MIB, &data).is_ok());
+    rig.settle();
+}

@@ -1,0 +1,51 @@
+//! Watches the file system under a store. Its file is thin, so that can fill up before the store does.
+
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::time::{Duration, Instant};
+
+use paddock_store::Store;
+use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use crate::StoreFile;
+
+const BUSY_PERIOD: Duration = Duration::from_millis(100);
+const IDLE_PERIOD: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
+/// A thirty-second of the file system, up to this, is left for the group's log and for other programs.
+const MOST_LEFT_BYTES: u64 = 1 << 30;
+
+#[derive(Debug)]
+pub(crate) struct Room {
+    due: Instant,
+    alarm: OwnedFd,
+}
+
+impl Room {
+    pub(crate) fn new() -> io::Result<Self> {
+        let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        Ok(Self { due: Instant::now(), alarm })
+    }
+
+    /// Becomes readable anew when nobody has looked for a while.
+    pub(crate) fn alarm(&self) -> RawFd {
+        self.alarm.as_raw_fd()
+    }
+
+    /// Tells the store how much its file may still grow, unless it has just been told.
+    pub(crate) fn look(&mut self, file: &StoreFile, store: &mut Store) -> io::Result<()> {
+        let now = Instant::now();
+        if now < self.due {
+            return Ok(());
+        }
+        self.due = now + BUSY_PERIOD;
+        let once = Itimerspec { it_value: IDLE_PERIOD, it_interval: Timespec::default() };
+        rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
+        // Some file systems do not say how large they are.
+        if let Some(space) = rustix::fs::fstatvfs(file).ok().filter(|space| space.f_blocks > 0) {
+            let [all, free] =
+                [space.f_blocks, space.f_bavail].map(|blocks| blocks.saturating_mul(space.f_frsize));
+            store.set_room(free.saturating_sub((all / 32).min(MOST_LEFT_BYTES)));
+        }
+        Ok(())
+    }
+}
