@@ -23,7 +23,7 @@ cores idle. At 23,000 operations a second, one run of each:
 | the gateway's fairness holds the busiest disk back | fairness off (and from here on) | 60 |
 | closed TCP windows; the kernel counted 5,400 | 4 MiB receive buffers | 50 |
 | BBR paces loopback | CUBIC | 81 |
-| one generator thread is too few | two; four | 16; 13 |
+| one generator thread is too few | two; four | 16 (43 with CUBIC); 13 |
 | real-time priority | normal priority, one thread | 4.5 |
 
 We had given the generator real-time priority [so that it would not make the tail](measuring.md). Its thread was busy 70%
