@@ -57,5 +57,14 @@ has room to spare. A move's queries wait in the same queues as guests' requests,
 sign to slow down, between 12 and 96 MiB/s. The threshold hardly matters within this range. Catching up keeps its fixed
 pace: it is short, and ends the time with two copies.
 
-A join still costs more than three times the calm p99.9. The median rises too, from 0.35 to 0.55 ms, whatever the pace:
+On 8 cores a join still costs more than three times the calm p99.9. The median rises too, from 0.35 to 0.55 ms, whatever the pace:
 the same cores then carry 16 nodes, and every write to a moving slot has four holders.
+
+## At full size again
+
+Three runs on 30 nodes: stalls of 10 to 43 ms in every zone scenario, and a p99.9 of at most 1.3 times the calm one. With
+20 nodes joining it was 35 ms and 2.6 times, in one run. The load in these runs was lower than in the first, 25,000 to
+29,000 operations a second against 38,000 to 47,000, because it is half of a peak that is now measured differently.
+[All runs](../docs/reboot-wave.md).
+
+Not explained: after a pause, three copies are often back only after 6 s, against 2 s after a kill.
