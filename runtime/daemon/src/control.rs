@@ -158,7 +158,7 @@ impl ControlThread {
                 }
                 Output::Returned(epoch) => {
                     let data = self.shared.data.as_ref().expect("only a node returns");
-                    data.thread.mailbox.post(data::Mail::Returned(epoch));
+                    data.mailbox().post(data::Mail::Input(data::Input::Returned(epoch)));
                 }
                 Output::Census(census) => {
                     self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))

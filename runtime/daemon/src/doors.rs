@@ -53,7 +53,7 @@ impl Doors for NodeDoors {
         match lane {
             Lane::Control => self.shared.control.mailbox.offer(control::Mail::Link(accepted)),
             Lane::Pulse => self.shared.pulse.mailbox.offer(pulse::Mail::Link(accepted)),
-            Lane::Data => self.data.thread.mailbox.offer(data::Mail::Link(accepted)),
+            Lane::Data => self.data.mailbox().offer(data::Mail::Link(accepted)),
         }
     }
 

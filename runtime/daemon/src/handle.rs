@@ -152,7 +152,12 @@ impl Handle {
     /// How this node's scrub is getting on, after starting a pass if `start`.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
         let (answer, answered) = oneshot::channel();
-        self.0.data.as_ref().ok_or(Unavailable)?.thread.mailbox.offer(data::Mail::Scrub { start, answer });
+        self.0
+            .data
+            .as_ref()
+            .ok_or(Unavailable)?
+            .mailbox()
+            .offer(data::Mail::Input(data::Input::Scrub { start, answer }));
         answered.await.map_err(|_| Unavailable)
     }
 
@@ -197,7 +202,7 @@ impl Shared {
     /// The longest that any thread has been at its present turn.
     pub(crate) fn longest_turn(&self) -> Duration {
         let now = self.clock.now();
-        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.thread.busy_for(now));
+        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
         self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data)
     }
 

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::control::{self, ControlThread};
-use crate::data::{Data, DataThread, OpenStore};
+use crate::data::{Data, OpenStore};
 use crate::doors::NodeDoors;
 use crate::ending::Ending;
 use crate::folder::Folder;
@@ -57,8 +57,7 @@ pub fn run_node<F: Future>(
         tokio::spawn(listener.serve(shared.endpoint.clone(), Arc::new(doors)));
 
         let Some(handle) = process.first_view(shared).await? else { return Ok(()) };
-        let thread = DataThread::new(handle.clone(), data, store)?;
-        process.ending.spawn("data", || thread.run())?;
+        store.serve(handle.clone(), data, process.ending.spawner.clone())?;
         process.serve(&handle, admin(handle.clone(), admins)).await
     })
 }
@@ -156,9 +155,9 @@ impl<'a> Process<'a> {
         }
         let log = node.map(|node| self.start_log(shared.clone(), node.folder)).transpose()?;
         let control = ControlThread::new(shared.clone(), control, control_turns, log)?;
-        self.ending.spawn("control", || control.run())?;
+        self.ending.spawner.spawn("control", || control.run())?;
         let pulse = PulseThread::new(shared.clone(), Pulse::new(&group, self.clock.now()), pulse_turns)?;
-        self.ending.spawn("pulse", || pulse.run())?;
+        self.ending.spawner.spawn("pulse", || pulse.run())?;
         let file = self.config.credential.clone();
         tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
@@ -197,7 +196,7 @@ impl<'a> Process<'a> {
     fn start_log(&self, shared: Arc<Shared>, folder: Folder) -> Result<mpsc::SyncSender<Write>, DaemonError> {
         // The group layer has one write outstanding at a time.
         let (log, writes) = mpsc::sync_channel(1);
-        self.ending.spawn("log", move || control::write_log(&shared, &folder, &writes))?;
+        self.ending.spawner.spawn("log", move || control::write_log(&shared, &folder, &writes))?;
         Ok(log)
     }
 

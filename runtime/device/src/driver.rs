@@ -7,16 +7,18 @@ use std::sync::Arc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_store::{Action, Io, IoId, Outcome, Settings, Store};
+use paddock_store::{Io, IoId, Outcome, Settings, Store};
 
 use crate::pool::Pool;
 use crate::ring::Ring;
 use crate::room::Room;
-use crate::{FileError, Progress, StoreFile};
+use crate::{Batch, FileError, Progress, StoreFile};
 
 /// Background work of this size takes about a quarter of a millisecond in memory.
 const SLICE_BYTES: u64 = 256 << 10;
 const LONGEST_SLICE_BYTES: u64 = 4 << 20;
+/// What a batch reads is still in the processor's cache when its checksums are tested.
+const BATCH_BYTES: u64 = 512 << 10;
 
 /// Connects a store to its file. After any error, both must be given up.
 pub struct Driver {
@@ -31,10 +33,23 @@ pub struct Driver {
     room: Room,
 }
 
+/// One turn's share of background work.
+#[derive(Debug)]
+pub struct Slice {
+    bytes_left: u64,
+}
+
+impl Slice {
+    /// If so, there may be more to do: take another turn without sleeping.
+    pub fn is_spent(&self) -> bool {
+        self.bytes_left == 0
+    }
+}
+
 /// How operations are carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Engine {
-    /// On the loop's own thread: right for a file in memory, where waking another thread costs more.
+    /// By the caller, in a [`Batch`]: right for a file in memory, where waking another thread costs more.
     Inline,
     /// By io_uring, with direct I/O.
     Ring,
@@ -84,7 +99,7 @@ impl Driver {
         self.engine
     }
 
-    /// For the thread that sends heartbeats.
+    /// For the thread that sends heartbeats. A batch that hangs shows in the thread that performs it instead.
     pub fn progress(&self) -> Progress {
         self.progress.clone()
     }
@@ -102,44 +117,40 @@ impl Driver {
     }
 
     /// Starts what submitted operations wait for, and hands the store what has finished.
-    /// If it returns true, the store has results: take them, and drive again if that submits more.
-    pub fn drive(&mut self, store: &mut Store) -> io::Result<bool> {
+    /// Operations that are done inline come back as a batch.
+    pub fn drive(&mut self, store: &mut Store) -> io::Result<Option<Batch>> {
         self.room.look(&self.file, store)?;
-        if self.queue.is_some() {
-            self.exchange(store, Store::poll_io)?;
-        } else {
-            while let Some(io) = store.poll_io() {
-                self.written_bytes +=
-                    if let Action::Write { .. } = io.action { cost_bytes(&io.action) } else { 0 };
-                self.perform(store, &io)?;
-            }
-        }
-        Ok(store.has_done())
+        let batch = self.gather(store, Store::poll_io, BATCH_BYTES)?;
+        self.written_bytes += batch.as_ref().map_or(0, Batch::written_bytes);
+        Ok(batch)
     }
 
-    /// Does a short slice of background work. If it returns true, take another turn without sleeping.
-    pub fn tend(&mut self, store: &mut Store) -> io::Result<bool> {
-        let poll = |store: &mut Store| store.poll_io().or_else(|| store.poll_background_io());
-        if self.queue.is_some() {
-            self.exchange(store, poll)?;
-            return Ok(store.has_done());
-        }
+    /// How much background work is due before the links get their next turn.
+    pub fn slice(&mut self) -> Slice {
         // A checkpoint writes a table page for each page of data at worst. If it fell behind the
         // commits, writes would have to wait for all the rest of it at once.
-        let mut budget = (SLICE_BYTES + 3 * std::mem::take(&mut self.written_bytes)).min(LONGEST_SLICE_BYTES);
-        while budget > 0 {
-            let Some(io) = poll(store) else { return Ok(store.has_done()) };
-            budget = budget.saturating_sub(cost_bytes(&io.action));
-            self.perform(store, &io)?;
-        }
-        Ok(true)
+        let bytes = SLICE_BYTES + 3 * std::mem::take(&mut self.written_bytes);
+        Slice { bytes_left: bytes.min(LONGEST_SLICE_BYTES) }
     }
 
-    fn perform(&self, store: &mut Store, io: &Io) -> io::Result<()> {
-        self.progress.wait_from_now();
-        store.complete(io.id, self.file.execute(&io.action)?);
-        self.progress.rest();
-        Ok(())
+    /// Like [`Self::drive`], but with background work too, for as long as the slice lasts.
+    pub fn tend(&mut self, store: &mut Store, slice: &mut Slice) -> io::Result<Option<Batch>> {
+        let poll = |store: &mut Store| store.poll_io().or_else(|| store.poll_background_io());
+        let batch = self.gather(store, poll, slice.bytes_left.min(BATCH_BYTES))?;
+        slice.bytes_left = slice.bytes_left.saturating_sub(batch.as_ref().map_or(0, Batch::cost_bytes));
+        Ok(batch)
+    }
+
+    fn gather(
+        &mut self,
+        store: &mut Store,
+        poll: impl Fn(&mut Store) -> Option<Io>,
+        most_bytes: u64,
+    ) -> io::Result<Option<Batch>> {
+        if self.queue.is_some() {
+            return self.exchange(store, poll).map(|()| None);
+        }
+        Ok(Batch::gather(&self.file, most_bytes, || poll(store)))
     }
 
     fn exchange(&mut self, store: &mut Store, poll: impl Fn(&mut Store) -> Option<Io>) -> io::Result<()> {
@@ -172,14 +183,4 @@ fn start(wanted: Engine, file: &Arc<StoreFile>) -> io::Result<(Engine, Option<Bo
         },
         Engine::Threads => (wanted, Some(Box::new(Pool::new(file)?))),
     })
-}
-
-/// How many bytes could be written to memory in the time that the action takes there.
-fn cost_bytes(action: &Action) -> u64 {
-    match action {
-        Action::Read { length, .. } => *length as u64,
-        Action::Write { parts, .. } => parts.iter().map(|part| part.len() as u64).sum(),
-        Action::Discard { length, .. } => length / 4,
-        Action::Sync => 0,
-    }
 }

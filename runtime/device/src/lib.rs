@@ -1,8 +1,9 @@
 //! Carries out a store's device operations on a file or block device, from its owner's event loop.
 //!
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
-//! [`Driver::tend`] just before it sleeps.
+//! [`Driver::tend`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
 
+mod batch;
 mod candidate;
 mod driver;
 mod file;
@@ -11,7 +12,8 @@ mod progress;
 mod ring;
 mod room;
 
+pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
-pub use driver::{Driver, Engine};
+pub use driver::{Driver, Engine, Slice};
 pub use file::{FileError, StoreFile};
 pub use progress::Progress;

@@ -21,5 +21,5 @@ pub use endpoint::{Directory, Endpoint};
 pub use frames::MAX_FRAME_BYTES;
 pub use lane::Lane;
 pub use link::{LinkError, Loss};
-pub use links::{LinkEvent, LinkId, Links};
+pub use links::{LinkEvent, LinkId, Links, Released};
 pub use listener::{Accepted, AdminStream, Doors, Listener};

@@ -8,6 +8,7 @@
 
 mod dial;
 mod entry;
+mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -25,13 +26,12 @@ use tracing::{debug, warn};
 
 use self::dial::{Route, Target};
 use self::entry::{Entry, Phase, Side};
+pub use self::transfer::Released;
 use crate::link::Buffers;
-use crate::{Accepted, Endpoint, Lane, LinkError, Loss};
+use crate::{Endpoint, Lane, LinkError, Loss};
 
 /// An open link is looked at this often, to give back its buffers and to see whether it is in use.
 const REVIEW: Duration = Duration::from_secs(15);
-/// More than a gateway has threads.
-const MAX_LINKS_PER_PEER: usize = 128;
 
 pub struct Links {
     endpoint: Arc<Endpoint>,
@@ -137,25 +137,6 @@ impl Links {
         entry.want_write(link, &mut self.to_write);
     }
 
-    /// Takes over a connection from the [`Listener`](crate::Listener).
-    pub fn adopt(&mut self, accepted: Accepted) {
-        let Accepted { mut link, identity, peer: from, early } = accepted;
-        let same_peer = |entry: &Entry| matches!(entry.side, Side::Accepted) && entry.peer() == Some(from);
-        let mut others = self.entries.iter().filter(|(_, entry)| same_peer(entry)).map(|(&id, _)| id);
-        if let Some(oldest) = others.next().filter(|_| others.count() + 1 >= MAX_LINKS_PER_PEER) {
-            self.fail(oldest, &LinkError::Crowded);
-        }
-        // It may have been revoked while it waited to be adopted.
-        let revoked = self.endpoint.directory().is_revoked(&identity);
-        if revoked || self.register(self.next_id, &mut link.socket).is_err() {
-            return;
-        }
-        let phase = Phase::Open { link, identity, peer: from };
-        let id = self.insert(Side::Accepted, phase, Instant::now() + REVIEW);
-        self.last_heard_on.insert(from, id);
-        self.events.extend(early.into_iter().map(|frame| LinkEvent::Request { link: id, from, frame }));
-    }
-
     /// Hangs up on the peer that was heard just now, for a frame that made no sense.
     pub fn expel(&mut self, peer: Peer, reason: &dyn fmt::Display) {
         if let Some(&link) = self.last_heard_on.get(&peer) {
@@ -253,6 +234,7 @@ impl Links {
         let Some(from) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
             entry.idle_for = Duration::ZERO;
+            entry.frames += self.events.len() - earlier;
             self.last_heard_on.insert(from, id);
         }
         Ok(())

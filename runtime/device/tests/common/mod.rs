@@ -38,12 +38,18 @@ impl Loop {
 
     /// Passes on what has finished. If nothing has, it sleeps until the device wakes it.
     pub(crate) fn turn(&mut self, patience: Duration, mut finished: impl FnMut(u64, Done)) {
-        let mut is_busy = self.driver.drive(&mut self.store).unwrap();
+        while let Some(batch) = self.driver.drive(&mut self.store).unwrap() {
+            batch.perform().unwrap().hand_to(&mut self.store);
+        }
+        let had_results = self.store.has_done();
         while let Some((token, result)) = self.store.poll_done() {
             finished(token, result.unwrap());
         }
-        is_busy |= self.driver.tend(&mut self.store).unwrap();
-        if !is_busy {
+        let mut slice = self.driver.slice();
+        while let Some(batch) = self.driver.tend(&mut self.store, &mut slice).unwrap() {
+            batch.perform().unwrap().hand_to(&mut self.store);
+        }
+        if !(had_results || slice.is_spent() || self.store.has_done()) {
             match self.poll.poll(&mut self.events, Some(patience)) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => result.unwrap(),

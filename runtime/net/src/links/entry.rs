@@ -22,6 +22,8 @@ pub(super) struct Entry {
     pub(super) deadline: Instant,
     /// Zero if a frame has passed since the last review.
     pub(super) idle_for: Duration,
+    /// Received since the traffic was last taken.
+    pub(super) frames: usize,
     /// The socket may have bytes that no further event will announce.
     pub(super) readable: bool,
     /// The peer has hung up, so a short read does not mean that there is nothing more to learn.
@@ -56,6 +58,7 @@ impl Entry {
             outbox: Outbox::default(),
             deadline,
             idle_for: Duration::ZERO,
+            frames: 0,
             readable: false,
             hung_up: false,
             in_to_read: false,

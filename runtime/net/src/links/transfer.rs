@@ -1,0 +1,82 @@
+//! Taking over a link that a peer dialed: from the listener, or from another thread.
+//!
+//! A link that changes threads keeps its id and all that it has yet to send, and its peer notices nothing.
+
+use std::cmp::Reverse;
+use std::mem;
+use std::time::Instant;
+
+use super::{Entry, LinkEvent, LinkId, Links, Phase, REVIEW, Side};
+use crate::{Accepted, LinkError};
+
+/// More than a gateway has threads.
+const MAX_LINKS_PER_PEER: usize = 128;
+
+/// A link on its way from one thread to another.
+pub struct Released {
+    pub id: LinkId,
+    entry: Box<Entry>,
+}
+
+impl Links {
+    /// Takes over a connection from the [`Listener`](crate::Listener).
+    pub fn adopt(&mut self, Accepted { link, identity, peer: from, early }: Accepted) {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        let entry =
+            Entry::new(Side::Accepted, Phase::Open { link, identity, peer: from }, Instant::now() + REVIEW);
+        self.take_over(Released { id, entry: Box::new(entry) });
+        if self.has(id) {
+            self.events.extend(early.into_iter().map(|frame| LinkEvent::Request { link: id, from, frame }));
+        }
+    }
+
+    /// Ids must stay unique: of the threads that pass links around, only one may dial and adopt.
+    pub fn take_over(&mut self, Released { id, mut entry }: Released) {
+        let Phase::Open { link, identity, peer } = &mut entry.phase else {
+            unreachable!("an accepted link is open from the start")
+        };
+        // It may have been revoked on its way. Registering reports anew what the socket is ready for.
+        if self.endpoint.directory().is_revoked(identity) || self.register(id, &mut link.socket).is_err() {
+            return;
+        }
+        let peer = *peer;
+        let mut others = self.accepted().filter(|id| self.entries[id].peer() == Some(peer));
+        if let Some(oldest) = others.next().filter(move |_| others.count() + 1 >= MAX_LINKS_PER_PEER) {
+            self.fail(oldest, &LinkError::Crowded);
+        }
+        (entry.in_to_read, entry.in_to_write) = (false, false);
+        entry.want_write(id, &mut self.to_write);
+        self.deadlines.insert((entry.deadline, id));
+        self.last_heard_on.insert(peer, id);
+        self.entries.insert(id, entry);
+    }
+
+    /// Call it between turns, when every frame that was read has been polled.
+    pub fn release(&mut self, id: LinkId) -> Option<Released> {
+        let mut entry = self.remove(id)?;
+        let (Side::Accepted, Phase::Open { link, .. }) = (entry.side, &mut entry.phase) else {
+            panic!("released a link that this thread dialed")
+        };
+        self.registry.deregister(&mut link.socket).ok()?;
+        Some(Released { id, entry })
+    }
+
+    /// The links that peers dialed, oldest first.
+    pub fn accepted(&self) -> impl Iterator<Item = LinkId> {
+        self.entries.iter().filter(|(_, entry)| matches!(entry.side, Side::Accepted)).map(|(&id, _)| id)
+    }
+
+    pub fn has(&self, id: LinkId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
+    /// The accepted links that have brought frames since the last call, and how many. The busiest is first.
+    pub fn take_traffic(&mut self) -> Vec<(LinkId, usize)> {
+        let accepted = self.entries.iter_mut().filter(|(_, entry)| matches!(entry.side, Side::Accepted));
+        let mut traffic: Vec<_> = accepted.map(|(&id, entry)| (id, mem::take(&mut entry.frames))).collect();
+        traffic.retain(|&(_, frames)| frames > 0);
+        traffic.sort_by_key(|&(_, frames)| Reverse(frames));
+        traffic
+    }
+}
