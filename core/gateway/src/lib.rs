@@ -16,6 +16,7 @@ mod context;
 mod gateway;
 mod guest;
 mod io;
+mod known;
 mod links;
 mod locks;
 mod operation;

@@ -64,7 +64,14 @@ impl Worker {
         let worker = Self {
             index,
             views: handle.subscribe(move || bell.wake()),
-            core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
+            core: Gateway::new(
+                handle.attachment(),
+                handle.view(),
+                Tuning {
+                    reads_one_replica: std::env::var_os("PADDOCK_READ_ONE").is_some(),
+                    ..Tuning::default()
+                },
+            ),
             clients: Clients::new(poll.registry().try_clone()?, handle.view(), courtesy, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
