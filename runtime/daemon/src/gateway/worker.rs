@@ -89,7 +89,9 @@ impl Worker {
         let mut events = Events::with_capacity(1024);
         while !(self.clients.have_stopped() && self.core.is_idle()) {
             let timeout = self.timeout();
-            super::wait(&mut self.poll, &mut events, timeout);
+            if self.links.wait(&mut self.poll, &mut events, timeout).is_err() {
+                super::wait(&mut self.poll, &mut events, Some(Duration::ZERO));
+            }
             self.turn(&events);
         }
     }
