@@ -11,6 +11,7 @@ use paddock_wire::{Answer, Refusal, Reply, Request};
 use crate::attachment::{Attached, Opener};
 use crate::context::Context;
 use crate::guest::GuestRequest;
+use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::operations::{News, Operations, Owner};
 use crate::piece::Yield;
@@ -32,7 +33,7 @@ pub struct Gateway {
     clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
     /// Clients that named a disk which this gateway has not heard of yet.
     strangers: Vec<(String, Opener)>,
-    requests: BTreeMap<u64, GuestRequest>,
+    requests: Ledger<GuestRequest>,
     /// When each disk next needs [`Gateway::tend`].
     timers: BTreeSet<(Time, DiskId)>,
     submitted: u64,
@@ -75,7 +76,7 @@ impl Gateway {
             disks: BTreeMap::new(),
             clients: BTreeMap::new(),
             strangers: Vec::new(),
-            requests: BTreeMap::new(),
+            requests: Ledger::default(),
             timers: BTreeSet::new(),
             submitted: 0,
             heard_of: Position(0),
@@ -297,10 +298,10 @@ impl Gateway {
     }
 
     fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) {
-        let request = self.requests.get_mut(&number).expect("a request outlives its pieces");
+        let request = self.requests.get_mut(number).expect("a request outlives its pieces");
         request.record(part, result);
         if request.is_complete()
-            && let Some(request) = self.requests.remove(&number)
+            && let Some(request) = self.requests.remove(number)
         {
             self.finish(request);
         }

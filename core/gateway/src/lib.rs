@@ -17,6 +17,7 @@ mod gateway;
 mod guest;
 mod io;
 mod known;
+mod ledger;
 mod links;
 mod locks;
 mod operation;

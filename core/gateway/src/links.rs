@@ -12,6 +12,7 @@ use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 
 use crate::Output;
 use crate::context::{Context, OperationId};
+use crate::ledger::Ledger;
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
@@ -23,7 +24,7 @@ const HINTS_PER_REQUEST: usize = 4096;
 pub(crate) struct Links {
     links: BTreeMap<NodeId, Link>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
-    sent: BTreeMap<RequestId, Sent>,
+    sent: Ledger<Sent>,
     next_id: RequestId,
     /// Every request before this one is known to be overdue.
     prompt_from: RequestId,
@@ -123,7 +124,7 @@ impl Links {
         link.unanswered_bytes += bytes;
         let id = self.next_id;
         self.next_id.0 += 1;
-        self.sent.insert(id, Sent { node, at: cx.now, bytes, errand });
+        self.sent.insert(id.0, Sent { node, at: cx.now, bytes, errand });
         let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), ask };
         cx.out.push_back(Output::Request { to: node, request });
         id
@@ -131,7 +132,7 @@ impl Links {
 
     /// Accounts for a reply, and names the operation that it is for.
     pub(crate) fn receive(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
-        self.sent.get(&reply.id).filter(|sent| sent.node == node)?;
+        self.sent.get(reply.id.0).filter(|sent| sent.node == node)?;
         let sent = self.take(reply.id)?;
         let link = self.links.entry(node).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
@@ -190,7 +191,7 @@ impl Links {
     }
 
     pub(crate) fn fate(&self, id: RequestId) -> Fate {
-        match self.sent.contains_key(&id) {
+        match self.sent.get(id.0).is_some() {
             false => Fate::Lost,
             true if id < self.prompt_from => Fate::Overdue,
             true => Fate::Pending,
@@ -205,7 +206,7 @@ impl Links {
         slot: SlotId,
         request: Option<RequestId>,
     ) {
-        match request.and_then(|id| self.sent.get_mut(&id)) {
+        match request.and_then(|id| self.sent.get_mut(id.0)) {
             Some(sent) => sent.errand = Errand::Straggler(slot),
             None => self.hint(cx, node, [slot]),
         }
@@ -219,22 +220,22 @@ impl Links {
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {
         let hedge = self.latency.hedge_delay(cx);
-        for (&id, sent) in
-            self.sent.range(self.prompt_from..).take_while(|(_, sent)| sent.at + hedge <= cx.now)
+        for (id, sent) in
+            self.sent.iter_from(self.prompt_from.0).take_while(|(_, sent)| sent.at + hedge <= cx.now)
         {
-            self.prompt_from = RequestId(id.0 + 1);
+            self.prompt_from = RequestId(id + 1);
             self.links.entry(sent.node).or_default().stuck = true;
             if let Errand::Operation(operation) = sent.errand {
                 self.woken.push(operation);
             }
         }
-        while let Some((&id, sent)) = self.sent.first_key_value()
+        while let Some((id, sent)) = self.sent.first()
             && sent.at + cx.tuning.forget <= cx.now
         {
             // Without this, a node that never answers would get a new window's worth every time.
             let link = self.links.entry(sent.node).or_default();
             link.down |= link.stuck;
-            self.lose(cx, id);
+            self.lose(cx, RequestId(id));
         }
         if self.chores_at.take_if(|at| *at <= cx.now).is_some() {
             for node in mem::take(&mut self.chores) {
@@ -246,10 +247,10 @@ impl Links {
     pub(crate) fn deadline(&self, cx: &Context) -> Time {
         let overdue = self
             .sent
-            .range(self.prompt_from..)
+            .iter_from(self.prompt_from.0)
             .next()
             .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
-        let forgotten = self.sent.first_key_value().map(|(_, sent)| sent.at + cx.tuning.forget);
+        let forgotten = self.sent.first().map(|(_, sent)| sent.at + cx.tuning.forget);
         [overdue, forgotten, self.chores_at].into_iter().flatten().min().unwrap_or(Time::NEVER)
     }
 
@@ -257,7 +258,8 @@ impl Links {
     pub(crate) fn hints_owed(&self, cx: &Context) -> usize {
         let told = self.links.values().map(|link| link.hints.len() + link.hints_in_flight).sum::<usize>();
         // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
-        let silent = self.sent.values().take_while(|sent| sent.at + cx.tuning.silence <= cx.now);
+        let silent =
+            self.sent.iter().map(|(_, sent)| sent).take_while(|sent| sent.at + cx.tuning.silence <= cx.now);
         let is_owed =
             |sent: &&Sent| matches!(sent.errand, Errand::Straggler(_)) && cx.view.is_present(sent.node);
         told + silent.filter(is_owed).count()
@@ -308,8 +310,9 @@ impl Links {
     }
 
     fn lose_before(&mut self, cx: &Context, node: NodeId, end: RequestId) {
+        let earlier = self.sent.iter().take_while(|&(id, _)| id < end.0);
         let lost: Vec<_> =
-            self.sent.range(..end).filter(|(_, sent)| sent.node == node).map(|(&id, _)| id).collect();
+            earlier.filter(|(_, sent)| sent.node == node).map(|(id, _)| RequestId(id)).collect();
         for id in lost {
             self.lose(cx, id);
         }
@@ -324,7 +327,10 @@ impl Links {
     }
 
     fn take(&mut self, id: RequestId) -> Option<Sent> {
-        let sent = self.sent.remove(&id)?;
+        let sent = self.sent.remove(id.0)?;
+        // Otherwise every look at the deadline would step over all that were answered since one was overdue.
+        self.prompt_from =
+            self.sent.iter_from(self.prompt_from.0).next().map_or(self.next_id, |(id, _)| RequestId(id));
         let link = self.links.entry(sent.node).or_default();
         link.unanswered_bytes -= sent.bytes;
         if let Errand::Hints(_) = sent.errand {

@@ -7,6 +7,7 @@ use paddock_wire::{Fence, Reply};
 
 use crate::IoError;
 use crate::context::{Context, OperationId};
+use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::locks::Locks;
 use crate::operation::{Operation, Progress};
@@ -16,7 +17,7 @@ use crate::transfer::Page;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {
-    running: BTreeMap<OperationId, Box<(Operation, Owner)>>,
+    running: Ledger<Box<(Operation, Owner)>>,
     next_id: OperationId,
     locks: Locks,
     /// Operations that have their lock and have not begun.
@@ -52,7 +53,7 @@ impl Operations {
         {
             self.granted.push_back(id);
         }
-        self.running.insert(id, Box::new((operation, owner)));
+        self.running.insert(id.0, Box::new((operation, owner)));
     }
 
     pub(crate) fn new_sweep(&mut self, disk: DiskId) -> OperationId {
@@ -93,7 +94,7 @@ impl Operations {
     }
 
     pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) {
-        for id in Vec::from_iter(self.running.keys().copied()) {
+        for id in Vec::from_iter(self.running.iter().map(|(id, _)| OperationId(id))) {
             self.step(cx, links, id, |operation, cx, links| operation.enter_epoch(cx, links));
         }
     }
@@ -103,8 +104,8 @@ impl Operations {
     pub(crate) fn leave_generation(&mut self, links: &mut Links, disk: DiskId) -> Vec<(Piece, Owner)> {
         let of_disk =
             |operation: &Operation| operation.subject.fence().is_some_and(|fence| fence.disk == disk);
-        let ended: Vec<_> =
-            self.running.extract_if(.., |_, running| of_disk(&running.0)).map(|(_, ended)| *ended).collect();
+        let ids = Vec::from_iter(self.running.iter().filter(|(_, it)| of_disk(&it.0)).map(|(id, _)| id));
+        let ended = Vec::from_iter(ids.into_iter().filter_map(|id| self.running.remove(id)).map(|it| *it));
         self.locks.clear(disk);
         let mut unfinished = Vec::new();
         for (operation, owner) in ended {
@@ -153,7 +154,7 @@ impl Operations {
         id: OperationId,
         input: impl FnOnce(&mut Operation, &mut Context, &mut Links) -> Result<(), IoError>,
     ) {
-        let Some((operation, owner)) = self.running.get_mut(&id).map(AsMut::as_mut) else { return };
+        let Some((operation, owner)) = self.running.get_mut(id.0).map(AsMut::as_mut) else { return };
         let progress = match input(operation, cx, links) {
             Ok(()) => operation.advance(cx, links),
             Err(error) => Progress::Ended(Err(error)),
@@ -164,7 +165,7 @@ impl Operations {
                 operation.round().inspect(|round| round.end(links));
                 self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
                 self.news.push_back(News::Ended { owner: *owner, subject, result });
-                self.running.remove(&id);
+                self.running.remove(id.0);
             }
             _ => self
                 .timers
