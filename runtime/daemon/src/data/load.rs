@@ -3,6 +3,7 @@
 //! Load is processor time. A thread that waits for a core, for the hub or for its device would gain
 //! nothing from another thread, and does not look busy.
 
+use std::mem;
 use std::time::Duration;
 
 use paddock_types::Time;
@@ -13,6 +14,8 @@ use super::MOST_THREADS;
 const WINDOW: Duration = Duration::from_millis(100);
 /// A thread with this load, in percent of a core, gives half of its work away.
 const BUSY: u32 = 85;
+/// Only if its turns take this long, though. Short ones have room to grow, and its peers are the bottleneck.
+const LONG_TURN: Duration = Duration::from_micros(200);
 /// It gives it to one with at most this load, which can take half a core more.
 const ROOMY: u32 = 35;
 /// Two threads with less than this between them become one again. The gap to [`BUSY`] keeps that from flapping.
@@ -24,6 +27,13 @@ const SPARE_WINDOWS: u32 = 3;
 pub(super) struct Gauge {
     began: Time,
     used: Duration,
+    turns: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    percent: u32,
+    mean_turn: Duration,
 }
 
 #[derive(Default)]
@@ -53,15 +63,16 @@ impl Gauge {
         self.began + WINDOW
     }
 
-    /// The load in percent, if a window has ended.
-    pub(super) fn read(&mut self, now: Time) -> Option<u32> {
+    /// Counts a turn, and gives the load if that ends a window.
+    pub(super) fn turn(&mut self, now: Time) -> Option<Reading> {
+        self.turns += 1;
         if now < self.deadline() {
             return None;
         }
         let used = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
-        let percent = (used - self.used).as_micros() * 100 / (now - self.began).as_micros();
-        *self = Self { began: now, used };
-        percent.try_into().ok()
+        let last = mem::replace(self, Self { began: now, used, turns: 0 });
+        let percent = (used - last.used).as_micros() * 100 / (now - last.began).as_micros();
+        Some(Reading { percent: percent.try_into().ok()?, mean_turn: (used - last.used) / last.turns })
     }
 }
 
@@ -71,12 +82,12 @@ impl Loads {
         &mut self,
         now: Time,
         me: usize,
-        percent: u32,
+        Reading { percent, mean_turn }: Reading,
         cores: impl FnOnce() -> usize,
     ) -> Advice {
         let join = (0..me).find(|&lower| self.percent(now, lower) + percent < SPARE);
         let load = &mut self.0[me];
-        let busy_windows = if percent >= BUSY { load.busy_windows + 1 } else { 0 };
+        let busy_windows = if percent >= BUSY && mean_turn >= LONG_TURN { load.busy_windows + 1 } else { 0 };
         let spare_windows = if join.is_some() { load.spare_windows.saturating_add(1) } else { 0 };
         *load = Load { at: now, percent, busy_windows: busy_windows % 2, spare_windows };
         let (advice, to, given) = match (busy_windows, join) {
@@ -114,8 +125,12 @@ pub(super) fn lighter_half<T>(weighted: Vec<(T, usize)>) -> impl Iterator<Item =
 mod tests {
     use super::*;
 
+    fn reading(demand: u32, mean_turn: Duration) -> Reading {
+        Reading { percent: demand.min(100), mean_turn }
+    }
+
     /// Follows the advice for three seconds under each demand, in percent of a core, and counts the threads in use.
-    fn threads_in_use<const N: usize>(cores: usize, demands: [u32; N]) -> [usize; N] {
+    fn threads_in_use<const N: usize>(cores: usize, mean_turn: Duration, demands: [u32; N]) -> [usize; N] {
         let (mut loads, mut now, mut shares) = (Loads::default(), Time::ZERO, [0; MOST_THREADS]);
         shares[0] = 1024;
         demands.map(|demand| {
@@ -123,7 +138,8 @@ mod tests {
                 now += WINDOW / u32::try_from(MOST_THREADS).unwrap();
                 let (to, given) = match shares[me] {
                     0 => continue,
-                    share => match loads.advise(now, me, (demand * share / 1024).min(100), || cores) {
+                    share => match loads.advise(now, me, reading(demand * share / 1024, mean_turn), || cores)
+                    {
                         Advice::Split(to) => (to, share / 2),
                         Advice::Join(to) => (to, share),
                         Advice::Stay | Advice::Watch => continue,
@@ -138,13 +154,18 @@ mod tests {
 
     #[test]
     fn threads_come_and_go_with_the_load() {
-        assert_eq!(threads_in_use(8, [80, 150, 80, 300, 50]), [1, 2, 2, 4, 1]);
+        assert_eq!(threads_in_use(8, LONG_TURN, [80, 150, 80, 300, 50]), [1, 2, 2, 4, 1]);
     }
 
     #[test]
     fn there_are_never_more_threads_than_cores() {
-        assert_eq!(threads_in_use(1, [400]), [1]);
-        assert_eq!(threads_in_use(2, [400]), [2]);
+        assert_eq!(threads_in_use(1, LONG_TURN, [400]), [1]);
+        assert_eq!(threads_in_use(2, LONG_TURN, [400]), [2]);
+    }
+
+    #[test]
+    fn a_thread_that_is_busy_with_short_turns_gets_no_help() {
+        assert_eq!(threads_in_use(8, LONG_TURN / 4, [100]), [1]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use paddock_wire::{Reply, Request};
 use tracing::{debug, warn};
 
 use super::hub::{Hub, Input, Post};
-use super::load::{Advice, Gauge, lighter_half};
+use super::load::{Advice, Gauge, Reading, lighter_half};
 use super::{Data, FIRST, Mail};
 use crate::ending::Spawner;
 use crate::turns::Turns;
@@ -106,8 +106,8 @@ impl DataThread<'_> {
             let answered_all = self.answer()?;
             let deadline = self.tend()?.min(if answered_all { self.review_at() } else { Time::ZERO });
             let (now, mail) = self.turns.next(&mut self.links, deadline)?;
-            if let Some(percent) = self.gauge.read(now) {
-                self.review(now, percent);
+            if let Some(reading) = self.gauge.turn(now) {
+                self.review(now, reading);
             }
             for mail in mail {
                 match mail {
@@ -190,13 +190,13 @@ impl DataThread<'_> {
     }
 
     /// Gives links to another thread, if the load calls for that.
-    fn review(&mut self, now: Time, percent: u32) {
+    fn review(&mut self, now: Time, reading: Reading) {
         let mut hub = self.crew.hold();
         hub.collect(self.me, &mut self.posts);
         self.deliver();
         hub.lent.retain(|&link, owner| *owner != self.me || self.links.has(link));
         let cores = || thread::available_parallelism().map_or(1, usize::from);
-        let (to, links): (_, Vec<_>) = match hub.loads.advise(now, self.me, percent, cores) {
+        let (to, links): (_, Vec<_>) = match hub.loads.advise(now, self.me, reading, cores) {
             Advice::Stay => return,
             Advice::Watch => return drop(self.links.take_traffic()),
             Advice::Split(to) => (to, lighter_half(self.links.take_traffic()).collect()),
@@ -208,7 +208,7 @@ impl DataThread<'_> {
         if let Err(error) = self.crew.ensure_started(to) {
             return warn!("cannot start another data thread: {error}");
         }
-        debug!(percent, links = links.len(), "data thread {} gives links to thread {to}", self.me);
+        debug!(?reading, links = links.len(), "data thread {} gives links to thread {to}", self.me);
         for link in links.into_iter().filter_map(|link| self.links.release(link)) {
             hub.pass_on(self.me, link, to);
         }
