@@ -4,7 +4,6 @@ use std::sync::Arc;
 use paddock_membership::{Event, View};
 use paddock_types::{Generation, Stamp, Time};
 
-use crate::known::Known;
 use crate::{Output, Tuning};
 
 /// What every part of the gateway needs in order to act: the time, the view, and a way out.
@@ -13,7 +12,6 @@ pub(crate) struct Context {
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
-    pub known: Known,
     pub out: VecDeque<Output>,
     /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
     sequence: u64,
@@ -25,7 +23,7 @@ pub(crate) struct OperationId(pub u64);
 
 impl Context {
     pub(crate) fn new(view: Arc<View>, tuning: Tuning) -> Self {
-        Self { now: Time::ZERO, view, tuning, known: Known::default(), out: VecDeque::new(), sequence: 0 }
+        Self { now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }
     }
 
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {

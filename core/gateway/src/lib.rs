@@ -16,7 +16,6 @@ mod context;
 mod gateway;
 mod guest;
 mod io;
-mod known;
 mod ledger;
 mod links;
 mod locks;

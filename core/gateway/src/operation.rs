@@ -153,9 +153,6 @@ impl Operation {
         };
         if round.slot.is_write_quorum(|node| round.has_answered(node)) {
             round.leave_stragglers(cx, links);
-            if cx.tuning.reads_one_replica && !matches!(self.piece.purpose, Purpose::Transfer { .. }) {
-                cx.known.learn(fence, self.piece.index, blocks);
-            }
             return Progress::Ended(Ok(found.take().map_or(Yield::Done, Yield::Blocks)));
         }
         let kind = match self.piece.purpose {
@@ -190,12 +187,6 @@ impl Operation {
         above: Option<Finding>,
         finding: Finding,
     ) -> Result<Option<Yield>, IoError> {
-        if let (Subject::Disk(fence), Purpose::Read, None) = (self.subject, &self.piece.purpose, &above)
-            && cx.tuning.reads_one_replica
-            && finding.remedies.is_empty()
-        {
-            cx.known.learn(fence, self.piece.index, &finding.blocks);
-        }
         let finding = match above {
             Some(above) => Finding { blocks: overlay(&above.blocks, &finding.blocks), ..above },
             None => finding,
@@ -253,12 +244,7 @@ impl Operation {
             Some(Access::Shared) | None => Burial::Never,
         };
         let question = Question { target, index, range, with_data, caution, burial };
-        let mut reading = Reading::new(self.new_round(cx, layer)?, question);
-        if let (Subject::Disk(fence), Purpose::Read, None) = (self.subject, purpose, &above)
-            && cx.tuning.reads_one_replica
-        {
-            reading.expected = cx.known.versions(fence, index, range).map(Into::into);
-        }
+        let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
-use paddock_types::{BlockRange, NodeId, ObjectIndex, Version};
+use paddock_types::{BlockRange, NodeId, ObjectIndex};
 use paddock_wire::{Answer, Ask, Reply, Target};
 use smallvec::SmallVec;
 
@@ -17,8 +17,6 @@ use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
 #[derive(Debug)]
 pub(crate) struct Reading {
     pub round: Round,
-    /// If one holder has these versions, that is the answer.
-    pub expected: Option<SmallVec<[Version; 1]>>,
     question: Question,
     tally: Tally,
     asked_for_data: SmallVec<[NodeId; 2]>,
@@ -54,7 +52,7 @@ type Holders = SmallVec<[(NodeId, Promptness); 4]>;
 
 impl Reading {
     pub(crate) fn new(round: Round, question: Question) -> Self {
-        Self { round, expected: None, question, tally: Tally::default(), asked_for_data: SmallVec::new() }
+        Self { round, question, tally: Tally::default(), asked_for_data: SmallVec::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -74,12 +72,6 @@ impl Reading {
         cx: &mut Context,
         links: &mut Links,
     ) -> Option<Result<Finding, IoError>> {
-        if let (Some(expected), Some(blocks)) = (&self.expected, self.tally.first()) {
-            if blocks.is_complete() && blocks.versions().eq(expected.iter().copied()) {
-                return Some(Ok(Finding { blocks: blocks.clone(), remedies: Vec::new() }));
-            }
-            self.expected = None;
-        }
         if !self.round.slot.is_write_quorum(|node| self.tally.has_heard(node)) {
             self.ask_for_quorum(cx, links);
             return None;
@@ -137,9 +129,6 @@ impl Reading {
             reading.tally.has_heard(node) || reading.round.expects(links, node)
         };
         let enough = |reading: &Self, links: &Links| {
-            if reading.expected.is_some() {
-                return reading.round.slot.all_holders().any(|node| hopeful(reading, links, node));
-            }
             !reading.question.is_for_all()
                 && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
         };

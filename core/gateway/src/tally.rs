@@ -71,10 +71,6 @@ impl Tally {
         self.answers.retain(|(earlier, _)| *earlier != node);
     }
 
-    pub(crate) fn first(&self) -> Option<&Blocks> {
-        self.answers.first().map(|(_, blocks)| blocks)
-    }
-
     pub(crate) fn has_heard(&self, node: NodeId) -> bool {
         self.answers.iter().any(|(heard, _)| *heard == node)
     }

@@ -25,8 +25,6 @@ pub struct Tuning {
     pub patience: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,
-    /// A prototype, which breaks promise 2 for a gateway that has been fenced.
-    pub reads_one_replica: bool,
 }
 
 impl Default for Tuning {
@@ -43,7 +41,6 @@ impl Default for Tuning {
             hint_min: Duration::from_millis(250),
             hint_max: Duration::from_secs(10),
             patience: Duration::from_millis(400),
-            reads_one_replica: false,
             repropose: Duration::from_secs(1),
         }
     }

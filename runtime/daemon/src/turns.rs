@@ -50,7 +50,7 @@ impl<Mail> Turns<Mail> {
         self.thread.busy_since.store(Time::NEVER.as_micros(), Ordering::Relaxed);
         let mut timeout = self.clock.timeout(deadline, links.timeout());
         // A process that was paused wakes with an interruption. It must look again before it judges its timers.
-        while let Err(error) = links.wait(&mut self.poll, &mut self.events, timeout) {
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             if error.kind() != io::ErrorKind::Interrupted {
                 return Err(error);
             }

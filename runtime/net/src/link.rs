@@ -110,15 +110,6 @@ impl Link {
             .receive(&self.socket, &mut buffers.incoming, |plain| self.inbox.push(plain, &mut deliver))
     }
 
-    /// Takes bytes that have been read already, and that follow [`MAX_UNFINISHED_BYTES`] of free room.
-    pub(crate) fn absorb(
-        &mut self,
-        bytes: &mut [u8],
-        mut deliver: impl FnMut(Bytes) -> Result<(), LinkError>,
-    ) -> Result<(), LinkError> {
-        self.session.absorb(bytes, |plain| self.inbox.push(plain, &mut deliver))
-    }
-
     /// Writes until `outbox` is empty or the socket is full.
     pub(crate) fn write(&mut self, outbox: &mut Outbox, buffers: &mut Buffers) -> Result<(), LinkError> {
         self.write_unsent()?;

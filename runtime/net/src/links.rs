@@ -8,7 +8,6 @@
 
 mod dial;
 mod entry;
-mod ring;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -51,8 +50,6 @@ pub struct Links {
     events: VecDeque<LinkEvent>,
     buffers: Buffers,
     revocations: u64,
-    ring: Option<ring::Ring>,
-    may_try_ring: bool,
 }
 
 /// Never reused, so a late reply cannot reach the wrong peer.
@@ -92,8 +89,6 @@ impl Links {
             to_write: Vec::new(),
             events: VecDeque::new(),
             buffers: Buffers::new(),
-            ring: None,
-            may_try_ring: true,
         })
     }
 
@@ -178,7 +173,6 @@ impl Links {
             match self.reads_left {
                 None => {
                     self.cut_revoked();
-                    self.read_ring();
                     self.reads_left = Some(self.to_read.len());
                 }
                 Some(0) => {
@@ -200,7 +194,6 @@ impl Links {
         while let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= now) {
             self.attempt(id, Self::expire);
         }
-        self.write_ring();
         for next in 0..self.to_write.len() {
             self.attempt(self.to_write[next], Self::write);
         }
@@ -219,9 +212,6 @@ impl Links {
     fn read(&mut self, id: LinkId) -> Result<(), LinkError> {
         let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
         entry.in_to_read = false;
-        if entry.in_ring {
-            return Ok(());
-        }
         let (link, from) = match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => return Ok(()),
             Phase::Handshaking(link) => (link, None),
@@ -342,10 +332,6 @@ impl Links {
     fn remove(&mut self, id: LinkId) -> Option<Box<Entry>> {
         let entry = self.entries.remove(&id)?;
         self.deadlines.remove(&(entry.deadline, id));
-        if let (true, Phase::Open { link, .. }) = (entry.in_ring, &entry.phase) {
-            // The standing receive would keep the socket open.
-            _ = link.socket.shutdown(std::net::Shutdown::Both);
-        }
         if let Side::Dialed(target) = entry.side {
             self.routes.entry(target).and_modify(|route| route.link = None);
         }

@@ -88,16 +88,6 @@ impl Session {
         Ok(filled == buffer.len())
     }
 
-    pub(crate) fn absorb(
-        &mut self,
-        bytes: &mut [u8],
-        deliver: impl FnMut(&[u8]) -> Result<(), LinkError>,
-    ) -> Result<(), LinkError> {
-        let bytes = &mut bytes[MAX_UNFINISHED_BYTES - self.unfinished.len()..];
-        bytes[..self.unfinished.len()].copy_from_slice(&self.unfinished);
-        self.process(bytes, deliver)
-    }
-
     fn process(
         &mut self,
         mut incoming: &mut [u8],

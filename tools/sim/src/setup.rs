@@ -94,7 +94,6 @@ impl Tunings {
     /// Timers in step with the lease, and bounds so small that a few blocks reach them.
     fn draw(dice: &mut Dice, lease: Duration) -> Self {
         let gateway = paddock_gateway::Tuning {
-            reads_one_replica: std::env::var_os("PADDOCK_READ_ONE").is_some(),
             hedge_max: lease / 25,
             avoid_max: lease,
             silence: lease / dice.pick(&[4, 20]),

@@ -64,14 +64,7 @@ impl Worker {
         let worker = Self {
             index,
             views: handle.subscribe(move || bell.wake()),
-            core: Gateway::new(
-                handle.attachment(),
-                handle.view(),
-                Tuning {
-                    reads_one_replica: std::env::var_os("PADDOCK_READ_ONE").is_some(),
-                    ..Tuning::default()
-                },
-            ),
+            core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
             clients: Clients::new(poll.registry().try_clone()?, handle.view(), courtesy, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
@@ -89,9 +82,7 @@ impl Worker {
         let mut events = Events::with_capacity(1024);
         while !(self.clients.have_stopped() && self.core.is_idle()) {
             let timeout = self.timeout();
-            if self.links.wait(&mut self.poll, &mut events, timeout).is_err() {
-                super::wait(&mut self.poll, &mut events, Some(Duration::ZERO));
-            }
+            super::wait(&mut self.poll, &mut events, timeout);
             self.turn(&events);
         }
     }

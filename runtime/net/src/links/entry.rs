@@ -28,7 +28,6 @@ pub(super) struct Entry {
     pub(super) readable: bool,
     /// The peer has hung up, so a short read does not mean that there is nothing more to learn.
     pub(super) hung_up: bool,
-    pub(super) in_ring: bool,
     pub(super) in_to_read: bool,
     pub(super) in_to_write: bool,
 }
@@ -62,7 +61,6 @@ impl Entry {
             frames: 0,
             readable: false,
             hung_up: false,
-            in_ring: false,
             in_to_read: false,
             in_to_write: false,
         }
@@ -80,7 +78,7 @@ impl Entry {
     pub(super) fn want_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {
         // Only one end of a link may hold back, or each could wait for the other.
         let throttled = matches!(self.side, Side::Accepted) && self.outbox.len() > THROTTLE_BYTES;
-        if self.readable && !self.in_ring && !self.in_to_read && (self.hung_up || !throttled) {
+        if self.readable && !self.in_to_read && (self.hung_up || !throttled) {
             self.in_to_read = true;
             to_read.push_back(id);
         }
