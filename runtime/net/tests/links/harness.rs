@@ -96,6 +96,21 @@ impl Client {
         std::iter::from_fn(|| self.links.poll()).collect()
     }
 
+    fn echo(&mut self, seen: &Seen) {
+        for event in self.turn() {
+            if let LinkEvent::Request { link, frame, .. } = event {
+                seen.frames.fetch_add(1, Ordering::SeqCst);
+                self.links.reply(link, |_| frame);
+            }
+        }
+    }
+
+    fn pass_links_to(&mut self, other: &mut Self) {
+        for link in Vec::from_iter(self.links.accepted()) {
+            other.links.take_over(self.links.release(link).unwrap());
+        }
+    }
+
     /// The first `count` replies, or `None` if the link goes down first.
     pub(crate) fn replies(&mut self, count: usize) -> Option<Vec<Bytes>> {
         let (mut replies, mut down) = (Vec::new(), false);
@@ -133,6 +148,8 @@ pub(crate) struct Seen {
     pub(crate) links: AtomicUsize,
     pub(crate) admins: AtomicUsize,
     pub(crate) frames: AtomicUsize,
+    /// Makes the node move every link to another loop at each turn, with its replies still unsent.
+    pub(crate) restless: AtomicBool,
     accepted: Mutex<Vec<Accepted>>,
     stopped: AtomicBool,
 }
@@ -183,13 +200,14 @@ impl Echo {
 }
 
 fn echo(mut node: Client, seen: &Seen) {
+    let mut other = Client::new(node.endpoint.clone());
     while !seen.stopped.load(Ordering::SeqCst) {
         seen.accepted.lock().unwrap().drain(..).for_each(|accepted| node.links.adopt(accepted));
-        for event in node.turn() {
-            if let LinkEvent::Request { link, frame, .. } = event {
-                seen.frames.fetch_add(1, Ordering::SeqCst);
-                node.links.reply(link, |_| frame);
-            }
+        node.echo(seen);
+        if seen.restless.load(Ordering::SeqCst) {
+            node.pass_links_to(&mut other);
+            other.echo(seen);
+            other.pass_links_to(&mut node);
         }
     }
 }
