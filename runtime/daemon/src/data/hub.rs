@@ -124,9 +124,7 @@ impl Hub {
             Output::Request { to, request } => self.post(me, FIRST, Post::Request(to, request)),
             Output::Propose(event) => self.handle.propose(event),
             Output::Behind(position) => control.offer(control::Mail::Behind { position, hint: None }),
-            Output::Return { found, lost } => {
-                control.post(control::Mail::Return { found, lost })
-            }
+            Output::Return { found, lost } => control.post(control::Mail::Return { found, lost }),
         }
     }
 
