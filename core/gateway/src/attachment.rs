@@ -168,7 +168,7 @@ impl Attached {
         } else if self.subject.is_some() && !self.is_displaced {
             self.let_in(cx, disk);
             let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
-            return must_claim.then_some(Event::Claim { disk: disk.id, by: me.gateway });
+            return must_claim.then_some(Event::Claim { disk: disk.id, by: me });
         } else {
             return self.knock(cx, disk);
         };

@@ -53,7 +53,7 @@ impl State {
         self.slot(disk.slot_of(ObjectIndex(0)))?.old_holders().into_iter().find(|&node| self.is_present(node))
     }
 
-    fn running(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
+    pub(crate) fn running(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|holder| holder.live && holder.session == session)
     }
 }

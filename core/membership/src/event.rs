@@ -139,7 +139,7 @@ pub enum Event {
     /// The destination of a migration has a write waiting.
     Claim {
         disk: DiskId,
-        by: GatewayId,
+        by: Attachment,
     },
 }
 
@@ -152,7 +152,7 @@ impl Event {
             Self::Attach { to, .. } => to.gateway == proposer,
             Self::GatewayHello { name, .. } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,
-            Self::Claim { by, .. } => *by == proposer,
+            Self::Claim { by, .. } => by.gateway == proposer,
             Self::Drained { .. } | Self::Transferred { .. } => true,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,

@@ -55,9 +55,10 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn claim(&mut self, id: DiskId, by: GatewayId) -> Outcome {
-        require(self.disk(id)?.migration.is_some_and(|migration| migration.to == by))?;
-        self.disk_mut(id).migration = Some(Migration { to: by, claimed: Some(self.state.position) });
+    pub(super) fn claim(&mut self, id: DiskId, by: Attachment) -> Outcome {
+        require(self.disk(id)?.migration.is_some_and(|migration| migration.to == by.gateway))?;
+        require(self.state.running(by).is_some())?;
+        self.disk_mut(id).migration = Some(Migration { to: by.gateway, claimed: Some(self.state.position) });
         Ok(())
     }
 
