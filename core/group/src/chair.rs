@@ -18,6 +18,11 @@ use crate::seats::Seating;
 
 /// Events that make an epoch wait this long for others of the same cause, such as a zone that stops.
 const GATHER: Duration = Duration::from_millis(5);
+/// An operation ends only if its answers share an epoch. The more nodes, the longer an epoch takes to reach
+/// the last, and the more events there are to make one, so the gaps between epochs grow with the cluster.
+const RETURN_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
+/// For events that no I/O waits for.
+const LEISURELY_GAP_PER_MEMBER: Duration = Duration::from_micros(1500);
 /// Without a leader, proposals are kept this long. Their proposers retry anyway.
 const KEEP: Duration = Duration::from_secs(2);
 const REVIEW_GAP: Duration = Duration::from_millis(20);
@@ -133,7 +138,9 @@ impl Chair {
             self.known.insert(proposal.id);
             self.queue.push_back((now, proposal));
         }
-        let dues = self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event));
+        let members = u32::try_from(table.state.members().len()).unwrap_or(u32::MAX);
+        let dues =
+            self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event, members));
         let epoch_due = dues.min().unwrap_or(Time::NEVER);
         let mut proposals = self.take(|event| now >= epoch_due || !makes_epoch(event));
         proposals.extend(seat_change.map(|event| Proposal { id: table.ids.draw(), event }));
@@ -146,9 +153,15 @@ impl Chair {
     }
 
     /// When an event that came at `at` may make its epoch; `None` if it makes none.
-    fn epoch_due(&self, at: Time, event: &Event) -> Option<Time> {
-        let joins = matches!(event, Event::Arrive(arrival) if arrival.follows.is_none());
-        let gap = if joins { self.tuning.join_gap } else { self.tuning.epoch_gap };
+    fn epoch_due(&self, at: Time, event: &Event, members: u32) -> Option<Time> {
+        let Tuning { epoch_gap, join_gap, .. } = self.tuning;
+        let gap = match event {
+            Event::Arrive(arrival) if arrival.follows.is_none() => join_gap,
+            Event::Arrive(_) => epoch_gap.max(RETURN_GAP_PER_MEMBER * members),
+            // A node that says goodbye waits only a second for it.
+            Event::Leave { .. } => epoch_gap,
+            _ => epoch_gap.max(LEISURELY_GAP_PER_MEMBER * members),
+        };
         makes_epoch(event)
             .then(|| (at + GATHER).max(self.last_epoch_at.map_or(Time::ZERO, |last| last + gap)))
     }

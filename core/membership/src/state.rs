@@ -101,7 +101,7 @@ impl State {
         self.members.get(node)
     }
 
-    pub fn members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+    pub fn members(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
         self.members.iter()
     }
 

@@ -43,6 +43,7 @@ pub(crate) struct ControlThread {
     control: Control,
     turns: Turns<Mail>,
     links: Links,
+    frames: Frames,
     /// `None` on a gateway, which keeps no file.
     log: Option<mpsc::SyncSender<Write>>,
     orders: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
@@ -66,6 +67,7 @@ impl ControlThread {
             control,
             turns,
             links,
+            frames: Frames::default(),
             log,
             orders: BTreeMap::new(),
             census: Vec::new(),
@@ -142,11 +144,11 @@ impl ControlThread {
             match self.control.poll(now)? {
                 Output::Send { to, message } => {
                     let address = self.control.address_of(to).and_then(|address| address.parse().ok());
-                    self.links.tell(to, address, encode(&message));
+                    self.links.tell(to, address, |_| self.frames.encode(&message));
                 }
                 Output::Contact { address, message } => {
                     let address = address.parse().expect("contacts were addresses in the configuration");
-                    self.links.contact(address, encode(&message));
+                    self.links.contact(address, |_| self.frames.encode(&message));
                 }
                 // If the log's thread is gone it has failed, and the process is ending.
                 Output::Persist(write) => _ = self.log.as_ref().expect("only a node persists").send(write),
@@ -225,9 +227,21 @@ pub(crate) fn write_log(
     Ok(())
 }
 
-fn encode(message: &Message) -> impl FnOnce(&mut Vec<u8>) -> Bytes {
-    |frame| {
-        message.encode(frame);
-        Bytes::new()
+/// Encodes messages outside the links' buffers. A seat sends the same large entry to a hundred followers,
+/// and should neither hold a hundred copies nor be left with a hundred large buffers.
+#[derive(Default)]
+struct Frames {
+    scratch: Vec<u8>,
+    last: Bytes,
+}
+
+impl Frames {
+    fn encode(&mut self, message: &Message) -> Bytes {
+        self.scratch.clear();
+        message.encode(&mut self.scratch);
+        if self.last != self.scratch {
+            self.last = Bytes::copy_from_slice(&self.scratch);
+        }
+        self.last.clone()
     }
 }

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_group::{Beat, Notice, Pulse, PulseOutput};
@@ -12,6 +14,10 @@ use crate::handle::Shared;
 use crate::meter::Meter;
 use crate::turns::Turns;
 use crate::{DaemonError, control};
+
+const FEW_CALLERS: u32 = 50;
+const REST_PER_CALLER: Duration = Duration::from_micros(40);
+const LONGEST_REST: Duration = Duration::from_millis(20);
 
 pub(crate) enum Mail {
     Link(Box<Accepted>),
@@ -43,12 +49,23 @@ impl PulseThread {
                     Mail::Notice(notice) => self.pulse.notice(now, notice),
                 }
             }
+            let mut was_called = false;
             while let Some(event) = self.links.poll() {
+                was_called |= matches!(event, LinkEvent::Request { .. });
                 self.hear(event);
             }
             self.act(self.shared.clock.now());
             self.links.flush();
+            if was_called {
+                thread::sleep(self.rest());
+            }
         }
+    }
+
+    /// Waking costs a seat more than answering does, so in a large cluster it lets heartbeats gather.
+    fn rest(&self) -> Duration {
+        let callers = u32::try_from(self.links.callers()).unwrap_or(u32::MAX);
+        (REST_PER_CALLER * callers.saturating_sub(FEW_CALLERS)).min(LONGEST_REST)
     }
 
     /// A saturated disk is slow but still completes operations. One that completes none for a whole lease hangs.

@@ -137,6 +137,11 @@ impl Links {
         entry.want_write(link, &mut self.to_write);
     }
 
+    /// How many peers have been heard on links that are still open.
+    pub fn callers(&self) -> usize {
+        self.last_heard_on.len()
+    }
+
     /// Hangs up on the peer that was heard just now, for a frame that made no sense.
     pub fn expel(&mut self, peer: Peer, reason: &dyn fmt::Display) {
         if let Some(&link) = self.last_heard_on.get(&peer) {

@@ -58,7 +58,7 @@ impl Default for Tuning {
             settle_at_most: Duration::from_secs(20),
             mark_interval: Duration::from_secs(5),
             moves_into_node: 128,
-            moves_in_all: 4096,
+            moves_in_all: 2048,
             slice: 4096,
         }
     }

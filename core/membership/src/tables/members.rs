@@ -25,7 +25,7 @@ impl Members {
         self.by_id.get(&node).map(Arc::as_ref)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (NodeId, &Member)> {
         self.by_id.iter().map(|(&node, member)| (node, member.as_ref()))
     }
 

@@ -13,9 +13,9 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// With its reference counts a page takes 256 bytes. Were it larger, one entry that creates many disks or moves
+/// With its reference counts a page fits 512 bytes. Were it larger, one entry that creates many disks or moves
 /// many slots would copy most of the table, and the heap would stay as large as both copies.
-const PAGE_ROWS: usize = 6;
+const PAGE_ROWS: usize = 12;
 const BOOK_PAGES: usize = 62;
 const BOOKS: usize = (SLOT_COUNT as usize).div_ceil(PAGE_ROWS * BOOK_PAGES);
 
