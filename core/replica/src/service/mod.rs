@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use paddock_membership::Entry;
 use paddock_types::{Epoch, LayerId, ObjectIndex, Peer, Position, SlotId, Time};
-use paddock_wire::{Answer, Ask, Fence, MAX_FRAME_BYTES, Query, Refusal, Reply, Request, RequestId};
+use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Reply, Request, RequestId};
 
 use self::admit::admit;
 use self::conclude::conclude;
@@ -21,6 +21,10 @@ use crate::context::{Context, StoreResult};
 use crate::fence::Halt;
 use crate::merge::Merge;
 use crate::standing::Standing;
+
+/// The most that a refusal brings. A gateway that is behind is refused by hundreds of nodes at once, so it
+/// fetches anything larger from one of them.
+const NEWS_BYTES: usize = 8 << 10;
 
 /// Who sent a request, and over which link its reply returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +63,8 @@ pub(crate) struct Admitted {
 struct Address {
     link: u64,
     id: RequestId,
-    position: Position,
+    /// How far a gateway has come. A node learns from the group layer, and has no use for a refusal's entries.
+    position: Option<Position>,
 }
 
 /// How the store's result becomes an answer.
@@ -139,21 +144,23 @@ impl Service {
     }
 
     fn news_for(&mut self, cx: &Context, to: Address) -> Vec<Arc<Entry>> {
+        let Some(position) = to.position else { return Vec::new() };
         if self.informed.insert(to.link, cx.view.position()) == Some(cx.view.position()) {
             return Vec::new();
         }
         let mut bytes = 0;
         let fits = |entry: &Arc<Entry>| {
             bytes += entry.bytes();
-            bytes < MAX_FRAME_BYTES / 2
+            bytes <= NEWS_BYTES
         };
-        cx.view.entries_after(to.position).into_iter().take_while(fits).collect()
+        cx.view.entries_after(position).into_iter().take_while(fits).collect()
     }
 }
 
 impl Address {
     fn of(caller: Caller, request: &Request) -> Self {
-        Self { link: caller.link, id: request.id, position: request.position }
+        let position = (!matches!(request.ask, Ask::Merge(_))).then_some(request.position);
+        Self { link: caller.link, id: request.id, position }
     }
 }
 
