@@ -49,8 +49,9 @@ fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history(
 }
 
 fn bench(scratch: &Scratch, line: &str) -> Value {
-    let mut command = Command::new(PADDOCK);
-    command.args(["--json", "bench"]).args(line.split(' '));
+    // It cleans up and ends with the test, even with one that is killed.
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "TERM", PADDOCK, "--json", "bench"]).args(line.split(' '));
     let printed =
         succeed(command.arg("--dir").arg(scratch.path()).arg("--out").arg(scratch.path().join("out")));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 1, "more than the results is left behind");
