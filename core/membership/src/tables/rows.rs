@@ -1,7 +1,8 @@
 //! A map from slots to their holders, which every request reads and every node keeps whole.
 //!
-//! Rows lie in pages of one size, and pages in books, so a lookup is three steps. A change copies the pages that it touches and shares the rest, and
-//! the allocator can reuse each old page for the next copy, so the heap does not fragment.
+//! Rows lie in pages of one size, and pages in books, so a lookup is three steps. A change copies the pages
+//! that it touches and shares the rest, and the allocator can reuse each old page for the next copy, so the
+//! heap does not fragment.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -99,7 +100,8 @@ fn locate(slot: SlotId) -> (usize, usize, usize) {
 
 /// The first slot of each.
 fn pages_of(book: usize) -> impl Iterator<Item = SlotId> {
-    (0..SLOT_COUNT).step_by(PAGE_ROWS).skip(book * BOOK_PAGES).take(BOOK_PAGES).map(SlotId)
+    let start = u32::try_from(book * BOOK_PAGES * PAGE_ROWS).expect("a book begins at a slot");
+    (start..SLOT_COUNT).step_by(PAGE_ROWS).take(BOOK_PAGES).map(SlotId)
 }
 
 fn slots_from(first: SlotId) -> impl Iterator<Item = SlotId> {
