@@ -57,7 +57,8 @@ fn a_disk_from_creation_to_removal() {
 
 #[test]
 fn status_through_a_maintenance_wave_and_the_loss_of_the_quorum() {
-    let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
+    // A node reports no more than its file system has room for, which differs from run to run.
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 256 << 20, ..rig::options() });
     let mut session = Session::new(&rig);
     session.run(&["disk create web-1 1G", "wait", "status", "maintenance plan", "maintenance begin n1 n2"]);
     session.run(&["maintenance begin n1", "maintenance begin n2 --json", "node remove n2 --yes"]);
