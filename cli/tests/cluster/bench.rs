@@ -5,7 +5,8 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::rig::{PADDOCK, Scratch, succeed};
+use crate::rig::{PADDOCK, succeed};
+use crate::scratch::Scratch;
 
 #[test]
 fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {

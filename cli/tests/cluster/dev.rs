@@ -9,7 +9,8 @@ use paddock_dev::{Cluster, Manifest};
 use paddock_load::Client;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{PADDOCK, PATIENCE, Scratch, succeed, until};
+use crate::rig::{PADDOCK, PATIENCE, succeed, until};
+use crate::scratch::Scratch;
 
 #[test]
 fn a_cluster_comes_up_again_with_its_data_after_down_and_after_every_process_was_killed() {

@@ -12,7 +12,8 @@ use paddock_load::nbd::{Errno, Error};
 use paddock_load::{Client, Uri};
 use rand::RngCore;
 
-use crate::rig::{PATIENCE, Rig, Scratch, USED_BYTES, keeps_writing, options, steady, succeed, until};
+use crate::rig::{PATIENCE, Rig, USED_BYTES, keeps_writing, options, steady, succeed, until};
+use crate::scratch::Scratch;
 
 const MIB: u64 = 1 << 20;
 

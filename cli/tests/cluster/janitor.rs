@@ -13,7 +13,8 @@ use std::{env, fs};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Signal, getpid, kill_process};
 
-use crate::rig::{Rig, Scratch, until};
+use crate::rig::{Rig, until};
+use crate::scratch::Scratch;
 
 static PIPE: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(hire);
 

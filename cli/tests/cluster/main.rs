@@ -15,6 +15,7 @@ mod nbd;
 mod operations;
 mod package;
 mod rig;
+mod scratch;
 mod transcripts;
 mod upgrades;
 mod web;

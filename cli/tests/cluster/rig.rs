@@ -5,18 +5,17 @@ use std::net::TcpStream;
 use std::ops::Deref;
 use std::path::Path;
 use std::process::{Command, Output};
-use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use paddock_api::AdminConfig;
 use paddock_api::types::{Location, Status};
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
 use serde::de::DeserializeOwned;
-use tempfile::TempDir;
 
 use crate::janitor;
+use crate::scratch::Scratch;
 
 pub(crate) const PADDOCK: &str = env!("CARGO_BIN_EXE_paddock");
 /// How long anything that should happen may take. Only a failing test waits that long.
@@ -231,45 +230,6 @@ pub(crate) fn succeed(command: &mut Command) -> String {
         [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
     assert!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
     stdout
-}
-
-/// A folder for one cluster, and the right to run it: a machine runs one for every four cores.
-pub(crate) struct Scratch(TempDir);
-
-static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
-
-impl Scratch {
-    pub(crate) fn new() -> Self {
-        // Memory spares the machine's disk thousands of syncs. TMPDIR says otherwise.
-        let memory_has_room =
-            rustix::fs::statvfs("/dev/shm").is_ok_and(|fs| fs.f_bavail * fs.f_frsize > 8 << 30);
-        let parent = if memory_has_room && env::var_os("TMPDIR").is_none() {
-            "/dev/shm".into()
-        } else {
-            env::temp_dir()
-        };
-        Self::under(&parent)
-    }
-
-    fn under(parent: &Path) -> Self {
-        let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-        let running = RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *RUNNING.1.wait_while(running, |running| *running >= limit).unwrap() += 1;
-        let folder = TempDir::with_prefix_in("paddock-test-", parent).unwrap();
-        janitor::watch(folder.path());
-        Self(folder)
-    }
-
-    pub(crate) fn path(&self) -> &Path {
-        self.0.path()
-    }
-}
-
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        *RUNNING.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
-        RUNNING.1.notify_one();
-    }
 }
 
 /// A blank block device of 1 GiB, on a sparse file. It needs root.

@@ -18,7 +18,8 @@ use paddock_load::{Client, Uri};
 use paddock_membership::{Format, Settings};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{PADDOCK, PATIENCE, Scratch, succeed, until};
+use crate::rig::{PADDOCK, PATIENCE, succeed, until};
+use crate::scratch::Scratch;
 
 /// Each host is a folder, named after its process. `n1` has founded the cluster.
 struct Site {

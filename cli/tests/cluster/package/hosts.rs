@@ -5,7 +5,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 
-use crate::rig::{Scratch, succeed, until};
+use crate::rig::{succeed, until};
+use crate::scratch::Scratch;
 
 const BRIDGE: &str = "hosts";
 
