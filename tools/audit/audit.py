@@ -18,6 +18,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import interface  # noqa: F401 (it adds its scenarios)
+import layers  # noqa: F401
 import teeth
 from history import History
 from record import Client, Guest, Record

@@ -3,7 +3,8 @@
 The writes of a cell follow one another, so a read must return one that is no older than the last that
 was acknowledged or read before it began. A write that failed may have happened or not, but the first
 read after it settles which. A write is over when it is answered, when its connection is lost, or when
-another gateway has opened the disk: after that it may no longer take effect.
+another gateway has opened the disk: after that it may no longer take effect. A visit takes the disk from
+nobody, and its reads are held to all of this, but settle nothing.
 """
 
 import heapq
@@ -39,13 +40,16 @@ BLANK = Request(0, -1, 0, "zero", 0, 0, "", ended=-1, over=-1, error=0)
 
 class History:
     def __init__(self, path):
-        self.opens, requests = {}, {}
+        self.opens, self.visits, requests = {}, {}, {}
         with open(path) as lines:
             for tag, number, *rest in (json.loads(line) for line in lines if line.endswith("\n")):
                 if tag == "open":
                     self.opens[number] = rest
+                elif tag == "visit":
+                    self.visits[number] = rest
                 elif tag == "ask":
-                    requests[number] = Request(number, *rest, disk=self.opens[rest[1]][0])
+                    disk, *_ = self.opens.get(rest[1]) or self.visits[rest[1]]
+                    requests[number] = Request(number, *rest, disk=disk)
                 else:
                     request = requests[number]
                     request.ended, request.error, request.values = rest
@@ -64,7 +68,7 @@ class History:
         return min((ended for *_, ended in later), default=NEVER)
 
     def _file(self, request):
-        fence = self.fences[request.connection]
+        fence = self.fences.get(request.connection, NEVER)
         if request.kind == "read":
             values = (value for value, cells in request.values for _ in range(cells))
             for cell, value in enumerate(values, request.first):
@@ -95,6 +99,8 @@ class History:
                 kind = self._name(value, writes[:ceiling], floor, reads)
                 text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].number}"
                 self.violations.append((kind, text))
+                continue
+            if read.connection in self.visits:
                 continue
             skipped = [i for i in range(index + 1, passed) if writes[i].value != value]
             heapq.heappush(finished, (read.ended, index, skipped))

@@ -3,12 +3,12 @@
 A request is in the file before it is sent, so the record stays true if the recorder is killed, and a
 later recorder on the same machine can add to it. The lines are JSON lists:
 
-    ["open", connection, disk, socket, began, ended]
+    ["open" | "visit", connection, disk, socket, began, ended]
     ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells]
     ["got", request, time, error number or "hangup", [[value, cells], ...]]
 
 A cell is the unit that must change atomically. Its value is the number of the request that wrote it,
-0 for zeroes, "torn" or "misplaced".
+0 for zeroes, "torn" or "misplaced". A visit is a connection to the destination of a migration.
 """
 
 import itertools
@@ -81,12 +81,12 @@ class Record:
 class Client:
     """A connection whose every request is recorded."""
 
-    def __init__(self, record, socket, disk, copy=None, taken=None):
+    def __init__(self, record, socket, disk, copy=None, taken=None, how="open"):
         """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`."""
         began, self.taken = now(), taken
         self.connection = nbd.Connection(socket, copy or disk)
         self.record, self.disk, self.number = record, disk, next(record.numbers)
-        record.add("open", self.number, disk, str(socket), began, now())
+        record.add(how, self.number, disk, str(socket), began, now())
 
     def ask(self, kind, first, cells):
         """Returns the error number. Raises OSError if the connection is lost."""
@@ -117,20 +117,25 @@ class Client:
 class Guest:
     """The clients of one disk on one gateway. Reads overlap anything; writes never overlap each other."""
 
-    def __init__(self, record, socket, disk):
+    def __init__(self, record, socket, disk, copy=None, how="open"):
+        """A `copy` takes the disk's place, and goes on with its history."""
         self.record, self.socket, self.disk, self.shape = record, socket, disk, shape_of(disk)
-        self.running = self.reconnects = self.writes = True
+        self.copy, self.how = copy, how
+        self.running, self.reconnects, self.writes = True, True, how == "open"
         self.answers = 0
         self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
         self.threads = [threading.Thread(target=self._run, daemon=True) for _ in range(self.shape.clients)]
         for thread in self.threads:
             thread.start()
 
+    def connect(self):
+        return Client(self.record, self.socket, self.disk, self.copy, how=self.how)
+
     def _run(self):
         while self.running and self.reconnects:
             client = None
             try:
-                client = Client(self.record, self.socket, self.disk)
+                client = self.connect()
                 while self.running:
                     self._step(client)
                     time.sleep(random.uniform(0, 2 * self.shape.rest_seconds))

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import nbd
 from cluster import Cluster, require, until
 from history import History
-from record import DISK_BYTES, OBJECT_BYTES, Client, Guest, Record, content, now, shape_of
+from record import DISK_BYTES, OBJECT_BYTES, Guest, Record, content, now, shape_of
 
 DISKS = ("hot-1", "fine-1", "wide-1")
 INSPECTED_BLOCKS = 24
@@ -27,13 +27,13 @@ class Trial(Cluster):
         self.serves(2)
         self.settle()
 
-    def load(self, gateway):
+    def load(self, gateway, prefix=""):
         """Starts guests on `gateway`. Earlier guests go on for as long as their connections last."""
         self.say("load", gateway)
         for guest in self.guests:
             guest.reconnects = False
         self.former_guests += self.guests
-        self.guests = [Guest(self.record, self[gateway]["socket"], disk) for disk in DISKS]
+        self.guests = [Guest(self.record, self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
 
     def unload(self):
         require(all([guest.stop(60) for guest in self.guests + self.former_guests]), "a request was never answered")
@@ -51,7 +51,7 @@ class Trial(Cluster):
 
             def opens():
                 try:
-                    clients.append(Client(self.record, guest.socket, guest.disk))
+                    clients.append(guest.connect())
                 except OSError:
                     pass
                 return clients
