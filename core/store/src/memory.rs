@@ -138,9 +138,9 @@ impl MemoryDevice {
         }
     }
 
-    /// What the page at this offset is sure to hold after a loss of power, if nothing later is kept.
-    pub fn durable_page(&self, offset: u64) -> Bytes {
-        self.durable.read(offset, PAGE_BYTES)
+    /// The page at this offset: as reads see it, and as it will be after a loss of power that keeps nothing unsynced.
+    pub fn page(&self, offset: u64) -> [Bytes; 2] {
+        [&self.current, &self.durable].map(|pages| pages.read(offset, PAGE_BYTES))
     }
 
     /// The offsets of the 4 KiB pages that take space.

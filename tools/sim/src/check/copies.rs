@@ -61,7 +61,8 @@ impl World {
                 // A holder that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
                 let keeps = |(host, values): &&(HostId, Option<Vec<Value>>)| {
                     let has_it = |values: &Vec<Value>| history.is_kept_by(values[within]);
-                    self.is_hurt(*host) || values.as_ref().map_or(self.may_stay_damaged(), has_it)
+                    self.is_hurt(*host)
+                        || values.as_ref().map_or_else(|| self.may_stay_damaged(disk, sector, tag), has_it)
                 };
                 if copies.iter().filter(keeps).count() < 2 {
                     let holders = copies.each_ref().map(|(host, values)| match values {

@@ -20,7 +20,7 @@ pub(crate) struct Guests {
     /// Of every sector that was ever read or written.
     pub(crate) histories: BTreeMap<(DiskId, u64), History>,
     /// Numbers both clients and operations.
-    next_tag: u64,
+    pub(crate) next_tag: u64,
 }
 
 #[derive(Clone, Copy, Debug)]

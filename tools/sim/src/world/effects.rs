@@ -175,7 +175,9 @@ impl World {
 
     /// No fault of a node or of the network may reach a guest as an error.
     fn excuse(&self, operation: &Operation, error: IoError) -> Option<Work> {
-        let generation = self.head().disk(operation.disk).map(|disk| disk.generation);
+        let disk = self.head().disk(operation.disk);
+        let generation = disk.map(|disk| disk.generation);
+        let is_rotten = |sector| disk.is_none_or(|disk| self.may_stay_damaged(disk, sector, 0));
         match error {
             IoError::Fenced if generation != Some(operation.generation()) => Some(Work::FailedAsFenced),
             IoError::NoSpace
@@ -183,7 +185,9 @@ impl World {
             {
                 Some(Work::FailedAsFull)
             }
-            IoError::Damaged if self.may_stay_damaged() => Some(Work::FailedAsDamaged),
+            IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_rotten) => {
+                Some(Work::FailedAsDamaged)
+            }
             _ => None,
         }
     }

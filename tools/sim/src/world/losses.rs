@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use paddock_membership::{Member, MemberState, State, View};
+use paddock_membership::{Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
 use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
 
@@ -30,7 +30,10 @@ pub(super) struct Loss {
     /// Whether another copy was lost or given up before that.
     compounded: bool,
     /// For rot: the page's offset, and what it held afterwards.
-    rotten: Option<(u64, Bytes)>,
+    rotten: Option<(u64, [Bytes; 2])>,
+    /// What the node can have held by then: these slots, and writes with a lower tag.
+    slots: Vec<SlotId>,
+    next_tag: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,8 +58,18 @@ impl World {
     }
 
     /// Whether rot has met another loss, or a holder that was given up, so that a block may be damaged for good.
-    pub(crate) fn may_stay_damaged(&self) -> bool {
-        self.losses.iter().any(|loss| loss.harm == Harm::Rot && loss.compounded)
+    pub(crate) fn has_lasting_rot(&self) -> bool {
+        self.lasting_rot().next().is_some()
+    }
+
+    /// Whether such rot can have reached what the write `tag` put into a sector.
+    pub(crate) fn may_stay_damaged(&self, disk: &Disk, sector: u64, tag: u64) -> bool {
+        let slot = disk.slot_of(ObjectIndex::containing(self.guests.sectors.offset(sector)));
+        self.lasting_rot().any(|loss| loss.slots.contains(&slot) && tag < loss.next_tag)
+    }
+
+    fn lasting_rot(&self) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(|loss| loss.harm == Harm::Rot && loss.compounded)
     }
 
     pub(crate) fn has_lost_a_log(&self) -> bool {
@@ -81,8 +94,6 @@ impl World {
         if whole {
             media.file = older.file;
         }
-        // What the store is judged by is the latest of its replacements.
-        self.losses.iter_mut().filter(|loss| loss.host == host).for_each(|loss| loss.judged = true);
         self.record(host, harm, whole);
         true
     }
@@ -112,7 +123,7 @@ impl World {
     pub(crate) fn put_rotten(&mut self, host: HostId, device: MemoryDevice, page: u64) {
         self.hosts[host.0].media.device = device;
         self.record(host, Harm::Rot, false);
-        let rotten = Some((page, self.host(host).media.device.durable_page(page)));
+        let rotten = Some((page, self.host(host).media.device.page(page)));
         self.losses.last_mut().expect("it was just recorded").rotten = rotten;
     }
 
@@ -142,7 +153,8 @@ impl World {
                 continue;
             };
             // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
-            if self.host(host).media.device.durable_page(page) != rotten && self.is_sound(host) {
+            let is_gone = self.host(host).media.device.page(page).iter().all(|now| !rotten.contains(now));
+            if is_gone && self.is_sound(host) {
                 self.losses[at].made_good = true;
             }
         }
@@ -190,17 +202,16 @@ impl World {
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
         }
-        // The late return of a process that had an old disk accounts for all that came before it. Since that
-        // process stored nothing, a disk that was put in after it has lost nothing more.
-        if self
-            .losses
-            .iter()
-            .any(|loss| loss.host == id && loss.life < life && !loss.returned && loss.harm != Harm::Rot)
-        {
-            self.losses
-                .iter_mut()
-                .filter(|loss| loss.host == id && loss.life >= life)
-                .for_each(|loss| loss.judged = true);
+        // A return is judged by the last old disk that its process was given. If another has been put in since,
+        // that process never stored anything, so nothing more was lost.
+        let is_answered = |loss: &Loss| {
+            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_));
+            loss.host == id && loss.life < life && !loss.returned && is_erasure
+        };
+        if let Some(last) = self.losses.iter().rposition(is_answered) {
+            for (at, loss) in self.losses.iter_mut().enumerate() {
+                loss.judged |= loss.host == id && at != last;
+            }
         }
         for loss in
             self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.returned)
@@ -250,6 +261,7 @@ impl World {
         }
         let life = self.host(host).life();
         let (returned, judged, made_good, compounded, rotten) = Default::default();
+        let slots = self.host(host).node().into_iter().flat_map(|node| self.head().slots_of(node)).collect();
         self.losses.push(Loss {
             host,
             harm,
@@ -260,6 +272,8 @@ impl World {
             made_good,
             compounded,
             rotten,
+            slots,
+            next_tag: self.guests.next_tag,
         });
         self.note_compounding();
     }

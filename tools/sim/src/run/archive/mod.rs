@@ -247,9 +247,13 @@ impl Archive {
     fn roll_back(&mut self, world: &mut World, disk: &str, mut contents: Contents) {
         self.hang_up(world, |client| client.export == disk && client.operation.is_none());
         let clients = self.clients.values_mut().filter(|client| client.export == disk);
-        for operation in clients.flat_map(|client| &mut client.operation) {
+        for Client { host, operation, .. } in clients {
+            let Some(operation) = operation else { continue };
             operation.straddles = true;
-            operation.writes.into_iter().for_each(|value| contents.allow(operation.place, value));
+            // The rollback fences the holder. Only a destination, which has yet to attach, can write after it.
+            if self.destinations.contains(&(disk.into(), GatewayId::of(&world.host(*host).name))) {
+                operation.writes.into_iter().for_each(|value| contents.allow(operation.place, value));
+            }
         }
         self.contents.insert(disk.into(), contents);
         self.changed(disk);
