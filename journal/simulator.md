@@ -91,3 +91,31 @@ Each of these failed a seed, and the check was changed instead of the system.
 - Four were slips in the wiring: a copy of a device inherited "fail the next sync"; a replica was not polled when its store
   finished something without I/O; the operator added no node when all had been removed; and a guest opened a name that had
   passed to a new disk.
+
+## A review of those changes
+
+Someone who wrote neither the code nor the checks read each change against the design. None hides a wrong answer.
+
+| The change | Verdict |
+| --- | --- |
+| Reported gone, not ordered | Looser, and right by R2. Any lapse since the node's return excuses a report, so the exact claim rests on the group's own test and on the audit. |
+| A seat forgets its own marks | Looser, and right by the limit on rollbacks. Any seat that stopped since is an excuse, and such runs are counted. |
+| The founder's old file | A fault was dropped. R3 allows it, but it is a real way to fork a cluster, and so a limit of promise 7. |
+| A fenced gateway's read | Right. The old check demanded what promise 6 does not. |
+| A dead process's attach | Right. Any gateway may take such a disk, and a running process must still detach. |
+| The trial beside a paused node | As strict for I/O. Opening a disk is no longer timed there, and rightly: that takes an ordered event. |
+| When rot counts as repaired | Stricter for reads, looser for copies, since a node counts as a copy while it has rot. The excuse for lasting damage covered every block for the rest of the run. **Narrowed** to the slots that the node held, and for copies to writes begun before the rot. |
+| Put back twice | Looser than it meant to be: neither disk was judged, and a rotten log was an excuse too. **Tightened:** the late return is judged by the disk that its process had. |
+| A removal taken back | Right. It excuses only that node, in only those entries. |
+| The trial beside a paused node waits for a pending seal | Looser, and it hid a limit that no document stated: a guest waits while its snapshot is ordered, and so for an election if the leader is lost just then. Now a limit of promise 4. |
+| A write may land on either side of a rollback | Too loose: it would have let a fenced gateway write into the restored disk. **Tightened** to the destination of a migration, which has yet to attach. |
+
+With the tighter checks, seeds 0 to 6,000 and the first 6,000 with snapshots gave five failures, none from those checks and none
+a wrong answer: four stalls with three causes, and one more mistake of a check.
+
+**The copy that seemed lost.** With reads from one replica switched on, seed 1601 once ended with "only n3 would keep
+write 64". Neither the prototype nor the shipped code had lost it. The simulator's own rot had hit n2's copy after it was
+written and before it was synced. The sync then made the good bytes durable while reads still saw the rotten ones. The
+simulator looked only at what was durable, and took the rot for repaired; n2 looked at what it read, and held the block as
+damaged, with one good copy on n3 and the third holder away. The change for seed 2246 had not closed this gap, so rot now
+counts until both views of the page have changed. That is looser, by the time for which the rot is really there.
