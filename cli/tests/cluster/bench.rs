@@ -36,6 +36,17 @@ fn fio_measures_paddock_and_counts_its_cpu() {
 }
 
 #[test]
+fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
+    let line = "snapshots --snapshots 2 --clones 4 --nodes 6 --runs 1 --duration 200ms --disk-size 8M";
+    let results = bench(&Scratch::new(), line);
+
+    assert!(results["chain"][0]["chain"].as_f64() > Some(1.0), "{results}");
+    // Each of a clone's 32 reads asks two holders of its own, and two of the image.
+    let reads = results["crowds"][0].as_array().unwrap().iter().map(|reads| reads.as_u64().unwrap());
+    assert!(reads.sum::<u64>() >= 4 * 32 * 4, "{results}");
+}
+
+#[test]
 fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history() {
     let results = bench(&Scratch::new(), "month --quick");
 

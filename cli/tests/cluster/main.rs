@@ -16,6 +16,7 @@ mod operations;
 mod package;
 mod rig;
 mod scratch;
+mod space;
 mod transcripts;
 mod upgrades;
 mod web;

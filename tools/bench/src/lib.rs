@@ -10,6 +10,7 @@ mod fio;
 mod interrupt;
 mod month;
 mod plot;
+mod snapshots;
 mod steady;
 mod system;
 mod trace;
@@ -37,6 +38,7 @@ enum Benchmark {
     Load(steady::Args),
     Wave(wave::Args),
     Compare(compare::Args),
+    Snapshots(snapshots::Args),
     Month(month::Args),
     Objects(month::objects::Args),
 }
@@ -52,6 +54,7 @@ enum Findings {
     Load(Box<steady::Results>),
     Wave(Box<wave::Results>),
     Compare(compare::Results),
+    Snapshots(snapshots::Results),
     Month(Box<month::Results>),
 }
 
@@ -63,6 +66,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         Benchmark::Load(args) => Findings::Load(steady::run(args)?.into()),
         Benchmark::Wave(args) => Findings::Wave(wave::run(args)?.into()),
         Benchmark::Compare(args) => Findings::Compare(compare::run(args)?),
+        Benchmark::Snapshots(args) => Findings::Snapshots(snapshots::run(args)?),
         Benchmark::Month(args) => Findings::Month(month::run(args)?.into()),
         Benchmark::Objects(args) => Findings::Month(month::objects::run(args)?.into()),
     });
@@ -75,7 +79,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         match &results.0 {
             Findings::Load(results) => write("latency.svg", plot::draw(&[results.panel()]))?,
             Findings::Wave(results) => write("latency.svg", plot::draw(&results.panels()))?,
-            Findings::Compare(_) | Findings::Month(_) => {}
+            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Month(_) => {}
         }
     }
     Ok(results)
@@ -88,7 +92,7 @@ impl Results {
             Findings::Load(results) => results.is_clean(),
             Findings::Wave(results) => results.is_clean(),
             Findings::Month(results) => results.is_clean(),
-            Findings::Compare(_) => true,
+            Findings::Compare(_) | Findings::Snapshots(_) => true,
         }
     }
 }
@@ -99,6 +103,7 @@ impl fmt::Display for Results {
             Findings::Load(results) => results.fmt(f),
             Findings::Wave(results) => results.fmt(f),
             Findings::Compare(results) => results.fmt(f),
+            Findings::Snapshots(results) => results.fmt(f),
             Findings::Month(results) => results.fmt(f),
         }
     }

@@ -61,6 +61,26 @@ fn a_paused_gateway_that_wakes_after_a_takeover_writes_nothing() {
 }
 
 #[test]
+fn the_disks_of_a_dead_host_open_on_another_without_an_operator() {
+    let rig = Rig::with(&Options { gateways: 2, ..rig::options() });
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    keeps_writing(&load);
+
+    rig.kill(&["g1"]).unwrap();
+    let report = load.stop();
+    assert!(report.violations.is_empty(), "{report}");
+
+    disks.move_to(&Address::Unix(rig.process("g2").socket));
+    disks.read_back().unwrap().assert_clean();
+    let load = disks.start(&crowded()).unwrap();
+    rig.start(&["g1"]).unwrap();
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    rig.read_back_from_every_pair(&mut disks);
+}
+
+#[test]
 fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_changes_nothing() {
     let rig = Rig::new();
     rig.run("disk create probe 4M");

@@ -1,31 +1,31 @@
 //! A real Linux guest boots from Paddock, and keeps its files while a zone and its gateway restart.
 
+mod migration;
+
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use paddock_dev::Options;
 use serde_json::Value;
+use tempfile::NamedTempFile;
 
 use crate::nbd::{reconfigure, tool};
-use crate::rig::{Rig, succeed, until};
+use crate::rig::{Rig, options, succeed, until};
 
 /// In the order in which the guest expects them.
 const DISKS: [(&str, &str); 2] = [("boot", "64M"), ("root", "256M")];
 
 #[test]
 fn a_guest_on_nbd_keeps_its_files_while_a_zone_and_its_gateway_restart() {
-    let rig = cluster_with_images();
-    let as_printed = |(disk, _)| {
-        let info: Value = rig.json(&format!("disk info {disk}"));
-        info["qemu"].as_str().unwrap().replace("=d0", &format!("={disk}"))
-    };
-    ride_out_restarts(&rig, Guest::boot(&rig, &DISKS.map(as_printed).join(" ")));
+    let rig = cluster_with_images(&options());
+    ride_out_restarts(&rig, Guest::boot(&rig, &nbd_disks(&rig, "g1")));
 }
 
 #[test]
 fn a_guest_on_vhost_user_blk_keeps_its_files_while_a_zone_and_its_gateway_restart() {
-    let rig = cluster_with_images();
+    let rig = cluster_with_images(&options());
     let folder = rig.dir().join("vhost");
     reconfigure(&rig, &format!("vhost_folder = '{}'", folder.display()));
     let device = |(disk, _)| {
@@ -61,14 +61,27 @@ fn ride_out_restarts(rig: &Rig, mut guest: Guest) {
     rig.start(&z2).unwrap();
     guest.keeps_working();
     guest.shut_down();
+    check_root(rig);
+}
 
+/// The options that `disk info` prints, for the host of `gateway`.
+fn nbd_disks(rig: &Rig, gateway: &str) -> String {
+    let [usual, wanted] = ["g1", gateway].map(|name| rig.process(name).socket.display().to_string());
+    let as_printed = |(disk, _)| {
+        let info: Value = rig.json(&format!("disk info {disk}"));
+        info["qemu"].as_str().unwrap().replace("=d0", &format!("={disk}")).replace(&usual, &wanted)
+    };
+    DISKS.map(as_printed).join(" ")
+}
+
+fn check_root(rig: &Rig) {
     let copy = rig.dir().join("after.raw");
     succeed(tool(&format!("qemu-img convert -f raw -O raw {}", rig.uri("root"))).arg(&copy));
     succeed(tool("/sbin/e2fsck -f -n").arg(&copy));
 }
 
-fn cluster_with_images() -> Rig {
-    let rig = Rig::new();
+fn cluster_with_images(options: &Options) -> Rig {
+    let rig = Rig::with(options);
     let images = rig.dir().join("images");
     fs::create_dir(&images).unwrap();
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/guest/build-images.sh");
@@ -89,8 +102,7 @@ struct Guest {
 
 impl Guest {
     fn boot(rig: &Rig, disks: &str) -> Self {
-        let console = rig.dir().join("console");
-        let output = File::create(&console).unwrap();
+        let (output, console) = NamedTempFile::new_in(rig.dir()).unwrap().keep().unwrap();
         let mut qemu =
             tool("qemu-system-x86_64 -accel tcg -m 256M -smp 2 -nodefaults -no-reboot -display none");
         qemu.args(["-serial", "stdio"]).args(shell_words::split(disks).unwrap());

@@ -91,11 +91,17 @@ impl Paddock {
         process::run(&mut command).map(drop)
     }
 
+    /// By each node, since it started.
+    pub(crate) fn reads_served(&self) -> Result<Vec<u64>, Error> {
+        let nodes = self.cluster.manifest()?.nodes;
+        nodes.iter().map(|node| gauge(&node.process.metrics, "paddock_replica_reads_total")).collect()
+    }
+
     fn status(&self) -> Result<Status, Error> {
         process::json(&mut self.command("--json status"))
     }
 
-    fn run(&self, line: &str) -> Result<(), Error> {
+    pub(crate) fn run(&self, line: &str) -> Result<(), Error> {
         process::run(&mut self.command(line)).map(drop)
     }
 

@@ -1,0 +1,62 @@
+//! Space: a disk grows while it is in use, discarding gives space back, and a cluster warns before it is full.
+
+use paddock_dev::Options;
+
+use crate::nbd::tool;
+use crate::rig::{Rig, USED_BYTES, keeps_writing, options, steady, succeed, until};
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn a_disk_grows_under_load_and_the_next_connection_can_use_the_new_part() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(1);
+    let load = disks.start(&steady()).unwrap();
+    keeps_writing(&load);
+
+    // Past 64 GiB, a disk needs more slots.
+    rig.run("disk grow vm-1 100G");
+    let mut client = rig.client("vm-1");
+    assert_eq!(client.export().size, 100 << 30);
+    client.write(99 << 30, b"far").unwrap();
+    assert_eq!(client.read(99 << 30, 3).unwrap(), b"far");
+
+    keeps_writing(&load);
+    load.stop().assert_clean();
+}
+
+#[test]
+fn a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space() {
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 64 * MIB, ..options() });
+    let warns = || rig.run("status").contains("NEAR_FULL");
+    rig.run("disk create vm 1G");
+    let mut guest = rig.client("vm");
+    let mut fill = |from, to| (from..to).for_each(|at| guest.write(at * MIB, &vec![1; 1 << 20]).unwrap());
+
+    fill(0, 48);
+    rig.settle();
+    assert!(!warns());
+    fill(48, 54);
+    until("status warns", warns);
+    fill(54, 60);
+
+    succeed(tool("qemu-io -f raw --discard=unmap -c").arg("discard 1M 59M").arg(rig.uri("vm").to_string()));
+    until("the space has returned", || rig.total(&rig.nodes(), USED_BYTES) <= 3 * MIB);
+    until("the warning has ended", || !warns());
+    fill(100, 148);
+}
+
+#[test]
+fn a_full_cluster_with_a_zone_down_serves_a_disk_that_needs_no_new_space() {
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 * MIB, ..options() });
+    let mut disks = rig.filled_disks(1);
+    rig.settle();
+    rig.run("disk create glutton 64M");
+    let mut glutton = rig.client("glutton");
+    assert!((0..64).any(|at| glutton.write(at * MIB, &vec![1; 1 << 20]).is_err()));
+
+    rig.kill(&rig.zone("z2")).unwrap();
+    disks.read_back().unwrap().assert_clean();
+    disks.fill().unwrap().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
