@@ -37,7 +37,7 @@ fn fio_measures_paddock_and_counts_its_cpu() {
 
 #[test]
 fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
-    let line = "snapshots --snapshots 2 --clones 4 --nodes 6 --runs 1 --duration 200ms --disk-size 8M";
+    let line = "snapshots --snapshots 2 --clones 4 --nodes 6 --images 1 --runs 1 --disk-size 8M";
     let results = bench(&Scratch::new(), line);
 
     assert!(results["chain"][0]["chain"].as_f64() > Some(1.0), "{results}");

@@ -36,11 +36,14 @@ pub(crate) struct Args {
     /// Storage nodes for the clones, in 3 zones
     #[arg(long, default_value_t = 30)]
     nodes: usize,
-    /// How often each figure is measured
+    /// How many images are read, one after the other
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    images: u16,
+    /// How often each fio job runs on each disk; many short runs even out a busy machine
+    #[arg(long, default_value_t = 11, value_parser = clap::value_parser!(u16).range(1..))]
     runs: u16,
     /// How long each fio job runs
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "500ms", value_parser = humantime::parse_duration)]
     duration: Duration,
     /// The size of each disk and image, which is filled beforehand
     #[arg(long, default_value = "64M", value_parser = parse_size)]
@@ -86,15 +89,16 @@ impl Args {
         let mut pairs = Vec::new();
         for job in JOBS.into_iter().flat_map(|job| (0..self.runs).map(move |_| job)) {
             interrupt::sleep(Duration::from_millis(100))?;
-            let speed = |disk| job.run(&paddock, disk, self.duration).map(|run| run.operations_per_second);
+            let speed =
+                |disk| job.run(&paddock, disk, dir, self.duration).map(|run| run.operations_per_second);
             pairs.push(Pair { job, plain: speed(&disks[..1])?, chain: speed(&disks[1..])? });
         }
         Ok(pairs)
     }
 
-    /// Each run has an image of its own, as the outcome depends on where that is placed.
+    /// The outcome depends on where an image is placed, so there are several.
     fn read_clones(&self, dir: &Path) -> Result<Vec<Vec<u64>>, Error> {
-        let (paddock, images) = self.filled(dir, self.nodes, self.runs.into())?;
+        let (paddock, images) = self.filled(dir, self.nodes, self.images.into())?;
         let crowd = |(number, uri): (usize, &Uri)| {
             let image = disk_name(number);
             paddock.run(&format!("disk snapshot {image} clean"))?;
@@ -147,12 +151,15 @@ fn read_at_once(clients: Vec<Client>) -> Result<(), Error> {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let pair = |&Pair { job, plain, chain }: &Pair| {
-            let share = format!("{:.0}%", 100.0 * chain / plain);
-            vec![job.to_string(), format!("{plain:.0}"), format!("{chain:.0}"), share]
+        let row = |&job: &Job| {
+            let pairs = || self.chain.iter().filter(|pair| pair.job == job);
+            let shares = spread(pairs().map(|pair| 100.0 * pair.chain / pair.plain));
+            let [plain, chain] =
+                [spread(pairs().map(|pair| pair.plain)), spread(pairs().map(|pair| pair.chain))];
+            vec![job.to_string(), plain, chain, shares]
         };
-        let header = ["job", "plain, ops/s", "chain, ops/s", "chain of plain"];
-        writeln!(f, "{}\n", crate::table(1, &header, self.chain.iter().map(pair)).trim_fmt())?;
+        let header = ["job: median (range)", "plain, ops/s", "chain, ops/s", "chain of plain, %"];
+        writeln!(f, "{}\n", crate::table(1, &header, JOBS.iter().map(row)).trim_fmt())?;
 
         let crowd = |(number, reads): (usize, &Vec<u64>)| {
             let mean = reads.iter().sum::<u64>() as f64 / reads.len() as f64;
@@ -163,4 +170,10 @@ impl fmt::Display for Results {
         let header = ["image", "reads of a node, mean", "most", "times the mean"];
         write!(f, "{}", crate::table(1, &header, self.crowds.iter().enumerate().map(crowd)).trim_fmt())
     }
+}
+
+fn spread(values: impl Iterator<Item = f64>) -> String {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    format!("{:.0} ({:.0}-{:.0})", values[values.len() / 2], values[0], values[values.len() - 1])
 }
