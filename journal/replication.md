@@ -75,3 +75,20 @@ nothing refills; so the reserve only put the failure off. Now a read whose remed
 *buries* a winner that only one of all the holders has, by rewriting the value before it. That needs no new space. It is
 not the first choice, because the lone copy could be the survivor of an acknowledged write whose other copy was rolled
 back too little to notice. My first test of this passed without the fix, as it had failed to give one node more room.
+
+**Still open.** The audit's `full_stores` kills a zone of a full cluster, and after its return reads still fail. With a
+trace of each such read, 4 runs of 5 failed, and all 32 failed reads had heard only two holders. The usual picture was
+1 MiB on the roomy holder, and nothing on a full one. Burial needs the third answer, and there are two reasons why it
+does not come:
+
+- A returned holder must merge the object first (R9), the refused write included, and has no room for it.
+- The read does not wait for a third holder that is late, and one that is merging is late.
+
+Another suspect, that a remedy is refused whole although each of its blocks has room on two holders, caused none of the 32.
+
+As an experiment, a holder answered without merging when the merge did not fit. Then 3 runs of 6 failed, with 6 reads,
+all again short of the third answer. Waiting for it as well would probably end them, but I did not keep the change. To a
+reader, a refused write looks just like an acknowledged one whose second holder came back from a slightly old disk. R9
+is what saves that write, and burying it would trade an error that passes for a loss that does not. Waiting alone would
+turn the error into a hang. Only the gateway that saw the refusal can tell the two apart, so the way forward is for it
+to bury its own write before it reports `ENOSPC`, from the holders' stamps as they are.
