@@ -59,3 +59,32 @@ Seeds from 1,000,000,000 add a second load that takes snapshots, clones, rolls b
 usual faults, against a model of what each disk and snapshot may hold. It found no wrong byte, and two stalls: a migration
 that nobody completed kept a disk's snapshot from ever being taken, and a claim outlived the destination that made it. A test
 with real processes found a third: flattening a clone that had grown asked for slots that its base never had, for ever.
+
+## Figures
+
+All from one machine that was very busy with other work (load averages of 70 to 440 on 32 cores), with data in memory.
+They need repeating on a quiet one.
+
+**The handover.** In the test with QEMU's own migration, the destination's slowest write, which includes the handover,
+took at most 17 and 6 ms with QEMU 7.2, and 40 and 27 ms with QEMU 10. The second of each pair had a zone stopped. The
+goal was 200 ms.
+
+**A chain of 32 snapshots**, as a share of a plain disk's speed on the same three nodes (`paddock bench snapshots`). Each
+figure is the median over pairs of runs made back to back. The goal was 80%.
+
+| Pairs | 4 KiB, one at a time | 4 KiB, 128 at a time | 1 MiB, in sequence |
+| --- | --- | --- | --- |
+| 3 of 3 s | 74% | 101% | 83% |
+| 11 of 0.5 s, on the busiest machine | 103% | 66% | 74% |
+| 11 of 0.5 s | 86% | 99% | 82% |
+| 21 of 0.5 s | 106% | 82% | 77% |
+
+Single pairs ranged from 17% to 313%, so the noise is larger than the effect. Small reads met the goal in six series of
+eight. Large ones are on the line, and probably just under it. My guess, not profiled: here a megabyte is made of some
+thirty pieces from a dozen layers or more, and each layer's table and each piece is read by itself.
+
+**200 clones on 30 nodes.** For nine images, the busiest node served 1.85 to 2.40 times the mean number of reads. The
+goal was 3. That count flatters a little: half of the requests go to the clones' own slots, which are spread evenly and
+return no data. Taking those out by arithmetic leaves 2.7 to 3.8 times the mean for the image alone. The likely cause is
+placement: an image has 16 slots, and their 48 copies fall unevenly on 30 nodes. A larger cluster makes this worse, as
+the same 48 nodes at most serve a mean that shrinks.
