@@ -19,9 +19,8 @@ use crate::Device;
 use crate::device::read_pages;
 use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
-use crate::journal::LARGEST_COMMIT_PAGES;
 use crate::label::Label;
-use crate::layout::{PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::layout::{LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::parity::Sector;
 use crate::table::Entry;
 

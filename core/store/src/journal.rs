@@ -13,15 +13,9 @@ use crate::Action;
 use crate::commit::{self, Header, Item, Seal};
 use crate::frame::{self, Kind};
 use crate::label::Label;
-use crate::layout::{EXTENT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::layout::{FULL_COMMIT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::op::Reply;
 use crate::parity::{self, Sector};
-
-/// A whole object with a version for each block, in a commit's two frames.
-pub(crate) const LARGEST_OP_PAGES: u64 = EXTENT_PAGES + 32;
-/// A commit takes no more operations once it is this long.
-const FULL_COMMIT_PAGES: u64 = 1024;
-pub(crate) const LARGEST_COMMIT_PAGES: u64 = FULL_COMMIT_PAGES + LARGEST_OP_PAGES;
 
 #[derive(Debug)]
 pub(crate) struct Journal {

@@ -8,8 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::read_pages;
 use crate::frame::{Key, Kind};
-use crate::journal::LARGEST_OP_PAGES;
-use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, PAGE, PAGE_BYTES};
+use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, LARGEST_OP_PAGES, PAGE, PAGE_BYTES};
 use crate::{Action, Device, OpenError, Owner, Settings};
 
 const FORMAT: u32 = 1;

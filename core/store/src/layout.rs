@@ -30,6 +30,12 @@ const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
 /// So that every table has a number. It comes to 112 TiB.
 pub(crate) const MOST_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
 
+/// A whole object with a version for each block, in a commit's two frames.
+pub(crate) const LARGEST_OP_PAGES: u64 = EXTENT_PAGES + 32;
+/// A commit takes no more operations once it is this long.
+pub(crate) const FULL_COMMIT_PAGES: u64 = 1024;
+pub(crate) const LARGEST_COMMIT_PAGES: u64 = FULL_COMMIT_PAGES + LARGEST_OP_PAGES;
+
 /// Numbered from the start of the device, so the first few do not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Extent(NonZeroU32);
