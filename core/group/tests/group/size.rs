@@ -54,7 +54,7 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
+#[ignore = "takes half a minute, and much memory"]
 fn two_thousand_nodes_agree_and_no_traffic_grows_faster_than_their_number() {
     let traffic = [500, 1000, 2000].map(traffic_of_a_wave);
     println!("bytes sent by the busiest seat and the busiest other node: {traffic:?}");

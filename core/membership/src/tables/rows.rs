@@ -70,10 +70,10 @@ impl Rows {
     }
 
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &Row)> {
-        let books = self.books.iter().enumerate().skip(locate(slot).0);
-        let firsts = books.filter(|(_, book)| book.is_some()).flat_map(|(book, _)| pages_of(book));
-        let rows =
-            firsts.flat_map(|first| iter::zip(slots_from(first), self.page(first).into_iter().flatten()));
+        let pages = present(&self.books[..])
+            .skip_while(move |&(book, _)| book < locate(slot).0)
+            .flat_map(|(book, pages)| present(pages).map(move |(page, rows)| (first_slot(book, page), rows)));
+        let rows = pages.flat_map(|(first, rows)| iter::zip(slots_from(first), rows));
         rows.filter(move |&(other, row)| row.users > 0 && other >= slot)
     }
 
@@ -98,10 +98,17 @@ fn locate(slot: SlotId) -> (usize, usize, usize) {
     (page / BOOK_PAGES, page % BOOK_PAGES, slot.0 as usize % PAGE_ROWS)
 }
 
+fn first_slot(book: usize, page: usize) -> SlotId {
+    SlotId(((book * BOOK_PAGES + page) * PAGE_ROWS).try_into().expect("slots have 18 bits"))
+}
+
 /// The first slot of each.
 fn pages_of(book: usize) -> impl Iterator<Item = SlotId> {
-    let start = u32::try_from(book * BOOK_PAGES * PAGE_ROWS).expect("a book begins at a slot");
-    (start..SLOT_COUNT).step_by(PAGE_ROWS).take(BOOK_PAGES).map(SlotId)
+    (0..BOOK_PAGES).map(move |page| first_slot(book, page))
+}
+
+fn present<T>(parts: &[Option<Arc<T>>]) -> impl Iterator<Item = (usize, &T)> {
+    parts.iter().enumerate().filter_map(|(place, part)| Some((place, part.as_deref()?)))
 }
 
 fn slots_from(first: SlotId) -> impl Iterator<Item = SlotId> {
