@@ -122,4 +122,4 @@ led to `races.rs` and the test just named, and all 29 are caught now.
 
 ## Not tried
 
-A log-structured store; more than one commit in flight; a write with its sync in one request.
+More than one commit in flight; a write with its sync in one request. A log-structured store [came later](log-or-extents.md).
