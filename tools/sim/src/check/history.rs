@@ -15,6 +15,8 @@ pub(crate) struct History {
     acknowledged: Rank,
     /// The latest write that was acknowledged or read. Nothing earlier may be read again.
     floor: Rank,
+    /// The floor was raised by a read of zeroes that a later write can explain as well.
+    floor_is_guessed: bool,
     /// The latest generation that has read the sector. Earlier ones can no longer change it.
     reader: Generation,
 }
@@ -55,7 +57,13 @@ pub enum Anomaly {
 impl Default for History {
     fn default() -> Self {
         let blank = Write { rank: Rank::default(), value: Value::Zero, failed_before: None, void: false };
-        Self { writes: vec![blank], acknowledged: blank.rank, floor: blank.rank, reader: Generation(0) }
+        Self {
+            writes: vec![blank],
+            acknowledged: blank.rank,
+            floor: blank.rank,
+            floor_is_guessed: false,
+            reader: Generation(0),
+        }
     }
 }
 
@@ -76,6 +84,7 @@ impl History {
             return Err(Anomaly::Lost(rank.tag));
         }
         self.acknowledged = self.acknowledged.max(rank);
+        self.floor_is_guessed &= rank < self.floor;
         self.floor = self.floor.max(rank);
         Ok(())
     }
@@ -90,16 +99,18 @@ impl History {
         let mut candidates = self.since(floor).filter(|write| write.value == value && !write.void);
         let Some(earliest) = candidates.next() else { return Err(self.explain(floor, value)) };
         let (earliest, latest) = (earliest.rank, candidates.last().unwrap_or(earliest).rank);
-        self.floor = self.floor.max(earliest);
+        if earliest > self.floor || earliest == self.floor && earliest == latest {
+            (self.floor, self.floor_is_guessed) = (earliest, earliest != latest);
+        }
         self.reader = self.reader.max(rank.generation);
         for write in self.writes.iter_mut().rev().take_while(|write| write.rank > latest) {
             let has_failed = write.rank.generation == rank.generation
                 && write.failed_before.is_some_and(|tag| tag <= rank.tag);
             if write.rank.generation < rank.generation || has_failed {
-                if write.rank == self.floor {
+                if write.rank == self.floor && !self.floor_is_guessed {
                     return Err(Anomaly::Missed(write.rank.tag));
                 }
-                write.void |= write.rank > self.floor;
+                write.void |= write.rank >= self.floor;
             }
         }
         Ok(())
@@ -165,6 +176,21 @@ mod tests {
         let mut history = one_done_one_open();
         assert!(matches!(read(&mut history, rank(1, 3), Value::Zero), Err(Anomaly::Stale { .. })));
         assert_eq!(read(&mut history, rank(1, 3), Value::Tagged(9)), Err(Anomaly::Garbage));
+    }
+
+    #[test]
+    fn zeroes_prove_that_a_dead_writer_zeroed_only_if_nobody_else_did() {
+        for zeroed_again in [false, true] {
+            let mut history = one_done_one_open();
+            history.begin_write(rank(1, 3), Value::Zero);
+            let (slow_read, its_floor) = (rank(2, 4), history.floor());
+            if zeroed_again {
+                history.begin_write(rank(2, 5), Value::Zero);
+            }
+            assert_eq!(read(&mut history, rank(2, 6), Value::Zero), Ok(()));
+            let verdict = history.read(slow_read, its_floor, Value::Tagged(1));
+            assert_eq!(verdict, if zeroed_again { Ok(()) } else { Err(Anomaly::Missed(3)) });
+        }
     }
 
     #[test]
