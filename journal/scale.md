@@ -91,4 +91,4 @@ disks are created. Five shapes, from 6 rows to 32, all took 1.1 to 1.3 s for 40,
   notice. It ended just after the kernel let go of the killed processes' connections (TIME_WAIT), of which a cold start
   had left unusually many. That is a guess; we had one run and could not repeat it.
 - A catch-up shakes hands with every node that shares a slot, which is nearly all. In a cold start that comes to about 340,000
-  handshakes. Forty machines settled in 11 s, and one machine in about a minute.
+  handshakes. Forty machines settled in 11 s, and one machine in 44 to 65 s.
