@@ -119,3 +119,22 @@ written and before it was synced. The sync then made the good bytes durable whil
 simulator looked only at what was durable, and took the rot for repaired; n2 looked at what it read, and held the block as
 damaged, with one good copy on n3 and the third holder away. The change for seed 2246 had not closed this gap, so rot now
 counts until both views of the page have changed. That is looser, by the time for which the rot is really there.
+
+## Stalls in a million seeds
+
+A million seeds gave 63 runs in which a disk stayed closed, attached or unkempt after the faults had stopped, and 14 in
+which a slot seemed to move without cause. A few of each kind were read, and the rest sorted by their traces.
+
+- **A dead gateway's hello, ordered after its successor's (14).** The seats took the successor's heartbeats for the dead
+  process's, so it stayed "live" for ever: nobody could open its disks, or a caretaker and the successor took a disk from
+  each other without end. Now only the process that said hello keeps its stay alive. The other is reported gone after a
+  lease, and the successor says hello again. Saying it again at once was rejected: two processes with one name would duel.
+- **Seats that said they voted, and could not (16).** Two of three restarted and took the third's newer log as their
+  floor; then the third was destroyed. R3 rightly waits for an operator here, but the census called both seats voting,
+  so nobody knew to vouch. A seat whose floor is unmet now says that it waits.
+- **A dead destination's claim (13).** A claim now names its process.
+- **An attachment that nobody remembered (2).** A caretaker asked for a guest's attachment, the guest went away, and the
+  caretaker detached and forgot the disk before its request was ordered. It now waits for what it has asked for.
+- **The moves were the check's fault (14).** One entry changed a weight, zone or intent, placed a new slot, and took the
+  change back, and the check compared only the two ends. It now leaves out a new slot only if such a command came with it
+  and it is off its target.

@@ -29,7 +29,7 @@ pub(crate) struct Attached {
     pub deferred: Vec<(Piece, Owner)>,
     /// This is the disk's caretaker, and it has not adopted the disk yet.
     pub adopting: bool,
-    /// A write must fail, which takes a new generation (R5).
+    /// A new generation is needed: a write must fail (R5), or a guest has come to a caretaker.
     pub must_renew: bool,
     /// Something is to be proposed as soon as the last operation has ended.
     pub awaits_drain: bool,
@@ -211,8 +211,10 @@ impl Attached {
         generation: Generation,
         drained: bool,
     ) -> Option<Event> {
-        // A caretaker's attachment gives way to any gateway, so a guest needs one of its own.
-        if self.must_renew || disk.caretaken && !self.openers.is_empty() {
+        // A caretaker's attachment gives way to any gateway, so a guest needs one of its own. Once asked
+        // for, that may be ordered at any time, so it is awaited even if the guest goes away.
+        self.must_renew |= disk.caretaken && !self.openers.is_empty();
+        if self.must_renew {
             return Some(Event::Attach { disk: disk.id, to: me, replaces: generation });
         }
         self.let_in(cx, disk);

@@ -61,6 +61,8 @@ pub(crate) struct Count {
 impl Count {
     pub(crate) fn take(now: Time, me: NodeId, state: &State, order: &Order, roll: &Roll) -> Self {
         let standing = |seat| match seat {
+            // It votes only for a newer log than its own, and the seat that had that log may be gone for good.
+            _ if seat == me && order.unmet_floor().is_some() => SeatState::Waiting,
             _ if order.is_cleared() && order.hears(now, seat) => SeatState::Voting,
             _ if seat == me || roll.is_waiting(seat) => SeatState::Waiting,
             _ => SeatState::Silent,

@@ -22,7 +22,8 @@ const FORGET_AFTER: u32 = 8;
 #[derive(Debug, Default)]
 pub(super) struct Listener {
     records: BTreeMap<Peer, Record>,
-    /// Since when this seat has known of each stay, and listened without a break.
+    /// Since when this seat has known of each stay, and listened without a break. For a gateway, no earlier
+    /// than the last heartbeat of the very process that said hello.
     watched: BTreeMap<Stay, Time>,
     /// Each seat's latest word on who is silent.
     verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
@@ -55,6 +56,12 @@ impl Listener {
         let last = self.records.get(&from).copied();
         if last.is_some_and(|last| last.session == session && last.sent > sent) {
             return false;
+        }
+        if let Peer::Gateway(gateway) = from
+            && state.gateway(gateway).is_some_and(|member| member.session == session)
+            && let Some(since) = Stay::of(from, state).and_then(|stay| self.watched.get_mut(&stay))
+        {
+            *since = now;
         }
         let restarted = last.is_some_and(|last| last.session != session);
         if restarted {
@@ -116,8 +123,10 @@ impl Listener {
                 .flat_map(|record| &mut record.sighting)
                 .for_each(|sighting| sighting.stopped = true);
         }
-        let heard = |stay: Stay, since: Time| {
-            self.records.get(&stay.peer()).map_or(since, |record| record.at.max(since))
+        let heard = |stay: Stay, since: Time| match stay.peer() {
+            // A dead gateway's hello can be ordered after its successor's, whose heartbeats must not keep it alive.
+            Peer::Gateway(_) => since,
+            node @ Peer::Node(_) => self.records.get(&node).map_or(since, |record| record.at.max(since)),
         };
         let silent =
             self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > lease + lease / MARGIN);

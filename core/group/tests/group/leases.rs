@@ -1,6 +1,6 @@
 //! R2, and the marks that heartbeats carry (R10).
 
-use paddock_membership::{Report, StoreReport};
+use paddock_membership::{Event, Report, StoreReport};
 use paddock_types::{GatewayId, Mark, Peer};
 
 use crate::cluster::Cluster;
@@ -79,6 +79,23 @@ fn gateways_come_and_go_without_an_epoch() {
     cluster.power_off([gateway]);
     assert!(cluster.wait(LEASE + seconds(2), "it is gone", is_gone) > LEASE * 7 / 8);
     assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_dead_gateways_late_hello_does_not_outlast_a_lease() {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = cluster.add_gateway();
+    let session = |cluster: &Cluster| cluster.newest.gateway(GatewayId::of("g3")).unwrap().session;
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    let dead = session(&cluster);
+    cluster.kill([gateway]);
+    cluster.start([gateway]);
+    cluster.wait(seconds(1), "its successor has said hello", |cluster| session(cluster) != dead);
+    cluster.order(0, Event::GatewayHello { name: "g3".into(), session: dead }, seconds(1)).unwrap();
+    assert_eq!(session(&cluster), dead);
+    cluster
+        .wait(LEASE + seconds(2), "its successor has said hello again", |cluster| session(cluster) != dead);
 }
 
 #[test]

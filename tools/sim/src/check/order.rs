@@ -104,7 +104,12 @@ impl Order {
             targets.map(|(node, member)| (node, member.zone.as_str(), member.weight))
         }
         if shape(earlier).eq(shape(&self.head)) {
-            let new = |&slot: &SlotId| earlier.slot(slot).is_none();
+            // A change may be made and taken back between the two, and a slot be placed while it held.
+            let entries = self.head.entries_after(earlier.position());
+            let wavered =
+                entries.iter().flat_map(|entry| &entry.proposals).any(|proposal| reshapes(&proposal.event));
+            let new =
+                |&slot: &SlotId| earlier.slot(slot).is_none() && (!wavered || is_on_target(&self.head, slot));
             self.at_rest.extend(self.head.slots_changed_since(earlier).into_iter().filter(new));
         } else {
             self.at_rest.clear();
@@ -134,6 +139,18 @@ impl World {
         }
         Ok(())
     }
+}
+
+fn reshapes(event: &Event) -> bool {
+    matches!(
+        event,
+        Event::Command(Command::SetIntent { .. } | Command::SetWeight { .. } | Command::SetZone { .. })
+    )
+}
+
+fn is_on_target(state: &State, id: SlotId) -> bool {
+    let both = state.slot(id).zip(state.placement().target(id));
+    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_holder(node)))
 }
 
 fn has_expired(was: &Member, is: &Member) -> bool {
