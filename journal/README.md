@@ -16,6 +16,10 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
+| [Data threads](data-threads.md) | How does a node use more than one core? |
+| [io_uring for sockets](io-uring-sockets.md) | Do fewer system calls make it faster? |
+| [One-replica reads](one-replica-reads.md) | Why does a read ask two holders? |
+| [Tuning](tuning.md) | What did the allocator, the cipher and the compiler gain? |
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
