@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paddock_membership::{Entry, Proposal, Session};
-use paddock_types::{Position, Time};
+use paddock_types::{NodeId, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Count;
@@ -76,6 +76,11 @@ pub(crate) enum Statement {
     Census {
         asked: Time,
         count: Count,
+    },
+    /// From a seat whose log ends in a change to these `seats` that it does not know to be committed.
+    TestimonyAmidChange {
+        testimony: Testimony,
+        seats: Vec<NodeId>,
     },
 }
 

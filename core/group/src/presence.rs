@@ -60,6 +60,16 @@ impl Presence {
         self.returning = Some(Returning { found, lost, after: self.return_epoch(state) });
     }
 
+    /// Whether the store has been put back to before its mark in the log. The file has probably gone with it.
+    pub(crate) fn is_rolled_back(&self, state: &State) -> bool {
+        let member = self.config.node().and_then(|me| state.member(me));
+        self.returning.as_ref().zip(member).is_some_and(|(Returning { found, .. }, member)| {
+            member.session != self.config.session
+                && found.store == member.mark.store
+                && !found.covers(member.mark)
+        })
+    }
+
     pub(crate) fn goodbye(&mut self, now: Time, mark: Option<Mark>) {
         self.goodbye.get_or_insert(Goodbye { began: now, mark, given_up: false });
     }

@@ -7,11 +7,14 @@
 //!    first answers show the highest term that it can have voted in, the **fence**: one above theirs.
 //!    The second come from seats that have moved up to the fence, so that no leader who remembers a
 //!    forgotten acknowledgement can add to their logs. It then votes only above the fence, and only for
-//!    a log as new as their newest, the **floor**.
+//!    a log as new as their newest, the **floor**. A change of seats at the end of any of these logs
+//!    may have been committed, so it must also have met every majority of the seats that would follow.
 //! 3. A seat saw it stop, and its disk covers the mark that the seat heard last.
 //! 4. An operator vouches for it, or it is the only seat and its file is sound.
+//!
+//! The last two can be wrong about the disk, so the newest log that it has heard of gets a **head start**.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::{Session, State};
@@ -28,6 +31,8 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 const FRESH_FOR: Duration = Duration::from_secs(2);
 /// The weaker ways wait this long, so that whoever knows better can speak first.
 const OBJECTIONS: Duration = Duration::from_millis(300);
+/// Enough for several elections. It must end, since the seat with the newest log may never stand.
+const HEAD_START: Duration = Duration::from_secs(3);
 
 pub(crate) struct Restart {
     me: NodeId,
@@ -40,11 +45,21 @@ pub(crate) struct Restart {
     ask_at: Time,
     /// The seats that the testimonies and the fence are about.
     seats: Vec<NodeId>,
-    testimonies: BTreeMap<NodeId, (Time, Testimony)>,
+    /// Those, and any that may have been seated since.
+    asked: BTreeSet<NodeId>,
+    testimonies: BTreeMap<NodeId, Heard>,
     fence: Option<u64>,
-    /// A seat has heard a later mark than the disk has.
+    /// A seat has heard, or the log holds, a later mark than the disk has.
     refuted: bool,
     vouched_until: Time,
+    /// When a floor that is only a head start is dropped.
+    head_start_until: Option<Time>,
+}
+
+struct Heard {
+    at: Time,
+    testimony: Testimony,
+    coming_seats: Option<Vec<NodeId>>,
 }
 
 impl Restart {
@@ -65,10 +80,12 @@ impl Restart {
             objections_until: if alone { now } else { now + OBJECTIONS },
             ask_at: now,
             seats: Vec::new(),
+            asked: BTreeSet::new(),
             testimonies: BTreeMap::new(),
             fence: None,
             refuted: false,
             vouched_until: Time::ZERO,
+            head_start_until: None,
         }
     }
 
@@ -96,11 +113,22 @@ impl Restart {
         Testimony { session: inquiry.session, position: order.committed(), mark, has_leader, sighting }
     }
 
-    pub(crate) fn hear(&mut self, now: Time, from: NodeId, testimony: Testimony) {
-        if testimony.session == self.session && self.seats.contains(&from) {
+    pub(crate) fn hear(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        testimony: Testimony,
+        coming_seats: Option<Vec<NodeId>>,
+    ) {
+        if testimony.session == self.session && self.asked.contains(&from) {
             self.refuted |= testimony.sighting.is_some_and(|sighting| !self.found.covers(sighting.mark));
-            self.testimonies.insert(from, (now, testimony));
+            self.testimonies.insert(from, Heard { at: now, testimony, coming_seats });
         }
+    }
+
+    /// The disk is old, whatever a witness says.
+    pub(crate) fn refute(&mut self) {
+        self.refuted = true;
     }
 
     pub(crate) fn vouch(&mut self, now: Time) {
@@ -108,17 +136,23 @@ impl Restart {
     }
 
     pub(crate) fn poll(&mut self, now: Time, state: &State, order: &mut Order, outbox: &mut Outbox) {
+        if self.head_start_until.take_if(|until| now >= *until).is_some() {
+            order.set_floor(Tip::default());
+        }
         if order.has_seat() && !(order.is_cleared() && order.unmet_floor().is_none()) {
             if !state.seats().eq(self.seats.iter().copied()) {
                 (self.seats, self.fence, self.ask_at) = (state.seats().collect(), None, now);
                 self.testimonies.clear();
             }
-            self.testimonies.retain(|_, (at, _)| now - *at < FRESH_FOR);
-            self.judge(now, order);
+            self.testimonies.retain(|_, heard| now - heard.at < FRESH_FOR);
+            let seatings = self.seatings(order);
+            self.asked = seatings.iter().flatten().copied().filter(|&seat| seat != self.me).collect();
+            self.judge(now, order, &seatings);
             self.ask(now, order, outbox);
         } else {
             self.ask_at = Time::NEVER;
             self.seats.clear();
+            self.asked.clear();
         }
         self.whole |= order.is_cleared() && order.unmet_floor().is_none();
     }
@@ -131,34 +165,56 @@ impl Restart {
         if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;
             let inquiry = Inquiry { session: self.session, fence: self.fence, position: order.committed() };
-            for &seat in self.seats.iter().filter(|&&seat| seat != self.me) {
+            for &seat in &self.asked {
                 outbox.tell(seat, Statement::Inquiry(inquiry));
             }
         }
     }
 
-    fn judge(&mut self, now: Time, order: &mut Order) {
+    /// The seats as installed, and as they may have become with this one among them.
+    fn seatings(&self, order: &Order) -> Vec<Vec<NodeId>> {
+        let heard = self.testimonies.values().filter_map(|heard| heard.coming_seats.clone());
+        let coming = heard.chain(order.coming_seats());
+        coming
+            .filter(|seats| seats.len() > 1 && seats.contains(&self.me))
+            .chain([self.seats.clone()])
+            .collect()
+    }
+
+    /// Whether the others that have reached `term` meet every majority of each seating.
+    fn has_met(&self, seatings: &[Vec<NodeId>], term: u64) -> bool {
+        let counts = |seat: &&NodeId| {
+            self.testimonies
+                .get(seat)
+                .and_then(|heard| heard.testimony.mark)
+                .is_some_and(|mark| mark.term >= term)
+        };
+        seatings.iter().all(|seats| seats.iter().filter(counts).count() > seats.len() - majority(seats.len()))
+    }
+
+    fn judge(&mut self, now: Time, order: &mut Order, seatings: &[Vec<NodeId>]) {
         // With a leader the first way is open. A seat that is ahead may know of other seats than these.
         if self.testimonies().any(|testimony| testimony.has_leader || testimony.position > order.committed())
         {
             return;
         }
-        let needed = self.seats.len() - majority(self.seats.len()) + 1;
         let fence = self.marks().map(|mark| mark.term).fold(order.mark().term, u64::max) + 1;
-        if self.fence.is_none() && !order.is_cleared() && self.marks().count() >= needed {
+        if self.fence.is_none() && !order.is_cleared() && self.has_met(seatings, 0) {
             (self.fence, self.ask_at) = (Some(fence), now);
         }
-        let fenced = || self.marks().filter(|mark| self.fence.is_some_and(|fence| mark.term >= fence));
-        if fenced().count() >= needed {
-            let floor = fenced().map(|mark| mark.tip).max().expect("at least one is needed");
+        if let Some(fence) = self.fence.filter(|&fence| self.has_met(seatings, fence)) {
+            let fenced = self.marks().filter(|mark| mark.term >= fence);
+            let floor = fenced.map(|mark| mark.tip).max().expect("at least one is needed");
+            self.head_start_until = None;
             if order.is_cleared() {
                 order.set_floor(floor);
             } else {
-                order.clear(now, self.fence.expect("the marks are fenced"), floor);
+                order.clear(now, fence, floor);
             }
         } else if now < self.vouched_until || (!order.is_cleared() && self.is_vouched_for(now)) {
             self.vouched_until = Time::ZERO;
-            order.clear(now, fence, Tip::default());
+            self.head_start_until.get_or_insert(now + HEAD_START);
+            order.clear(now, fence, self.marks().map(|mark| mark.tip).max().unwrap_or_default());
         }
     }
 
@@ -170,7 +226,7 @@ impl Restart {
     }
 
     fn testimonies(&self) -> impl Iterator<Item = &Testimony> {
-        self.testimonies.values().map(|(_, testimony)| testimony)
+        self.testimonies.values().map(|heard| &heard.testimony)
     }
 
     fn marks(&self) -> impl Iterator<Item = SeatMark> {

@@ -22,6 +22,9 @@ impl Control {
         self.order.tick(now);
         self.install(now);
         if let Some(seat) = &mut self.seat {
+            if self.presence.is_rolled_back(self.ledger.state()) {
+                seat.restart.refute();
+            }
             seat.restart.poll(now, self.ledger.state(), &mut self.order, &mut self.outbox);
         }
         self.follow(now);

@@ -11,7 +11,7 @@ use crate::census::Count;
 use crate::codec::{MAX_MESSAGE_BYTES, size_of};
 use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
-use crate::message::{Body, Request, Statement};
+use crate::message::{Body, Request, Statement, Testimony};
 
 impl Control {
     /// `from` is whom the link has authenticated.
@@ -107,13 +107,17 @@ impl Control {
                 if let Some(seat) = &self.seat {
                     let testimony =
                         seat.restart.testify(now, inquiry, &mut self.order, self.roll.sighting(from));
-                    self.keeper.hold(from, Statement::Testimony(testimony));
+                    let statement = match self.order.coming_seats() {
+                        Some(seats) => Statement::TestimonyAmidChange { testimony, seats },
+                        None => Statement::Testimony(testimony),
+                    };
+                    self.keeper.hold(from, statement);
                 }
                 self.behind(now, inquiry.position, Some(from));
             }
-            Statement::Testimony(testimony) => {
-                self.seat.iter_mut().for_each(|seat| seat.restart.hear(now, from, testimony));
-                self.behind(now, testimony.position, Some(from));
+            Statement::Testimony(testimony) => self.hear(now, from, testimony, None),
+            Statement::TestimonyAmidChange { testimony, seats } => {
+                self.hear(now, from, testimony, Some(seats));
             }
             Statement::Vouch => self.seat.iter_mut().for_each(|seat| seat.restart.vouch(now)),
             Statement::Census { asked, count } => {
@@ -121,6 +125,13 @@ impl Control {
                 self.behind(now, count.position, Some(from));
             }
         }
+    }
+
+    fn hear(&mut self, now: Time, from: NodeId, testimony: Testimony, coming_seats: Option<Vec<NodeId>>) {
+        if let Some(seat) = &mut self.seat {
+            seat.restart.hear(now, from, testimony, coming_seats);
+        }
+        self.behind(now, testimony.position, Some(from));
     }
 
     pub(super) fn learn(&mut self, now: Time, entries: &[Arc<Entry>]) {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Entry, Proposal, State};
+use paddock_membership::{Entry, Event, Proposal, State};
 use paddock_types::{NodeId, Position, Time};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, HardState};
 use raft::{INVALID_ID, Raft, RaftState, StateRole};
@@ -107,6 +107,20 @@ impl Order {
 
     pub(crate) fn committed(&self) -> Position {
         Position(self.raft.raft_log.committed)
+    }
+
+    /// The seats as they would be if the whole log were committed, unless they are the present ones.
+    pub(crate) fn coming_seats(&self) -> Option<Vec<NodeId>> {
+        let mut seats = self.seats.clone();
+        let open = self.log().slice(self.committed(), self.log().tip().position, usize::MAX);
+        for proposal in open.flat_map(|entry| &entry.proposals) {
+            match proposal.event {
+                Event::Seat(node) if !seats.contains(&node) => seats.push(node),
+                Event::Unseat(node) => seats.retain(|&seat| seat != node),
+                _ => {}
+            }
+        }
+        (seats != self.seats).then_some(seats)
     }
 
     /// Takes in an entry that another node knows to be committed, if it is the next one.
