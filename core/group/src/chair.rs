@@ -129,10 +129,11 @@ impl Chair {
         let office = self.office.as_mut().expect("this seat leads");
         let seat_change = office.review_seats(now, self.me, table);
         let events = office.initiatives(now, table);
-        self.wake_at = office.deadline();
+        // It has begun to hand over, and the steward's deadline is no longer its concern.
         if !table.order.can_append() {
             return;
         }
+        self.wake_at = office.deadline();
         for event in events {
             let proposal = Proposal { id: table.ids.draw(), event };
             self.known.insert(proposal.id);
