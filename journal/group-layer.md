@@ -66,6 +66,26 @@ both holes through.
 - **A removed node left while it still had a seat**, which the whole-system simulator found. With two seats
   that was the end of the quorum. It now stays until it is unseated.
 
+## What a million runs of the whole system found
+
+Seven ended in two histories. None was Raft's doing: in each, R3 cleared a seat whose disk was old or empty.
+
+| Seeds | Cause | Remedy |
+| --- | --- | --- |
+| 739572 | The old disk knew of two seats, and the other had the seating of a third in its log, uncommitted as far as it knew. One answer meets every majority of two, but not of three, and the three had gone on. | A testimony names the seats that its log would lead to, and their majorities must be met too. |
+| 843165 | A witness cleared a disk that was rolled back by less than a heartbeat. The seat with the lost entry was there, had answered, and lost the election. | After a witness's word, the newest log that was heard of gets a head start of 3 s. |
+| 925122, 837842 | The same after an operator's word, with one or two seats wiped. | The same. |
+| 462751 | A witness's last mark was 30 entries old, and the seat with the lost entry was cut off. But the log showed that the *store* had been rolled back. | Such a store refutes the witness. |
+| 114266, 1000084897 | The same, but the mark that would have shown it was in the lost entries. | None: this is the first limit below. |
+
+The head start ends because the seat with the newest log may never stand. My first version of the first remedy
+stalled for ever in 837842: the third node had no sound disk, so it gave no mark, and did not know of its seat, so it
+never asked to be cleared. Now it is enough that all the coming seats have answered. Replayed with the remedies, the
+first five seeds pass; but 837842 takes another course long before its fork, so it shows nothing about the head start.
+
+Seven more runs stopped because the control thread was due and had nothing to do. A leader that began to hand over
+to a lagging seat, and so sent nothing, kept its steward's deadline for one more turn. That cost one needless wake-up.
+
 ## Seats and a rolling stop
 
 If seats shrank as nodes stopped, a cluster stopped node by node would end with one seat, and would depend on

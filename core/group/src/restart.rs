@@ -183,13 +183,16 @@ impl Restart {
 
     /// Whether the others that have reached `term` meet every majority of each seating.
     fn has_met(&self, seatings: &[Vec<NodeId>], term: u64) -> bool {
-        let counts = |seat: &&NodeId| {
-            self.testimonies
-                .get(seat)
-                .and_then(|heard| heard.testimony.mark)
-                .is_some_and(|mark| mark.term >= term)
-        };
-        seatings.iter().all(|seats| seats.iter().filter(counts).count() > seats.len() - majority(seats.len()))
+        let mark_of = |seat| self.testimonies.get(seat).map(|heard| heard.testimony.mark);
+        seatings.iter().all(|seats| {
+            let marks: Vec<_> = seats.iter().filter_map(mark_of).collect();
+            let reached = marks.iter().flatten().filter(|mark| mark.term >= term).count();
+            // A node with a lost disk that does not know of its seat will never have more to say.
+            let is_all_said = *seats != self.seats
+                && marks.len() + 1 == seats.len()
+                && reached == marks.iter().flatten().count();
+            reached > seats.len() - majority(seats.len()) || is_all_said
+        })
     }
 
     fn judge(&mut self, now: Time, order: &mut Order, seatings: &[Vec<NodeId>]) {
