@@ -32,4 +32,4 @@ thread with small batches looks busy and has room, because its batches would gro
 its turns also average 200 µs. We have not measured that rule apart from other changes.
 
 Links rarely move in a test, so we once ran the fault and life-cycle tests on a build whose threads passed links to a
-random other thread every 100 ms.
+random other thread every 100 ms. All 30 passed.
