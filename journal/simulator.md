@@ -122,7 +122,7 @@ counts until both views of the page have changed. That is looser, by the time fo
 
 ## Stalls in a million seeds
 
-A million seeds gave 63 runs in which a disk stayed closed, attached or unkempt after the faults had stopped, and 14 in
+A million seeds gave 64 runs in which a disk stayed closed, attached or unkempt after the faults had stopped, and 14 in
 which a slot seemed to move without cause. A few of each kind were read, and the rest sorted by their traces.
 
 - **A dead gateway's hello, ordered after its successor's (14).** The seats took the successor's heartbeats for the dead
@@ -132,9 +132,15 @@ which a slot seemed to move without cause. A few of each kind were read, and the
 - **Seats that said they voted, and could not (16).** Two of three restarted and took the third's newer log as their
   floor; then the third was destroyed. R3 rightly waits for an operator here, but the census called both seats voting,
   so nobody knew to vouch. A seat whose floor is unmet now says that it waits.
-- **A dead destination's claim (13).** A claim now names its process.
+- **A claim that nobody stood behind (13).** I first took these for a fault that was already fixed. In two that I read, a
+  dead destination's claim and its successor's arrival were in one entry, and the tie went to the claim. In two more, a late
+  claim counted for a later migration to the same gateway. The tie now goes the other way, and a claim names its migration.
 - **An attachment that nobody remembered (2).** A caretaker asked for a guest's attachment, the guest went away, and the
   caretaker detached and forgot the disk before its request was ordered. It now waits for what it has asked for.
 - **The moves were the check's fault (14).** One entry changed a weight, zone or intent, placed a new slot, and took the
   change back, and the check compared only the two ends. It now leaves out a new slot only if such a command came with it
   and it is off its target.
+
+Not fixed: in 10 runs the load's commands piled up in a group with tiny batches, and were sent again faster than they were
+ordered, so that a new node did not join in time. In 3, the seats became two, one of them a node just destroyed. In 6, a
+fold or flattening never ended; in the two that were read, it met a block that was damaged on its holders.

@@ -168,7 +168,8 @@ impl Attached {
         } else if self.subject.is_some() && !self.is_displaced {
             self.let_in(cx, disk);
             let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
-            return must_claim.then_some(Event::Claim { disk: disk.id, by: me });
+            let migration = disk.migration.filter(|_| must_claim)?;
+            return Some(Event::Claim { disk: disk.id, by: me, since: migration.since });
         } else {
             return self.knock(cx, disk);
         };

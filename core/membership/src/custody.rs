@@ -9,6 +9,8 @@ use crate::{Attachment, Disk, GatewayMember, State};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Migration {
     pub to: GatewayId,
+    /// When it was asked for. A claim names this, so that a late one cannot count for a later migration.
+    pub since: Position,
     /// When the destination last said that it has a write waiting.
     pub claimed: Option<Position>,
 }
@@ -21,8 +23,9 @@ impl State {
 
     /// Whether the holder is to drain and detach. A claim lasts only as long as the process that made it.
     pub fn is_claimed(&self, disk: &Disk) -> bool {
-        let Some(Migration { to, claimed: Some(claimed) }) = disk.migration else { return false };
-        self.gateway(to).is_some_and(|destination| destination.live && destination.since <= claimed)
+        let Some(Migration { to, claimed: Some(claimed), .. }) = disk.migration else { return false };
+        // Within one entry, a successor may have arrived just after the claim.
+        self.gateway(to).is_some_and(|destination| destination.live && destination.since < claimed)
     }
 
     /// Whether no other live gateway has the disk or has claimed it. A gateway may always replace its own

@@ -140,6 +140,7 @@ pub enum Event {
     Claim {
         disk: DiskId,
         by: Attachment,
+        since: Position,
     },
 }
 

@@ -101,3 +101,20 @@ fn draining_needs_no_sweep_but_cancels_none() {
     cluster.order(Event::Swept { disk, generation: cluster.disk("d1").generation }).unwrap();
     assert!(!drain_and_attach(&mut cluster));
 }
+
+#[test]
+fn a_claim_counts_only_for_its_own_migration_and_process() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+    let (by, disk) = (hello(&mut cluster, "g1", 1), cluster.disk("d1").id);
+    let migrate = |cluster: &mut Cluster| {
+        cluster.command(Command::Migrate { disk, to: Some(by.gateway) }).unwrap();
+        Event::Claim { disk, by, since: cluster.state.position() }
+    };
+    let (earlier, claim) = (migrate(&mut cluster), migrate(&mut cluster));
+    assert_eq!(cluster.order(earlier), Err(Refusal::Stale));
+    cluster.order(claim.clone()).unwrap();
+    assert!(cluster.state.is_claimed(cluster.disk("d1")));
+    cluster.order_all(vec![claim, Event::GatewayHello { name: "g1".into(), session: Session(2) }]);
+    assert!(!cluster.state.is_claimed(cluster.disk("d1")));
+}

@@ -51,14 +51,17 @@ impl Change<'_> {
             return Err(Refusal::NoSuchGateway);
         }
         let to = to.filter(|&to| holder.is_none_or(|holder| holder.gateway != to));
-        self.disk_mut(id).migration = to.map(|to| Migration { to, claimed: None });
+        let since = self.state.position;
+        self.disk_mut(id).migration = to.map(|to| Migration { to, since, claimed: None });
         Ok(())
     }
 
-    pub(super) fn claim(&mut self, id: DiskId, by: Attachment) -> Outcome {
-        require(self.disk(id)?.migration.is_some_and(|migration| migration.to == by.gateway))?;
+    pub(super) fn claim(&mut self, id: DiskId, by: Attachment, since: Position) -> Outcome {
+        let migration = self.disk(id)?.migration;
+        require(migration.is_some_and(|migration| (migration.to, migration.since) == (by.gateway, since)))?;
         require(self.state.running(by).is_some())?;
-        self.disk_mut(id).migration = Some(Migration { to: by.gateway, claimed: Some(self.state.position) });
+        self.disk_mut(id).migration =
+            Some(Migration { to: by.gateway, since, claimed: Some(self.state.position) });
         Ok(())
     }
 

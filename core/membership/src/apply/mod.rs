@@ -113,7 +113,7 @@ impl Change<'_> {
             Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
             Event::Drained { disk, generation } => self.drained(disk, generation),
             Event::Transferred { disk, generation, transfer } => self.transferred(disk, generation, transfer),
-            Event::Claim { disk, by } => self.claim(disk, by),
+            Event::Claim { disk, by, since } => self.claim(disk, by, since),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {
                 require(format > self.state.format()).map(|()| self.state.settings.format = format)
