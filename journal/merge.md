@@ -40,3 +40,18 @@ on a late source and discarding its answer was rejected: on a slow disk no answe
   copies of the write before it. It is now copied only when two holders have it, or may have had it.
 - **A fixed pace for moves** made guests' p99.9 some 30 times worse when a node was lost. See
   [the slowest requests](slowest-requests.md).
+
+## What a million seeds found
+
+- **A read of a full cluster buried good data under a damaged copy** (5 seeds). With no room to write a lone winner back, a read
+  may bury it under the version below. It did so even when that one was damaged, and even when it was the rotten second copy
+  of the very same write. Nothing was overwritten, but the guest got an error while a good copy was in hand. A winner is now
+  never buried under damage.
+- **The patrol starved rebuilds and itself.** Goals wait in order of slot, and the patrol shared a queue with catch-up and
+  rebuilds. When a visit took longer than the step between visits, its low slots came round again before anybody's high slots
+  had a turn: one node rebuilt a slot every 3.5 s. The patrol now has a queue behind theirs, and a visit waits until the last
+  one has left it.
+- **The patrol skipped a slot that was busy**, and the last slot of one visit could be busy at the next visit on every round. So
+  two holders never met, and a missed write stayed missed. A busy slot now remembers who is waiting.
+- Not faults of the merge: two copies lost at once, which the simulated operator did not accept, or accepted only once; a holder
+  stopped by the checker while a second was saying goodbye; moves, one at a time, still going when patience ran out.

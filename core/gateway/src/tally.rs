@@ -105,10 +105,8 @@ impl Tally {
                 .collect();
             let versions = || said.iter().map(|&(_, version, _)| version);
             let highest = versions().max().expect("answers cover the range");
-            let buried =
-                standard.may_bury(highest) && versions().filter(|&version| version == highest).count() == 1;
-            let winner =
-                versions().filter(|&version| !buried || version != highest).max().expect("others answered");
+            let buried_under = standard.burial.grave(highest, versions());
+            let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
             if standard.with_data && winner.content == Content::Damaged {
@@ -133,13 +131,41 @@ impl Tally {
     }
 }
 
-impl Standard {
-    fn may_bury(self, winner: Version) -> bool {
-        self.burial == Burial::Always
-            || self.burial == Burial::IfDamaged && winner.content == Content::Damaged
+impl Burial {
+    /// The version under which to bury `highest`, if any. Good data is never given up for a damaged copy,
+    /// which may even be the second copy of the same write.
+    fn grave(self, highest: Version, versions: impl Iterator<Item = Version> + Clone) -> Option<Version> {
+        let alone = versions.clone().filter(|&version| version == highest).count() == 1;
+        let below = versions.filter(|&version| version != highest).max();
+        below.filter(|below| alone && self.may_bury(highest) && below.content != Content::Damaged)
     }
 
+    fn may_bury(self, winner: Version) -> bool {
+        self == Self::Always || self == Self::IfDamaged && winner.content == Content::Damaged
+    }
+}
+
+impl Standard {
     fn must_rewrite(self, winner: Version) -> bool {
         self.rewrite_before.is_some_and(|generation| winner.stamp.generation < generation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use paddock_types::Stamp;
+
+    use super::*;
+
+    #[test]
+    fn a_good_copy_is_never_buried_under_a_damaged_one() {
+        let version =
+            |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
+        let lone = version(2, Content::Data);
+        let grave = |below| Burial::Always.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
+
+        assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
+        assert_eq!(grave(version(1, Content::Damaged)), None);
+        assert_eq!(grave(version(2, Content::Damaged)), None);
     }
 }

@@ -41,6 +41,13 @@ pub(super) enum Urgency {
     Move,
 }
 
+/// Where a goal waits for room. The patrol never runs out of slots, so it waits behind all that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Queue {
+    pub urgency: Urgency,
+    pub is_patrol: bool,
+}
+
 /// All of a goal's passes begin after it does, and so under its return epoch or its move's, or later.
 #[derive(Debug)]
 pub(super) struct Goal {
@@ -55,6 +62,8 @@ pub(super) struct Goal {
     pub copies_damage: bool,
     /// A hint came too late for this goal's passes.
     pub repair_after: bool,
+    /// The patrol came by while the slot was busy, as it may on every round.
+    pub patrol_after: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +92,10 @@ impl Scope {
 }
 
 impl Aim {
+    pub(super) fn queue(self) -> Queue {
+        Queue { urgency: self.urgency(), is_patrol: matches!(self, Self::Patrol(_)) }
+    }
+
     pub(super) fn urgency(self) -> Urgency {
         match self {
             Self::Read => Urgency::Read,
@@ -95,7 +108,16 @@ impl Aim {
 impl Goal {
     pub(super) fn new(aim: Aim, tenure: Epoch) -> Self {
         let (merged, running, damaged) = Default::default();
-        Self { aim, tenure, merged, running, damaged, copies_damage: false, repair_after: false }
+        Self {
+            aim,
+            tenure,
+            merged,
+            running,
+            damaged,
+            copies_damage: false,
+            repair_after: false,
+            patrol_after: None,
+        }
     }
 
     /// A damaged stamp that only one holder has was never acknowledged, and must not destroy the good copies

@@ -7,7 +7,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
-use super::goal::{Aim, Goal, Next, Scope, Urgency};
+use super::goal::{Aim, Goal, Next, Queue, Scope, Urgency};
 use super::pace::Pace;
 use super::pass::{Failure, Local, Pass, PassId};
 use super::sources::{Asked, Sources};
@@ -22,7 +22,7 @@ pub(super) struct Work {
     /// Goals to look at now, which may start a pass without waiting for room: they have had their turn.
     stirred: BTreeSet<Scope>,
     /// Goals that wait for room.
-    queued: BTreeMap<Urgency, BTreeSet<Scope>>,
+    queued: BTreeMap<Queue, BTreeSet<Scope>>,
     /// Goals that wait for a source, or for space, and when they are all queued again.
     parked: BTreeSet<Scope>,
     unpark_at: Option<Time>,
@@ -53,7 +53,7 @@ impl Work {
                 earlier.filter(|goal| goal.tenure != tenure).map(|goal| Ended::of(scope, &goal, false)),
             );
             self.goals.insert(scope, Goal::new(aim, tenure));
-            self.queued.entry(aim.urgency()).or_default().insert(scope);
+            self.queued.entry(aim.queue()).or_default().insert(scope);
         }
     }
 
@@ -65,9 +65,15 @@ impl Work {
     }
 
     pub(super) fn patrol(&mut self, cx: &Context, slot: SlotId, peer: NodeId) {
-        if !self.goals.contains_key(&Scope::Slot(slot)) {
-            self.set(cx, Scope::Slot(slot), Aim::Patrol(peer));
+        match self.goals.get_mut(&Scope::Slot(slot)) {
+            Some(goal) if goal.aim == Aim::Patrol(peer) => {}
+            Some(goal) => goal.patrol_after = Some(peer),
+            None => self.set(cx, Scope::Slot(slot), Aim::Patrol(peer)),
         }
+    }
+
+    pub(super) fn has_queued_patrols(&self) -> bool {
+        self.queued.iter().any(|(queue, scopes)| queue.is_patrol && !scopes.is_empty())
     }
 
     pub(super) fn enter_epoch(&mut self, cx: &Context) {
@@ -184,7 +190,7 @@ impl Work {
         };
         self.queued
             .iter_mut()
-            .find(|(urgency, queue)| !queue.is_empty() && has_room(**urgency))?
+            .find(|(queue, scopes)| !scopes.is_empty() && has_room(queue.urgency))?
             .1
             .pop_first()
     }
@@ -216,6 +222,7 @@ impl Work {
                 if goal.repair_after {
                     self.set(cx, scope, Aim::Repair);
                 }
+                goal.patrol_after.into_iter().for_each(|peer| self.patrol(cx, scope.slot(), peer));
             }
         }
     }
@@ -242,7 +249,7 @@ impl Work {
         for scope in mem::take(&mut self.parked) {
             match self.goals.get(&scope) {
                 Some(goal) if goal.running.is_empty() => {
-                    self.queued.entry(goal.aim.urgency()).or_default().insert(scope)
+                    self.queued.entry(goal.aim.queue()).or_default().insert(scope)
                 }
                 _ => self.stirred.insert(scope),
             };

@@ -1,6 +1,8 @@
 //! Merges pass the same fence as guests do (R4), and repair what scrubbing finds.
 
-use paddock_sim::story::{Sim, Traffic};
+use std::time::Duration;
+
+use paddock_sim::story::{Cluster, Sim, Traffic};
 
 use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
 
@@ -54,4 +56,22 @@ fn a_damaged_block_is_never_returned_and_is_repaired() {
     cluster.release(merges);
     cluster.scrub(rotten);
     cluster.wait_for_copy(rotten, block, "monday");
+}
+
+#[test]
+fn a_patrol_that_never_rests_does_not_hold_up_a_rebuild() {
+    let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
+        tunings.replica.passes = 1;
+        tunings.replica.patrol_step = Duration::from_millis(2);
+        tunings.replica.patrol_rest = tunings.replica.patrol_step;
+    }));
+    cluster.create_disk_of("wide", 1 << 30);
+    let [wiped, ..] = cluster.holders(block);
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    let node = cluster.id(wiped);
+    assert!(cluster.state().distrusted_slots(node).next().is_some());
+
+    let is_rebuilt = |cluster: &Cluster| cluster.state().distrusted_slots(node).next().is_none();
+    assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
 }
