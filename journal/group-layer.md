@@ -86,6 +86,9 @@ first five seeds pass; but 837842 takes another course long before its fork, so 
 Seven more runs stopped because the control thread was due and had nothing to do. A leader that began to hand over
 to a lagging seat, and so sent nothing, kept its steward's deadline for one more turn. That cost one needless wake-up.
 
+In 5421 a node knew only of the founder's seat, and the founder was paused, so its chase had nobody else to ask. With
+fewer than three seats a chase that has failed now asks members too. With more it does not: 600 slow nodes would all dial at once.
+
 ## Seats and a rolling stop
 
 If seats shrank as nodes stopped, a cluster stopped node by node would end with one seat, and would depend on
@@ -113,6 +116,8 @@ for each follower, except to a process that waits for a proposal, so that creati
 
 - A seat's disk that is rolled back to after its last heartbeat looks like a crash to a witness. So does a link
   that a filter resets rather than drops. Either does harm only if a further seat is absent as well.
+- If one seat is replaced by another while a minority is cut off, that minority can go on renewing its leases by the old
+  seats, and is then reported gone while a lease runs (seed 783735). No data depends on that timing.
 - R3 allows for one disk at a time that is old without knowing it. Wiped and rotten ones know, and are not counted.
 - A founder whose whole folder is put back to before it seated anybody votes alone, unless a contact answers within 0.3 s.
 - A returning seat counts its own empty answer among the majority that R10 asks for marks.

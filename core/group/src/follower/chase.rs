@@ -45,6 +45,11 @@ impl Chase {
         installed >= self.wanted || now - self.began > GIVE_UP_AFTER
     }
 
+    /// Whether it is about to ask again, having asked every seat in vain.
+    pub(super) fn is_repeating(&self, now: Time) -> bool {
+        self.attempts >= QUICK_ATTEMPTS && now >= self.due
+    }
+
     /// Returns whether the first node that was asked has just turned out to be late.
     pub(super) fn poll(
         &mut self,

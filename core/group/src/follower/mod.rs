@@ -129,6 +129,10 @@ impl Follower {
             return false;
         }
         self.pull.poll(state.position(), outbox);
+        // In a young cluster the one or two seats that this process knows of may all be paused.
+        if state.seats().len() < 3 && self.chase.as_ref().is_some_and(|chase| chase.is_repeating(now)) {
+            self.search(now, state, outbox);
+        }
         if let Some(chase) = &mut self.chase {
             let late = chase.poll(now, state.position(), |nth| self.source.seat(state, self.me, nth), outbox);
             if late {

@@ -1,6 +1,6 @@
 //! R3: what heals by itself after restarts, and what must wait.
 
-use paddock_group::SeatState;
+use paddock_group::{SeatState, Tuning};
 
 use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
@@ -172,6 +172,52 @@ fn nobody_vouches_for_a_disk_that_is_behind_its_mark() {
     cluster.hosts[1].file = old_disk;
     cluster.start([1]);
     assert_stalls(&mut cluster, 2);
+}
+
+#[test]
+fn a_disk_from_the_time_of_two_seats_does_not_go_on_without_the_third() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "there are two seats", |cluster| cluster.seats().len() == 2);
+    let second = cluster.seats().into_iter().find(|&host| host != 0).expect("there are two");
+    let third = 3 - second;
+    cluster.wait(seconds(3), "there are three seats", |cluster| cluster.seats().len() == 3);
+    // Both files have the third's seating, and neither says yet that it is committed.
+    let old_disk = cluster.hosts[0].file.clone();
+    cluster.power_off([second]);
+    cluster.create_disk(0, "committed");
+    cluster.power_off([0]);
+    cluster.hosts[0].file = old_disk;
+    cluster.cut_off(&[third]);
+    cluster.start([0, second]);
+    cluster.run_for(seconds(5));
+
+    cluster.cuts.clear();
+    cluster.settle(seconds(5));
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+#[test]
+fn wiped_seats_that_are_vouched_for_elect_the_seat_that_has_more() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
+        let leader = cluster.leader();
+        let (sound, other) = ((leader + 1) % 3, (leader + 2) % 3);
+        cluster.cut_off(&[other]);
+        cluster.cuts.insert((sound, leader));
+        cluster.tell(leader, |process, now| process.control.propose(now, creation("perhaps-committed")));
+        cluster.run_for(millis(50));
+        cluster.power_off(cluster.all());
+        [leader, other].into_iter().for_each(|host| cluster.hosts[host].file.clear());
+        cluster.cuts.clear();
+        cluster.start(cluster.all());
+        assert_stalls(&mut cluster, sound);
+
+        cluster.tell(sound, |process, now| process.control.vouch(now));
+        cluster.settle(seconds(3));
+        assert!(cluster.newest.disk_named("perhaps-committed").is_some(), "seed {seed}");
+    }
 }
 
 #[test]
