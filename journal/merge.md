@@ -55,3 +55,7 @@ on a late source and discarding its answer was rejected: on a slow disk no answe
   two holders never met, and a missed write stayed missed. A busy slot now remembers who is waiting.
 - Not faults of the merge: two copies lost at once, which the simulated operator did not accept, or accepted only once; a holder
   stopped by the checker while a second was saying goodbye; moves, one at a time, still going when patience ran out.
+- Six folds retried for ever on a block that had been written to two holders, both of which lost it before the third had it.
+  That is two losses at once. The checker did not excuse them, as it looks only at the guests' disks to see if rot is mended.
+- **Open:** with one seat and a log of four entries, old proposals were ordered again and again, 200 a second, and the seat's
+  own catch-up never ended (seed 1000006441 at commit 87cbbdf). The cause has not been found.
