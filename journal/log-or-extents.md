@@ -53,13 +53,13 @@ three runs each.
 | log, on the disk | 9.9 to 22.4 | 6.8 to 13.1 | 1.02 to 1.05 |
 
 **Memory** can. The log needs 32 bytes for each block, which is 8 GiB for each TiB, and could be packed to 6. Extents took
-334 MiB for 2.5 million objects, caches included, which is 35 MiB for each TiB. The log must also read all of its index at
+334 MiB for 2.5 million objects, caches included, which is 35 MiB for each TiB, before the larger backlog below. The log must also read all of its index at
 every start: with 1 GiB of data on the disk it opened in 126 ms against 31 (one run, on a busy machine).
 
 ## The choice
 
 Extents stay. The log wins only where every operation is a small write. It loses on the traffic that guests really send,
-scatters their files, and a node of 10 TB would need 75 GiB of memory. An index on the device would cure that, at the price
+scatters their files, and a node of 10 TB would need 73 GiB of memory. An index on the device would cure that, at the price
 of the table reads and writes that extents already pay, and of more for every block that the cleaner moves.
 
 We had expected the log to write half the bytes. At 80% full, cleaning takes nearly all of that back: it saves requests,
@@ -78,6 +78,10 @@ on a busy machine; trust the counts more than the rates.
 
 We took the larger backlog. It fills only while the device is behind, so a calm node pays nothing. It helps less as the
 written data outgrows what one round touches.
+
+It was not enough. With disks of 512 MiB the cluster still makes 4.0 device writes for each of a guest's, and reaches
+[2.1 times Ceph](../docs/benchmarks.md#on-a-real-disk) where we wanted 3. We did not measure the cluster with both
+backlogs on an idle machine. The next thing to try is to log changed table entries, and write their pages only every few rounds.
 
 The same idea failed in memory. Starting a checkpoint at 32 MiB instead of 4 cut the system calls for each write from 1.87
 to 1.19, and its CPU time went from 10.5 and 11.4 µs to 12.2 and 12.4. In a profile of mixed traffic about half the time is
