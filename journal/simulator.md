@@ -141,6 +141,9 @@ which a slot seemed to move without cause. A few of each kind were read, and the
   change back, and the check compared only the two ends. It now leaves out a new slot only if such a command came with it
   and it is off its target.
 
-Not fixed: in 10 runs the load's commands piled up in a group with tiny batches, and were sent again faster than they were
-ordered, so that a new node did not join in time. In 3, the seats became two, one of them a node just destroyed. In 6, a
+In 10 runs, new nodes did not join in time. In the one that I traced, with a log of four entries, nodes that needed a snapshot
+never saw their proposals ordered and sent them again, which pushed the log on, so that they needed another. Proposals now
+wait for a download. Of the 10, 7 then passed, and 3 still stalled.
+
+Not fixed: in 3 runs the seats became two, one of them a node just destroyed. In 6, a
 fold or flattening never ended; in the two that were read, it met a block that was damaged on its holders.

@@ -129,6 +129,10 @@ impl Control {
             let id = self.propose(now, Event::Barrier);
             self.seat.iter_mut().for_each(|seat| seat.barrier = Some(id));
         }
+        // A snapshot shows no outcomes. Proposals sent now would only push the log on, and call for another.
+        if self.follower.is_downloading() {
+            return;
+        }
         for Batch { proposals, attempt } in self.proposer.poll(now) {
             let through_own_seat = self.order.leads() || (self.order.votes() && attempt.is_multiple_of(2));
             // A voting seat takes every other turn itself, and must still get round all the others.

@@ -183,7 +183,7 @@ impl Control {
             self.keeper.deadline(),
             self.follower.deadline(),
             self.feed.deadline(),
-            self.proposer.deadline(),
+            if self.follower.is_downloading() { Time::NEVER } else { self.proposer.deadline() },
             self.presence.deadline(),
             self.censuses.deadline(),
         ];

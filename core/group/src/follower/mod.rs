@@ -147,6 +147,10 @@ impl Follower {
         self.source.poll(now, state, self.me, needs.feed, outbox)
     }
 
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.download.is_some()
+    }
+
     pub(crate) fn deadline(&self) -> Time {
         let chase = self.chase.as_ref().map_or(Time::NEVER, Chase::deadline);
         self.download
