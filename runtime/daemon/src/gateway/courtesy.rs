@@ -43,13 +43,19 @@ pub(super) struct Depth {
     deep_for: Duration,
 }
 
+impl Courtesy {
+    pub(super) fn is_owed(&self, now: Time) -> bool {
+        now.as_micros() < self.0.load(Relaxed)
+    }
+}
+
 impl Depth {
     pub(super) fn has_room(&self, now: Time, courtesy: &Courtesy) -> bool {
         self.depth < if self.is_polite(now, courtesy) { POLITE_DEPTH } else { FULL_DEPTH }
     }
 
     pub(super) fn is_polite(&self, now: Time, courtesy: &Courtesy) -> bool {
-        self.deep_windows >= BUSY_WINDOWS && now.as_micros() < courtesy.0.load(Relaxed)
+        self.deep_windows >= BUSY_WINDOWS && courtesy.is_owed(now)
     }
 
     pub(super) fn started(&mut self, now: Time, bytes: u32) {

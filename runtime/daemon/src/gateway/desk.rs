@@ -13,6 +13,8 @@ use super::front::Port;
 use super::slices::Slices;
 use super::stats::{Kind, WorkerStats};
 
+const HUGE_READ_BYTES: u32 = 4 << 20;
+
 /// The [`Port`] through which one client is served.
 pub(super) struct Desk<'a> {
     pub(super) now: Time,
@@ -120,7 +122,11 @@ impl Port for Desk<'_> {
 
     fn submit(&mut self, tag: usize, io: Io) {
         let (kind, bytes) = Kind::of(&io);
-        let is_polite = self.share.depth.is_polite(self.now, &self.work.pool.courtesy);
+        // A read that no guest would send fills the links by itself, before its disk has had time to look busy.
+        let is_huge = matches!(io, Io::Read { length, .. } if length > HUGE_READ_BYTES);
+        let courtesy = &self.work.pool.courtesy;
+        let is_polite =
+            self.share.depth.is_polite(self.now, courtesy) || is_huge && courtesy.is_owed(self.now);
         self.work.stats.polite_requests.add(is_polite.into());
         let (first, slices) = if is_polite { Slices::of(io) } else { (io, None) };
         let client = self.books.id;
