@@ -35,3 +35,4 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |
+| [The baseline](baseline.md) | How fast was the first whole version, and what has changed since? |
