@@ -7,12 +7,12 @@ CPU µs for each operation.
 
 | | 4 KiB writes | 4 KiB reads | skewed and mixed |
 | --- | --- | --- | --- |
-| *First session* | | | |
+| *First series* | | | |
 | before tuning (shortly after `baseline`) | 105-117; 85-92 | 313-348; 39-41 | 101-110; 104-112 |
 | mimalloc | 113-116; 95-98 | 300-332; 41-44 | 99-113; 107-118 |
 | mimalloc, fat LTO, one codegen unit | 112-117; 95 | 333-380; 36-40 | 94-109; 108-122 |
 | mimalloc, aws-lc for ring | 104-112; 100-103 | 308-326; 41-44 | |
-| *Second session* | | | |
+| *Second series* | | | |
 | as kept: the system's allocator, and the ledger | 121-123; 80-83 | 363-375; 36-37 | 109-117; 99-107 |
 | the same with mimalloc | 106-119; 94-101 | 303-310; 42-43 | 89-97; 120-129 |
 
@@ -22,10 +22,10 @@ CPU µs for each operation.
   cipher is a quarter faster. It does build with gcc alone.
 - **Fat LTO** gained about 9% on reads and nothing on writes, and took the build from 101 s to 237 s. It is not the default.
 - **The ledger stayed.** Looking up requests in trees was about a sixth of a gateway worker's time. Ids rise and most
-  requests end soon, so the recent ones now lie in a queue. The sessions differ in more than this, so the 6 to 8% of CPU saved
+  requests end soon, so the recent ones now lie in a queue. The seriess differ in more than this, so the 6 to 8% of CPU saved
   between their first rows is the most that it can claim.
 - **Fewer gateway workers** are the largest lever on CPU, because each wake-up then carries more. Reads cost 50-52 µs with
-  eight, 31-33 with four and 26-28 with two, and peak at 293-344, 259-273 and 169-181 thousand (first session, up to four
+  eight, 31-33 with four and 26-28 with two, and peak at 293-344, 259-273 and 169-181 thousand (first series, up to four
   data threads). The default stays at eight, since the tail in a reboot wave comes first and was not measured with fewer.
 
 Our own machine was useless for all this: two runs of one build, side by side on pinned cores, differed by 30%.
