@@ -109,6 +109,8 @@ Someone who wrote neither the code nor the checks read each change against the d
 | A removal taken back | Right. It excuses only that node, in only those entries. |
 | The trial beside a paused node waits for a pending seal | Looser, and it hid a limit that no document stated: a guest waits while its snapshot is ordered, and so for an election if the leader is lost just then. Now a limit of promise 4. |
 | A write may land on either side of a rollback | Too loose: it would have let a fenced gateway write into the restored disk. **Tightened** to the destination of a migration, which has yet to attach. |
+| Zeroes that two zeroings explain (after the million) | Right. A write that was acknowledged, or that alone explains a read, still may not be missed. |
+| A new slot beside a change that was taken back (after the million) | Right, and narrow: only that slot, and only if it is off its target. |
 
 With the tighter checks, seeds 0 to 6,000 and the first 6,000 with snapshots gave five failures, none from those checks and none
 a wrong answer: four stalls with three causes, and one more mistake of a check.
