@@ -10,8 +10,7 @@ use paddock_wire::RequestId;
 use slab::Slab;
 use smallvec::smallvec;
 
-use crate::merge::Local;
-use crate::service::Admitted;
+use crate::job::Job;
 use crate::{Counters, Output, Tuning};
 
 /// Roughly what a job takes beside its data.
@@ -36,16 +35,6 @@ pub(crate) struct Context {
     jobs_bytes: usize,
     heard_of: Position,
     requests: u64,
-}
-
-/// Who waits for one of the store's operations.
-#[derive(Debug)]
-pub(crate) enum Job {
-    Answer(Admitted),
-    Merge(Local),
-    Scrub(ObjectId),
-    Standing,
-    Nobody,
 }
 
 pub(crate) type StoreResult = Result<Done, OpError>;

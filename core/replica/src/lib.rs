@@ -10,6 +10,7 @@
 mod context;
 mod counters;
 mod fence;
+mod job;
 mod merge;
 mod reclaim;
 mod replica;

@@ -5,7 +5,8 @@ use std::time::Duration;
 use paddock_store::Op;
 use paddock_types::{LayerId, SlotId, Time};
 
-use crate::context::{Context, Job, whole_layer, whole_slot};
+use crate::context::{Context, whole_layer, whole_slot};
+use crate::job::Job;
 
 /// The search goes in slices, with room between them for guests.
 const SLOTS_PER_SLICE: usize = 128;

@@ -5,7 +5,8 @@ use paddock_store::Store;
 use paddock_types::{Epoch, Losses, Mark, NodeId, Position, Time};
 use paddock_wire::{Reply, Request};
 
-use crate::context::{Context, Job};
+use crate::context::Context;
+use crate::job::Job;
 use crate::merge::Merge;
 use crate::reclaim::Reclaim;
 use crate::scrub::Scrub;

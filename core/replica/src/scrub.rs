@@ -5,7 +5,8 @@ use std::time::Duration;
 use paddock_store::Done;
 use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time};
 
-use crate::context::{Context, Job, StoreResult, after, read_one_layer, whole_slot};
+use crate::context::{Context, StoreResult, after, read_one_layer, whole_slot};
+use crate::job::Job;
 use crate::merge::Merge;
 
 /// Even a small store is scrubbed at this rate, so that its damage does not wait a whole period.

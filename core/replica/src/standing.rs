@@ -7,7 +7,8 @@ use paddock_store::Op;
 use paddock_types::{Epoch, Losses, Time};
 
 use crate::Output;
-use crate::context::{Context, Job};
+use crate::context::Context;
+use crate::job::Job;
 
 #[derive(Debug)]
 pub(crate) struct Standing {

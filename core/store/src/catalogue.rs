@@ -15,8 +15,8 @@ use crate::Device;
 use crate::device::read_pages;
 use crate::frame::{self, HEADER_BYTES, Key};
 use crate::index::{Change, Index};
-use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES};
-use crate::space::{Place, Space};
+use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES, Place};
+use crate::space::Space;
 
 /// Each half of an extent holds one copy of this many pages.
 const COPY_PAGES: u64 = EXTENT_PAGES / 2;

@@ -11,8 +11,8 @@ use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
 use crate::frame::Kind;
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, ROOT_PAGES, ROOTS};
-use crate::space::{Place, Space};
+use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::space::Space;
 
 /// Keeps the device's queue short for the commits and reads that guests wait for.
 const MOST_IN_FLIGHT: usize = 32;

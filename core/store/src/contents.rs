@@ -15,8 +15,7 @@ use crate::commit::Written;
 use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
-use crate::layout::TABLE_PAGES;
-use crate::space::Place;
+use crate::layout::{Place, TABLE_PAGES};
 use crate::table::{self, Entry, TablePage};
 use crate::table_cache::{Presence, TableCache};
 

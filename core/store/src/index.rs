@@ -6,8 +6,7 @@ use std::ops::RangeInclusive;
 use paddock_types::{Content, Digest, Epoch, LayerId, Losses, ObjectId, ObjectIndex, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Extent, Table};
-use crate::space::Place;
+use crate::layout::{Extent, Place, Table};
 use crate::table::Entry;
 
 #[derive(Debug, Default)]

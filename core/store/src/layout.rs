@@ -88,3 +88,19 @@ impl Table {
 pub(crate) fn pages_in(bytes: &[u8]) -> u64 {
     (bytes.len() / PAGE_BYTES) as u64
 }
+
+/// A part of the device that an object can take and give back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    Extent(Extent),
+    Table(Table),
+}
+
+impl Place {
+    pub(crate) fn pages(self) -> Range<u64> {
+        match self {
+            Self::Extent(extent) => extent.pages(),
+            Self::Table(table) => table.pages(),
+        }
+    }
+}

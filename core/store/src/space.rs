@@ -11,7 +11,7 @@ use paddock_types::OBJECT_BYTES;
 use crate::OpenError;
 use crate::index::Index;
 use crate::label::Label;
-use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Table};
+use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Place, Table};
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;
@@ -31,21 +31,6 @@ pub(crate) struct Space {
     /// Freed for good, but not yet discarded.
     to_discard: VecDeque<Place>,
     discarding: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Place {
-    Extent(Extent),
-    Table(Table),
-}
-
-impl Place {
-    pub(crate) fn pages(self) -> Range<u64> {
-        match self {
-            Self::Extent(extent) => extent.pages(),
-            Self::Table(table) => table.pages(),
-        }
-    }
 }
 
 #[derive(Clone, Debug)]

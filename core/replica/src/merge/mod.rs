@@ -1,11 +1,12 @@
 //! One merge for catch-up, repair and moves.
 //!
-//! A `goal` says why a slot is merged and how many sources that takes. Each source is one `pass`,
+//! An `aim` says why a slot is merged, and its `goal` how many sources that takes. Each source is one `pass`,
 //! which `compare`s from coarse to fine and copies only newer blocks, at the `pace` that guests
 //! leave room for. A goal that is reached becomes one of the `notices` to the cluster.
 //!
 //! A [`Merge`] lasts for one return epoch, so nothing done before a return counts after it.
 
+mod aim;
 pub(crate) mod compare;
 mod goal;
 mod notices;
@@ -20,12 +21,12 @@ use std::collections::BTreeSet;
 use paddock_types::{Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time};
 use paddock_wire::Reply;
 
-use self::goal::{Aim, Scope};
+use self::aim::{Aim, Scope};
 use self::notices::Notices;
-pub(crate) use self::pass::Local;
 use self::patrol::Patrol;
 use self::work::{Ended, Work};
 use crate::context::{Context, StoreResult, whole_slot};
+use crate::job::Local;
 
 #[derive(Debug)]
 pub(crate) struct Merge {

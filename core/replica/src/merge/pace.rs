@@ -8,7 +8,7 @@ use std::time::Duration;
 use paddock_types::{BLOCK_BYTES, Time};
 use paddock_wire::Query;
 
-use super::goal::Urgency;
+use super::aim::Urgency;
 use crate::context::Context;
 
 /// Timers are no finer than this, so a pace may run this far ahead of itself.

@@ -7,14 +7,12 @@ use std::ops::RangeInclusive;
 
 use paddock_store::{Done, Op, OpError};
 use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
-use paddock_wire::{Answer, Part, Query, RUNS, Refusal, Reply, Summary};
+use paddock_wire::{Answer, Part, Query, Refusal, Reply, Summary};
 
+use super::aim::{Aim, Scope};
 use super::compare;
-use super::goal::{Aim, Scope};
-use crate::context::{Context, Job, StoreResult, after, read_one_layer};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct PassId(pub u64);
+use crate::context::{Context, StoreResult, after, read_one_layer};
+use crate::job::{Job, Local, PassId, Step};
 
 #[derive(Debug)]
 pub(super) struct Pass {
@@ -32,21 +30,6 @@ pub(super) struct Pass {
     /// The source has a damaged block whose stamp is higher than ours.
     pub saw_damage: bool,
     pub copies_damage: bool,
-}
-
-/// What a pass has asked of its own store.
-#[derive(Debug)]
-pub(crate) struct Local {
-    pub pass: PassId,
-    step: Step,
-}
-
-#[derive(Debug)]
-enum Step {
-    Begin,
-    CompareRuns { object: ObjectId, theirs: Box<[Digest; RUNS]> },
-    CompareVersions { object: ObjectId, theirs: Blocks, epoch: Epoch },
-    Store,
 }
 
 /// Why a pass was given up. What it has stored stays, so the next one is cheaper.

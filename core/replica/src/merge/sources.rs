@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use paddock_types::{NodeId, Time};
 use paddock_wire::{Ask, Query, Request, RequestId};
 
-use super::goal::Aim;
-use super::pass::PassId;
+use super::aim::Aim;
 use crate::Output;
 use crate::context::Context;
+use crate::job::PassId;
 
 #[derive(Debug, Default)]
 pub(super) struct Sources {

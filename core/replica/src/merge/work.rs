@@ -7,11 +7,13 @@ use std::time::Duration;
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
-use super::goal::{Aim, Goal, Next, Queue, Scope, Urgency};
+use super::aim::{Aim, Queue, Scope, Urgency};
+use super::goal::{Goal, Next};
 use super::pace::Pace;
-use super::pass::{Failure, Local, Pass, PassId};
+use super::pass::{Failure, Pass};
 use super::sources::{Asked, Sources};
 use crate::context::{Context, StoreResult};
+use crate::job::{Local, PassId};
 
 /// Passes from late sources make room for others, up to this many times the usual number.
 const LATE_PASS_FACTOR: usize = 8;

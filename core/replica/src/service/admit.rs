@@ -7,9 +7,10 @@ use paddock_types::{BlockRange, ObjectId, ObjectIndex, Peer, Position, SlotId};
 use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
 
-use super::{Address, Admitted, Caller, Parts, Shape, reply};
-use crate::context::{Context, Job, read_one_layer};
+use super::{Caller, Parts, reply};
+use crate::context::{Context, read_one_layer};
 use crate::fence::{Halt, check_epoch, check_generation, check_writer};
+use crate::job::{Address, Admitted, Job, Shape};
 use crate::merge::Merge;
 
 const INVALID: Halt = Halt::Refuse(Refusal::Invalid);

@@ -4,9 +4,10 @@ use paddock_store::{Done, OpError};
 use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId};
 use paddock_wire::{Answer, ObjectPage, Query, Refusal};
 
-use super::{Admitted, Parts, Shape};
+use super::Parts;
 use crate::context::{Context, StoreResult, whole_layer};
 use crate::fence::{Halt, check_epoch, check_generation};
+use crate::job::{Admitted, Shape};
 use crate::merge::compare;
 
 pub(super) fn conclude(

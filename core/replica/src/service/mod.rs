@@ -11,14 +11,15 @@ use std::mem;
 use std::sync::Arc;
 
 use paddock_membership::Entry;
-use paddock_types::{Epoch, LayerId, ObjectIndex, Peer, Position, SlotId, Time};
-use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Reply, Request, RequestId};
+use paddock_types::{Epoch, Peer, Position, Time};
+use paddock_wire::{Answer, Ask, Refusal, Reply, Request};
 
 use self::admit::admit;
 use self::conclude::conclude;
 use crate::Output;
 use crate::context::{Context, StoreResult};
 use crate::fence::Halt;
+use crate::job::{Address, Admitted};
 use crate::merge::Merge;
 use crate::standing::Standing;
 
@@ -47,33 +48,6 @@ struct Held {
     caller: Caller,
     request: Request,
     until: Time,
-}
-
-/// A request that the store is working on.
-#[derive(Debug)]
-pub(crate) struct Admitted {
-    to: Address,
-    epoch: Epoch,
-    slot: SlotId,
-    fence: Option<Fence>,
-    shape: Shape,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Address {
-    link: u64,
-    id: RequestId,
-    /// How far a gateway has come. A node learns from the group layer, and has no use for a refusal's entries.
-    position: Option<Position>,
-}
-
-/// How the store's result becomes an answer.
-#[derive(Clone, Copy, Debug)]
-enum Shape {
-    Stored,
-    Blocks,
-    Survey { layer: LayerId, from: ObjectIndex },
-    Query(Query),
 }
 
 /// The rest of the replica, as far as answering needs it.

@@ -9,8 +9,7 @@ use slab::Slab;
 use super::Store;
 use super::delivery::Wanted;
 use crate::checkpoint::{Checkpoint, Saving};
-use crate::layout::PAGE;
-use crate::space::Place;
+use crate::layout::{PAGE, Place};
 use crate::{Action, Io, IoId, Outcome};
 
 const MOST_LOADS: usize = 256;

@@ -124,3 +124,11 @@ impl Store {
         self.journal.reply_after(sequence, (token, result), &mut self.done);
     }
 }
+
+/// Whether a job is over, or must be tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+enum Attempt {
+    Over,
+    Later,
+}

@@ -10,9 +10,9 @@ use super::{Ios, Queue, Store};
 use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
 use crate::label::Label;
-use crate::layout::PAGE;
+use crate::layout::{PAGE, Place};
 use crate::recovery::Recovered;
-use crate::space::{Limits, Place, Space};
+use crate::space::{Limits, Space};
 use crate::unsettled::Unsettled;
 use crate::{Action, Device, OpenError, Settings};
 

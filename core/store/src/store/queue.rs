@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp};
 use rustc_hash::FxHashSet;
 
+use super::Attempt;
 use super::Store;
 use super::read::Read;
 use crate::commit::Item;
@@ -53,14 +54,6 @@ pub(super) enum Job {
     },
     /// Replies once all that came before is durable.
     Barrier(Done),
-}
-
-/// Whether a job is over, or must be tried again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[must_use]
-pub(super) enum Attempt {
-    Over,
-    Later,
 }
 
 impl Job {

@@ -3,8 +3,8 @@
 use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
+use super::Attempt;
 use super::Store;
-use super::queue::Attempt;
 use crate::OpError;
 use crate::chain_cache::Below;
 use crate::index::Record;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, Content, Digest, ObjectId, Stamp, Version};
 use smallvec::SmallVec;
 
+use super::Attempt;
 use super::Store;
-use super::queue::Attempt;
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};
 use crate::table::{checksum, part_of};

@@ -1,0 +1,59 @@
+//! What the replica remembers of each operation that its store is working on, in order to go on afterwards.
+
+use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Position, SlotId};
+use paddock_wire::{Fence, Query, RUNS, RequestId};
+
+/// Who waits for one of the store's operations.
+#[derive(Debug)]
+pub(crate) enum Job {
+    Answer(Admitted),
+    Merge(Local),
+    Scrub(ObjectId),
+    Standing,
+    Nobody,
+}
+
+/// A request that the store is working on.
+#[derive(Debug)]
+pub(crate) struct Admitted {
+    pub to: Address,
+    pub epoch: Epoch,
+    pub slot: SlotId,
+    pub fence: Option<Fence>,
+    pub shape: Shape,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Address {
+    pub link: u64,
+    pub id: RequestId,
+    /// How far a gateway has come. A node learns from the group layer, and has no use for a refusal's entries.
+    pub position: Option<Position>,
+}
+
+/// How the store's result becomes an answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Shape {
+    Stored,
+    Blocks,
+    Survey { layer: LayerId, from: ObjectIndex },
+    Query(Query),
+}
+
+/// What a pass has asked of its own store.
+#[derive(Debug)]
+pub(crate) struct Local {
+    pub pass: PassId,
+    pub step: Step,
+}
+
+#[derive(Debug)]
+pub(crate) enum Step {
+    Begin,
+    CompareRuns { object: ObjectId, theirs: Box<[Digest; RUNS]> },
+    CompareVersions { object: ObjectId, theirs: Blocks, epoch: Epoch },
+    Store,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PassId(pub u64);

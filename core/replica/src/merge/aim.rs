@@ -1,0 +1,75 @@
+//! What is merged, why, and how urgently.
+
+use std::ops::RangeInclusive;
+
+use paddock_types::{NodeId, ObjectId, SlotId};
+
+use crate::context::whole_slot;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Scope {
+    Object(ObjectId),
+    Slot(SlotId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Aim {
+    /// Catch up on one object, because a read is waiting for it.
+    Read,
+    /// Get what was written during an absence. Both other holders have it, so one source is enough.
+    CatchUp,
+    /// Get back what the store lost. Each write may be on just one other holder, so it takes both.
+    Rebuild,
+    /// Get a newcomer its copy. Each write is on two of the three old holders, so it takes two.
+    Fill,
+    /// Get a write that a gateway says we missed, or a good copy of a damaged block.
+    Repair,
+    /// Compare with this holder, in case a hint was lost.
+    Patrol(NodeId),
+}
+
+/// Each urgency has its own passes and its own pace, so that none waits behind a lesser one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Read,
+    /// The slot is short of a copy.
+    Copy,
+    Move,
+}
+
+/// Where a goal waits for room. The patrol never runs out of slots, so it waits behind all that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Queue {
+    pub urgency: Urgency,
+    pub is_patrol: bool,
+}
+
+impl Scope {
+    pub(super) fn slot(self) -> SlotId {
+        match self {
+            Self::Object(object) => object.slot,
+            Self::Slot(slot) => slot,
+        }
+    }
+
+    pub(super) fn objects(self) -> RangeInclusive<ObjectId> {
+        match self {
+            Self::Object(object) => object..=object,
+            Self::Slot(slot) => whole_slot(slot),
+        }
+    }
+}
+
+impl Aim {
+    pub(super) fn queue(self) -> Queue {
+        Queue { urgency: self.urgency(), is_patrol: matches!(self, Self::Patrol(_)) }
+    }
+
+    pub(super) fn urgency(self) -> Urgency {
+        match self {
+            Self::Read => Urgency::Read,
+            Self::CatchUp | Self::Rebuild | Self::Repair | Self::Patrol(_) => Urgency::Copy,
+            Self::Fill => Urgency::Move,
+        }
+    }
+}
