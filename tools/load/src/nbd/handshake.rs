@@ -1,28 +1,42 @@
-//! The fixed newstyle handshake, with one option: `NBD_OPT_GO`.
+//! The fixed newstyle handshake: a list of options, one at a time, of which the last opens the export.
 
 use bytes::Buf;
 
 use super::buffer::Buffer;
 use super::{Error, Export};
 
-pub(super) const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
-pub(super) const FIXED_NEWSTYLE: u32 = 1;
-pub(super) const OPTION_GO: u32 = 7;
+const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
+const FIXED_NEWSTYLE: u32 = 1;
+const OPTION_GO: u32 = 7;
+const OPTION_STRUCTURED_REPLY: u32 = 8;
+const OPTION_SET_META_CONTEXT: u32 = 10;
 const REPLY_MAGIC: u64 = 0x3_e889_0455_65a9;
-pub(super) const REPLY_HEAD_BYTES: usize = 20;
-pub(super) const MAX_REPLY_BYTES: usize = 64 << 10;
-pub(super) const REPLY_ACK: u32 = 1;
+const REPLY_HEAD_BYTES: usize = 20;
+const MAX_REPLY_BYTES: usize = 64 << 10;
+const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
+const REPLY_META_CONTEXT: u32 = 4;
 
 pub(super) struct Handshake {
-    name: String,
+    /// The options that are not yet acknowledged, with their data. The last is the one under way.
+    options: Vec<(u32, Vec<u8>)>,
     greeted: bool,
     export: Option<Export>,
 }
 
 impl Handshake {
+    /// For a connection with simple replies.
     pub(super) fn new(name: &str) -> Self {
-        Self { name: name.to_owned(), greeted: false, export: None }
+        let go = [counted(name), vec![0, 0]].concat();
+        Self { options: vec![(OPTION_GO, go)], greeted: false, export: None }
+    }
+
+    /// For a connection that asks for block status in one context, which takes structured replies.
+    pub(super) fn with_context(name: &str, context: &str) -> Self {
+        let mut handshake = Self::new(name);
+        let contexts = [counted(name), vec![0, 0, 0, 1], counted(context)].concat();
+        handshake.options.extend([(OPTION_SET_META_CONTEXT, contexts), (OPTION_STRUCTURED_REPLY, vec![])]);
+        handshake
     }
 
     /// Goes as far as `inbox` allows. Returns the export once the server has opened it.
@@ -38,41 +52,42 @@ impl Handshake {
             }
             inbox.consume(18);
             self.greeted = true;
-            self.ask_for_export(outbox);
+            outbox.push(&FIXED_NEWSTYLE.to_be_bytes());
+            self.ask(outbox);
         }
-        while let Some((reply, body)) = next_reply(inbox.bytes())? {
-            let length = REPLY_HEAD_BYTES + body.len();
+        while let Some(&(option, _)) = self.options.last() {
+            let Some((reply, body)) = next_reply(inbox.bytes(), option)? else { return Ok(None) };
             match reply {
-                REPLY_ACK if self.export.is_none() => return Err(Error::Protocol("it gave no export size")),
-                REPLY_ACK => {}
+                REPLY_ACK => {
+                    self.options.pop();
+                    self.ask(outbox);
+                }
                 REPLY_INFO => self.export = describe(body).or(self.export),
+                REPLY_META_CONTEXT => {}
                 _ => return Err(Error::Refused { reply, message: String::from_utf8_lossy(body).into() }),
             }
-            inbox.consume(length);
-            if reply == REPLY_ACK {
-                return Ok(self.export);
-            }
+            inbox.consume(REPLY_HEAD_BYTES + body.len());
         }
-        Ok(None)
+        self.export.map(Some).ok_or(Error::Protocol("it gave no export size"))
     }
 
-    fn ask_for_export(&self, outbox: &mut Buffer) {
-        let name_bytes = u32::try_from(self.name.len()).expect("an export's name is short");
-        outbox.push(&FIXED_NEWSTYLE.to_be_bytes());
-        outbox.push(b"IHAVEOPT");
-        outbox.push(&OPTION_GO.to_be_bytes());
-        outbox.push(&(name_bytes + 6).to_be_bytes());
-        outbox.push(&name_bytes.to_be_bytes());
-        outbox.push(self.name.as_bytes());
-        outbox.push(&0u16.to_be_bytes());
+    fn ask(&self, outbox: &mut Buffer) {
+        if let Some((option, data)) = self.options.last() {
+            outbox.push(&[b"IHAVEOPT", &option.to_be_bytes()[..], &counted(data)].concat());
+        }
     }
 }
 
-fn next_reply(bytes: &[u8]) -> Result<Option<(u32, &[u8])>, Error> {
+fn counted(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+    let length = u32::try_from(bytes.as_ref().len()).expect("names are short");
+    [&length.to_be_bytes(), bytes.as_ref()].concat()
+}
+
+fn next_reply(bytes: &[u8], asked: u32) -> Result<Option<(u32, &[u8])>, Error> {
     let Some((mut head, rest)) = bytes.split_at_checked(REPLY_HEAD_BYTES) else { return Ok(None) };
     let (magic, option, reply) = (head.get_u64(), head.get_u32(), head.get_u32());
     let length = head.get_u32() as usize;
-    if magic != REPLY_MAGIC || option != OPTION_GO || length > MAX_REPLY_BYTES {
+    if magic != REPLY_MAGIC || option != asked || length > MAX_REPLY_BYTES {
         return Err(Error::Protocol("an option reply is malformed"));
     }
     Ok(rest.get(..length).map(|body| (reply, body)))

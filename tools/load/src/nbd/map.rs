@@ -8,13 +8,11 @@ use std::path::Path;
 
 use bytes::{Buf, BufMut};
 
+use super::buffer::Buffer;
 use super::connection::REQUEST_MAGIC;
-use super::handshake::{FIXED_NEWSTYLE, GREETING, MAX_REPLY_BYTES, OPTION_GO, REPLY_ACK, REPLY_HEAD_BYTES};
+use super::handshake::Handshake;
 use super::{Errno, Error};
 
-const OPTION_STRUCTURED_REPLY: u32 = 8;
-const OPTION_SET_META_CONTEXT: u32 = 10;
-const REPLY_ERROR_BIT: u32 = 1 << 31;
 const COMMAND_BLOCK_STATUS: u16 = 7;
 const CHUNK_BLOCK_STATUS: u16 = 5;
 const CHUNK_HEAD_BYTES: usize = 20;
@@ -42,18 +40,18 @@ impl Mapper {
             Map::Data => ("base:allocation".to_owned(), |flags| flags & 0b10 == 0),
             Map::ChangedSince(snapshot) => (format!("qemu:dirty-bitmap:{snapshot}"), |flags| flags & 1 == 1),
         };
-        let mut mapper = Self { socket: UnixStream::connect(socket)?, is_wanted };
-        if !mapper.receive(GREETING.len() + 2)?.starts_with(GREETING) {
-            return Err(Error::Protocol("its greeting is not fixed newstyle"));
+        let mut socket = UnixStream::connect(socket)?;
+        let mut handshake = Handshake::with_context(export, &context);
+        let (mut inbox, mut outbox) = (Buffer::default(), Buffer::default());
+        while handshake.advance(&mut inbox, &mut outbox)?.is_none() {
+            socket.write_all(outbox.bytes())?;
+            outbox.consume(outbox.bytes().len());
+            match socket.read(inbox.room(1024))? {
+                0 => return Err(Error::HungUp),
+                received => inbox.commit(received),
+            }
         }
-        mapper.socket.write_all(&FIXED_NEWSTYLE.to_be_bytes())?;
-        mapper.negotiate(OPTION_STRUCTURED_REPLY, &[])?;
-        mapper.negotiate(
-            OPTION_SET_META_CONTEXT,
-            &[counted(export), vec![0, 0, 0, 1], counted(&context)].concat(),
-        )?;
-        mapper.negotiate(OPTION_GO, &[counted(export), vec![0, 0]].concat())?;
-        Ok(mapper)
+        Ok(Self { socket, is_wanted })
     }
 
     /// The wanted ranges among the export's first `size` bytes, in order.
@@ -97,28 +95,9 @@ impl Mapper {
         }
     }
 
-    fn negotiate(&mut self, option: u32, body: &[u8]) -> Result<(), Error> {
-        self.socket.write_all(&[b"IHAVEOPT", &option.to_be_bytes()[..], &counted(body)].concat())?;
-        loop {
-            let head = self.receive(REPLY_HEAD_BYTES)?;
-            let (reply, bytes) = ((&head[12..]).get_u32(), (&head[16..]).get_u32() as usize);
-            let body = self.receive(bytes.min(MAX_REPLY_BYTES))?;
-            if reply & REPLY_ERROR_BIT != 0 {
-                return Err(Error::Refused { reply, message: String::from_utf8_lossy(&body).into() });
-            } else if reply == REPLY_ACK {
-                return Ok(());
-            }
-        }
-    }
-
     fn receive(&mut self, bytes: usize) -> Result<Vec<u8>, Error> {
         let mut buffer = vec![0; bytes];
         self.socket.read_exact(&mut buffer)?;
         Ok(buffer)
     }
-}
-
-fn counted(bytes: impl AsRef<[u8]>) -> Vec<u8> {
-    let length = u32::try_from(bytes.as_ref().len()).expect("names are short");
-    [&length.to_be_bytes(), bytes.as_ref()].concat()
 }
