@@ -26,7 +26,7 @@ fn an_honest_server_passes() {
 fn a_stale_read_is_caught() {
     // Writes land, but reads come from the upper half of the file, which none of them reaches.
     let verdict = Server::start().verify_behind(|request| {
-        if !request.is_write() && request.number < 500 {
+        if request.is_read() && request.number < 500 {
             request.shift(EXPORT_BYTES / 2);
         }
     });
@@ -38,6 +38,16 @@ fn a_stale_read_is_caught() {
 fn a_lost_write_is_caught() {
     let verdict = Server::start().verify_behind(|request| {
         if request.is_write() && request.number % 4 == 0 {
+            request.shift(EXPORT_BYTES / 2);
+        }
+    });
+    assert_caught(&verdict, Anomaly::Lost);
+}
+
+#[test]
+fn a_lost_zeroing_is_caught() {
+    let verdict = Server::start().verify_behind(|request| {
+        if request.is_zeroing() {
             request.shift(EXPORT_BYTES / 2);
         }
     });
@@ -188,7 +198,7 @@ impl Server {
             }
         });
         let uri = Uri::unix(self.path("proxy"), "").to_string();
-        let options = "--yes --duration 500ms --rate 2000 --span 2M --sizes 512,4K:8,16K";
+        let options = "--yes --duration 500ms --rate 2000 --span 2M --sizes 512,4K:8,16K --zeroes 5";
         let words = ["verify", &uri].into_iter().chain(options.split(' '));
         verify::run(&CommandLine::parse_from(words).args).unwrap()
     }
@@ -207,8 +217,16 @@ struct Request {
 }
 
 impl Request {
+    fn is_read(&self) -> bool {
+        self.head[7] == 0
+    }
+
     fn is_write(&self) -> bool {
         self.head[7] == 1
+    }
+
+    fn is_zeroing(&self) -> bool {
+        self.head[7] == 6
     }
 
     fn shift(&mut self, bytes: u64) {
