@@ -2,6 +2,7 @@
 """An audit of Paddock's promises from outside. See README.md."""
 
 import argparse
+import fcntl
 import json
 import os
 import random
@@ -12,26 +13,53 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from fnmatch import fnmatch
 from pathlib import Path
 
 sys.dont_write_bytecode = True
 
-import interface  # noqa: F401 (it adds its scenarios)
+import backups  # noqa: F401 (it adds its scenarios)
+import doors  # noqa: F401
+import growth
+import interface  # noqa: F401
 import layers  # noqa: F401
+import operations  # noqa: F401
+import security  # noqa: F401
+import soak
 import teeth
+from cluster import Cluster, persist
 from history import History
-from record import Client, Guest, Record
+from record import Client, Guest, Record, now
 from scenarios import SCENARIOS
 from trial import Trial
+
+
+def prepare(args):
+    """Returns a new folder, and a copy of the program in it, so that a build meanwhile changes nothing."""
+    root = Path(tempfile.mkdtemp(prefix="paddock-audit-", dir=args.dir))
+    return root, shutil.copy(args.program, root / "paddock")
+
+
+@contextmanager
+def on_trial(program, folder, name, seed):
+    random.seed(seed)
+    trial = Trial(program, folder)
+    trial.say(name, "seed", seed)
+    try:
+        with trial.cleanups:
+            yield trial
+    except Exception:
+        print(trial.attempt("status").stdout, trial.attempt("node", "list").stdout, flush=True)
+        raise
+    finally:
+        trial.dev("kill", *trial.everybody())
 
 
 def run(args):
     """Each scenario gets a process, so that one's checking does not slow another's load."""
     names = [name for name in SCENARIOS if any(fnmatch(name, pattern) for pattern in args.names or ["*"])]
-    root = Path(tempfile.mkdtemp(prefix="paddock-audit-", dir=args.dir))
-    # A copy, so that a build meanwhile changes nothing.
-    program = shutil.copy(args.program, root / "paddock")
+    root, program = prepare(args)
 
     def attempt(number, name):
         folder, log = root / str(number), root / f"{number}.log"
@@ -55,33 +83,56 @@ def run(args):
 
 
 def one(args):
-    random.seed(args.seed)
     faults, options = SCENARIOS[args.name]
-    trial = Trial(args.program, args.folder)
-    trial.say(args.name, "seed", args.seed)
-    try:
-        with trial.cleanups:
-            trial.begin(options)
-            faults(trial)
-            result = trial.end()
-    except Exception:
-        print(trial.attempt("status").stdout, trial.attempt("node", "list").stdout, flush=True)
-        raise
-    finally:
-        trial.dev("kill", *trial.everybody())
+    with on_trial(args.program, args.folder, args.name, args.seed) as trial:
+        trial.begin(options)
+        faults(trial)
+        result = trial.end()
     print(json.dumps(result))
     return True
 
 
+def run_soak(args):
+    root, program = prepare(args)
+    if not (growth.bite(root) and teeth.bite(root)):
+        return False
+    print(f"the samples go to {root}/samples.csv", flush=True)
+    with on_trial(program, root / "cluster", "soak", args.seed) as trial:
+        result = soak.soak(trial, args.duration)
+    shutil.rmtree(trial.dir)
+    for path in set(root.iterdir()) - {root / "samples.csv"}:
+        path.unlink()
+    print("passed", json.dumps(result))
+    return True
+
+
+def seconds(text):
+    return float(text[:-1]) * {"s": 1, "m": 60, "h": 3600}[text[-1]] if text[-1] in "smh" else float(text)
+
+
 def record(args):
     book = Record(args.file)
+    persist("the last recorder has had all its answers", lambda: not fcntl.flock(book.file, fcntl.LOCK_EX | fcntl.LOCK_NB))
+    book.add("resumed", now())
     for disk in args.disks:
-        client = Client(book, args.socket, disk)
+        client = persist(f"{disk} can be opened", lambda: Client(book, args.socket, disk))
         client.read_everything()
         client.close()
     guests = [Guest(book, args.socket, disk) for disk in args.disks if args.seconds]
-    time.sleep(args.seconds)
-    return all([guest.stop(60) for guest in guests])
+    time.sleep(0 if args.flag else args.seconds)
+    while args.flag and args.flag.exists():
+        time.sleep(0.2)
+    if not all([guest.stop(60) for guest in guests]):
+        book.add("stuck", now())
+        return False
+    return True
+
+
+def settle(args):
+    cluster = Cluster(args.program, args.folder)
+    cluster.settle()
+    print(f"{len(cluster.members())} nodes agree on {len(cluster.digests)} epochs")
+    return True
 
 
 def check(args):
@@ -92,20 +143,24 @@ def check(args):
         f"{len(history.requests)} requests, longest {history.longest_seconds():.2f} s,",
         f"errors {dict(history.errors())}, violations {dict(Counter(kind for kind, _ in history.violations))}",
     )
-    return not history.violations
+    return history.reads and not history.violations and history.errors().keys() <= {"hangup"}
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
-    command = commands.add_parser("run", help="prove the checker, then run the scenarios")
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("--program", default=Path(__file__).resolve().parents[2] / "target/release/paddock")
+    common.add_argument("--dir", help="where to keep the clusters")
+    common.add_argument("--seed", type=int, default=random.getrandbits(30))
+    command = commands.add_parser("run", parents=[common], help="prove the checker, then run the scenarios")
     command.add_argument("names", nargs="*", metavar="PATTERN", help=" ".join(SCENARIOS))
-    command.add_argument("--program", default=Path(__file__).resolve().parents[2] / "target/release/paddock")
-    command.add_argument("--dir", help="where to keep the clusters")
     command.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4))
     command.add_argument("--repeat", type=int, default=1)
-    command.add_argument("--seed", type=int, default=random.getrandbits(30))
     command.set_defaults(action=run)
+    command = commands.add_parser("soak", parents=[common], help="random faults for long, watching for leaks")
+    command.add_argument("--duration", type=seconds, default="1h", help="such as 90s, 5m or 1h")
+    command.set_defaults(action=run_soak)
     command = commands.add_parser("one", help="run one scenario, saying what it does, and keep its folder")
     for name in ("name", "program", "folder"):
         command.add_argument(name)
@@ -116,7 +171,11 @@ def main():
     command.add_argument("socket")
     command.add_argument("disks", nargs="+", help="of 128M, blank at first, named hot-*, fine-* or wide-*")
     command.add_argument("--seconds", type=float, default=60)
+    command.add_argument("--while", dest="flag", type=Path, metavar="FILE", help="load for as long as this exists")
     command.set_defaults(action=record)
+    command = commands.add_parser("settle", parents=[common], help="wait for a cluster, and compare its nodes' epochs")
+    command.add_argument("folder", help="where its admin.toml is")
+    command.set_defaults(action=settle)
     command = commands.add_parser("check", help="judge a record")
     command.add_argument("file")
     command.set_defaults(action=check)

@@ -12,6 +12,8 @@ import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+PATIENCE_SECONDS = 150
+
 
 class Broken(Exception):
     """A promise was not kept."""
@@ -29,6 +31,46 @@ def until(what, holds, patience=60):
         time.sleep(0.05)
 
 
+def persist(what, attempt):
+    """Returns the first result that is true, trying again after trouble with a connection."""
+    deadline, trouble = time.monotonic() + PATIENCE_SECONDS, None
+    while time.monotonic() < deadline:
+        try:
+            if result := attempt():
+                return result
+        except OSError as error:
+            trouble = error
+        time.sleep(0.2)
+    raise Broken(f"not within {PATIENCE_SECONDS} s: {what}: {trouble}")
+
+
+@contextmanager
+def meanwhile(*steps):
+    """Repeats each step on a thread of its own. Yields a function that raises what any of them has raised."""
+    over, failures = threading.Event(), []
+
+    def repeat(step):
+        try:
+            while not over.is_set():
+                step()
+        except Exception as failure:
+            failures.append(failure)
+
+    def check():
+        if failures:
+            raise failures[0]
+
+    threads = [threading.Thread(target=repeat, args=[step], daemon=True) for step in steps]
+    for thread in threads:
+        thread.start()
+    try:
+        yield check
+    finally:
+        over.set()
+    until("what ran meanwhile has ended", lambda: not any(thread.is_alive() for thread in threads), 180)
+    check()
+
+
 class Cluster:
     def __init__(self, program, folder):
         self.program, self.dir = str(program), Path(folder)
@@ -36,15 +78,15 @@ class Cluster:
         self.digests, self.cleanups = {}, ExitStack()
 
     def say(self, *words):
-        print(time.strftime("%T", time.gmtime()), *words, flush=True)
+        print(" ".join(map(str, (time.strftime("%T", time.gmtime()), *words))) + "\n", end="", flush=True)
 
-    def attempt(self, *words):
-        environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / "admin.toml")}
+    def attempt(self, *words, config="admin.toml", typed=""):
+        environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / config)}
         command = [self.program, *map(str, words)]
-        return subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        return subprocess.run(command, env=environment, input=typed, capture_output=True, text=True)
 
-    def run(self, *words):
-        done = self.attempt(*words)
+    def run(self, *words, **how):
+        done = self.attempt(*words, **how)
         require(done.returncode == 0, f"paddock {' '.join(map(str, words))}: {done.stdout}{done.stderr}")
         return done.stdout
 

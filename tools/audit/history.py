@@ -35,18 +35,33 @@ class Request:
         return self.number if self.kind == "write" else 0
 
 
-BLANK = Request(0, -1, 0, "zero", 0, 0, "", ended=-1, over=-1, error=0)
+class Writes(dict):
+    """Each cell's writes, of which the first stands for what it held when the record began."""
+
+    def __init__(self, before):
+        self.before = before
+
+    def __missing__(self, place):
+        self[place] = [Request(self.before.get(place, 0), -1, 0, "write", 0, 0, "", ended=-1, over=-1, error=0)]
+        return self[place]
 
 
 class History:
-    def __init__(self, path):
-        self.opens, self.visits, requests = {}, {}, {}
+    def __init__(self, path, before=None):
+        """The disks begin blank, or as an earlier record left them (see `last_read`)."""
+        self.opens, self.visits, self.violations, requests = {}, {}, [], {}
         with open(path) as lines:
             for tag, number, *rest in (json.loads(line) for line in lines if line.endswith("\n")):
                 if tag == "open":
                     self.opens[number] = rest
                 elif tag == "visit":
                     self.visits[number] = rest
+                elif tag == "resumed":
+                    for request in requests.values():
+                        if request.ended == NEVER:
+                            request.ended, request.error = number, "hangup"
+                elif tag == "stuck":
+                    self.violations.append(("stuck", "a recorder gave up waiting for an answer"))
                 elif tag == "ask":
                     disk, *_ = self.opens.get(rest[1]) or self.visits[rest[1]]
                     requests[number] = Request(number, *rest, disk=disk)
@@ -54,8 +69,7 @@ class History:
                     request = requests[number]
                     request.ended, request.error, request.values = rest
         self.requests = sorted(requests.values(), key=lambda request: request.began)
-        self.violations = []
-        self.writes, self.reads = defaultdict(lambda: [BLANK]), defaultdict(list)
+        self.writes, self.reads = Writes(before or {}), defaultdict(list)
         self.fences = {number: self._next_open(*opened) for number, opened in self.opens.items()}
         for request in self.requests:
             self._file(request)
@@ -114,6 +128,12 @@ class History:
         if all(write.value != value for write in writes):
             return "invented"
         return "stale" if any(other == writes[floor].value for _, other in reads) else "lost"
+
+    def last_read(self):
+        """What every cell holds, if the record ends by reading them all."""
+        for place, writes in self.writes.items():
+            assert place in self.reads and writes[-1].over < self.reads[place][-1][0].began, f"{place} is not read last"
+        return {place: reads[-1][1] for place, reads in self.reads.items()}
 
     def errors(self):
         return Counter(request.error for request in self.requests if request.error != 0)

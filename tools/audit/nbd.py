@@ -1,13 +1,16 @@
 """The least NBD client that will do: one request at a time, simple replies, and no timeout."""
 
 import socket
+import ssl
 import struct
+from dataclasses import dataclass, field
 
 READ, WRITE, TRIM, WRITE_ZEROES = 0, 1, 4, 6
-EIO, ENOSPC = 5, 28
+EPERM, EIO, EINVAL, ENOSPC = 1, 5, 22, 28
 OPTION_MAGIC, OPTION_REPLY_MAGIC = 0x49484156454F5054, 0x3E889045565A9
 REQUEST_MAGIC, REPLY_MAGIC = 0x25609513, 0x67446698
-GO, ACK, ERROR_BIT = 7, 1, 1 << 31
+EXPORT_NAME, LIST, STARTTLS, INFO, GO = 1, 3, 5, 6, 7
+ACK, ERROR_BIT = 1, 1 << 31
 OPTION, OPTION_REPLY = struct.Struct(">QII"), struct.Struct(">QIII")
 REQUEST, REPLY = struct.Struct(">IHHQQI"), struct.Struct(">IIQ")
 
@@ -27,33 +30,65 @@ def receive(link, length):
     return bytes(data)
 
 
+@dataclass(frozen=True)
+class Tcp:
+    """Stands wherever the path of a unix socket may."""
+
+    host: str
+    port: int
+    tls: ssl.SSLContext = field(default=None, repr=False)
+
+
+def option(kind, body=b""):
+    return OPTION.pack(OPTION_MAGIC, kind, len(body)) + body
+
+
+def naming(disk):
+    """The body of GO and INFO."""
+    return struct.pack(">I", len(disk)) + disk.encode() + b"\0\0"
+
+
 class Connection:
-    def __init__(self, path, disk):
-        self.link = socket.socket(socket.AF_UNIX)
+    def __init__(self, where, disk):
+        """Without a `disk`, it stops where options may be sent."""
+        is_tcp = isinstance(where, Tcp)
+        self.link = socket.socket(socket.AF_INET if is_tcp else socket.AF_UNIX)
         self.cookie = 0
         try:
-            self.link.connect(str(path))
-            self._go(disk.encode())
+            self.link.connect((where.host, where.port) if is_tcp else str(where))
+            assert receive(self.link, 18).startswith(b"NBDMAGICIHAVEOPT")
+            self.link.sendall(struct.pack(">I", 3))
+            if is_tcp:
+                self.link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if is_tcp and where.tls:
+                self.negotiate(option(STARTTLS))
+                self.link = where.tls.wrap_socket(self.link, server_hostname=where.host)
+            if disk:
+                replies = self.negotiate(option(GO, naming(disk)))
+                self.size = next((struct.unpack_from(">Q", r, 2)[0] for r in replies if r[:2] == b"\0\0"), None)
         except OSError:
             self.link.close()
             raise
 
-    def _go(self, name):
-        assert receive(self.link, 18).startswith(b"NBDMAGICIHAVEOPT")
-        body = struct.pack(">I", len(name)) + name + b"\0\0"
-        self.link.sendall(struct.pack(">I", 3) + OPTION.pack(OPTION_MAGIC, GO, len(body)) + body)
+    def negotiate(self, message):
+        """Sends an option, and returns the bodies of its replies."""
+        self.link.sendall(message)
+        replies = []
         while True:
             _, _, kind, length = OPTION_REPLY.unpack(receive(self.link, OPTION_REPLY.size))
-            text = receive(self.link, length)
+            replies.append(receive(self.link, length))
             if kind & ERROR_BIT:
-                raise Refused(text.decode(errors="replace"))
+                raise Refused(replies[-1].decode(errors="replace"))
             if kind == ACK:
-                return
+                return replies
+
+    def send(self, command, offset, length, data=b""):
+        self.cookie += 1
+        self.link.sendall(REQUEST.pack(REQUEST_MAGIC, 0, command, self.cookie, offset, length) + data)
 
     def request(self, command, offset, length, data=b""):
         """Returns the error number, and the data if it was a read that succeeded."""
-        self.cookie += 1
-        self.link.sendall(REQUEST.pack(REQUEST_MAGIC, 0, command, self.cookie, offset, length) + data)
+        self.send(command, offset, length, data)
         magic, error, cookie = REPLY.unpack(receive(self.link, REPLY.size))
         assert (magic, cookie) == (REPLY_MAGIC, self.cookie), "a reply to something that was not asked"
         return error, receive(self.link, length) if command == READ and not error else b""

@@ -6,9 +6,12 @@ later recorder on the same machine can add to it. The lines are JSON lists:
     ["open" | "visit", connection, disk, socket, began, ended]
     ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells]
     ["got", request, time, error number or "hangup", [[value, cells], ...]]
+    ["resumed" | "stuck", time]
 
 A cell is the unit that must change atomically. Its value is the number of the request that wrote it,
 0 for zeroes, "torn" or "misplaced". A visit is a connection to the destination of a migration.
+A record is resumed by a later recorder, when the earlier one and its connections are gone.
+A recorder that gives up waiting for an answer is stuck.
 """
 
 import itertools
@@ -19,6 +22,7 @@ import struct
 import threading
 import time
 import zlib
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
 import nbd
@@ -69,10 +73,26 @@ def value_of(disk, cell, data):
 
 class Record:
     def __init__(self, path):
-        self.path = path
-        self.file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+        self.lock, self.connections = threading.Lock(), {}
+        self._open(path)
         # No recorder draws a number a microsecond, so one that starts later repeats none.
         self.numbers = itertools.count(now() // 1000)
+
+    def _open(self, path):
+        self.path, self.file = path, os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def turn_to(self, path):
+        """Goes on in a file that can be judged by itself. No request may be in flight."""
+        with self.lock:
+            os.close(self.file)
+            self._open(path)
+            for line in list(self.connections.values()):
+                self.add(*line)
+
+    def add_connection(self, how, number, *rest):
+        with self.lock:
+            self.connections[number] = (how, number, *rest)
+            self.add(how, number, *rest)
 
     def add(self, *line):
         os.write(self.file, json.dumps(line, separators=(",", ":")).encode() + b"\n")
@@ -86,7 +106,7 @@ class Client:
         began, self.taken = now(), taken
         self.connection = nbd.Connection(socket, copy or disk)
         self.record, self.disk, self.number = record, disk, next(record.numbers)
-        record.add(how, self.number, disk, str(socket), began, now())
+        record.add_connection(how, self.number, disk, str(socket), began, now())
 
     def ask(self, kind, first, cells):
         """Returns the error number. Raises OSError if the connection is lost."""
@@ -109,8 +129,12 @@ class Client:
         shape = shape_of(self.disk)
         for edge in range(OBJECT_BYTES, DISK_BYTES, OBJECT_BYTES):
             self.ask("read", (edge - shape.reach) // shape.cell_bytes, 2 * shape.reach // shape.cell_bytes)
+        # A request for a whole object reaches further, which in the last one no other edge makes up for.
+        if max(shape.lengths) * shape.cell_bytes == OBJECT_BYTES:
+            self.ask("read", (DISK_BYTES - shape.reach) // shape.cell_bytes, shape.reach // shape.cell_bytes)
 
     def close(self):
+        self.record.connections.pop(self.number, None)
         self.connection.close()
 
 
@@ -124,20 +148,22 @@ class Guest:
         self.running, self.reconnects, self.writes = True, True, how == "open"
         self.answers = 0
         self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
-        self.threads = [threading.Thread(target=self._run, daemon=True) for _ in range(self.shape.clients)]
+        self.turns = [threading.Lock() for _ in range(self.shape.clients)]
+        self.threads = [threading.Thread(target=self._run, args=[turn], daemon=True) for turn in self.turns]
         for thread in self.threads:
             thread.start()
 
     def connect(self):
         return Client(self.record, self.socket, self.disk, self.copy, how=self.how)
 
-    def _run(self):
+    def _run(self, turn):
         while self.running and self.reconnects:
             client = None
             try:
                 client = self.connect()
                 while self.running:
-                    self._step(client)
+                    with turn:
+                        self._step(client)
                     time.sleep(random.uniform(0, 2 * self.shape.rest_seconds))
             except OSError:
                 time.sleep(0.05)
@@ -180,6 +206,16 @@ class Guest:
         if error == nbd.EIO:
             raise ConnectionAbortedError("the disk may have been taken over")
         self.answers += not error
+
+    @contextmanager
+    def held(self, patience):
+        """Has nothing in flight, and keeps its connections."""
+        with ExitStack() as stack:
+            for turn in self.turns:
+                if not turn.acquire(timeout=patience):
+                    raise TimeoutError(f"a request to {self.disk} was never answered")
+                stack.callback(turn.release)
+            yield
 
     def stop(self, patience):
         """Returns whether every request was answered in time."""

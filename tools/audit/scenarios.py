@@ -173,43 +173,34 @@ scenario("", "old_folders")(old_folders)
 scenario("--nodes 3 --lease 2s", "old_folders_of_three")(old_folders)
 
 
-@scenario("--nodes 3 --lease 2s")
-def forgetful_node_is_no_second_copy(t):
-    """Writes that only two nodes have; one of them forgets, and the other is away."""
-    t.locate_everything()
-    for forget in ("wipe", "old folder", "recent folder"):
-        absent, forgetful, last = random.sample(t.nodes(), 3)
-        t.back_up(forgetful)
-        if forget == "recent folder":
-            with t.down("pause", [forgetful]):
-                t.copy_folder(forgetful)
-        t.dev("kill", absent)
-        t.serves(4)
-        t.dev("kill", forgetful)
-        t.dev("pause", last)
+def forget_what_only_two_have(t, forget, absent, forgetful, last, silence):
+    """Writes that only two nodes have; one of them forgets, and the `last` is silent."""
+    t.back_up(forgetful)
+    if forget == "recent folder":
+        with t.down("pause", [forgetful]):
+            t.copy_folder(forgetful)
+    t.dev("kill", absent)
+    t.serves(4)
+    t.dev("kill", forgetful, *([last] if silence == "kill" else []))
+    with t.down(silence, [last]):
         t.dev("wipe", forgetful) if forget == "wipe" else t.put_back(forgetful)
         t.dev("start", absent, forgetful)
         time.sleep(6)
-        t.dev("resume", last)
-        t.read_everything()
-        t.settle()
+    t.read_everything()
+    t.settle()
+
+
+@scenario("--nodes 3 --lease 2s")
+def forgetful_node_is_no_second_copy(t):
+    for forget in ("wipe", "old folder", "recent folder"):
+        forget_what_only_two_have(t, forget, *random.sample(t.nodes(), 3), "pause")
 
 
 @scenario("--nodes 15 --zones 5 --lease 2s")
 def forgetful_holder_while_the_seats_go_on(t):
-    """The same, where the holders are too few to stop the ordering of events."""
+    """Here the holders are too few to stop the ordering of events."""
     for forget in ("wipe", "old folder"):
-        absent, forgetful, last = t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"]
-        t.back_up(forgetful)
-        t.dev("kill", absent)
-        t.serves(4)
-        t.dev("kill", forgetful, last)
-        t.dev("wipe", forgetful) if forget == "wipe" else t.put_back(forgetful)
-        t.dev("start", absent, forgetful)
-        time.sleep(6)
-        t.dev("start", last)
-        t.read_everything()
-        t.settle()
+        forget_what_only_two_have(t, forget, *t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"], "kill")
 
 
 @scenario()
@@ -389,35 +380,41 @@ def commands_back_to_back(t):
     t.dev("start", "n2")
 
 
+def storm(t, spared=(), most_nodes=12):
+    """Any number of processes may be absent, but only one node forgets. The `spared` are never ended."""
+    forgetful = random.choice([name for name in t.nodes() if name not in spared])
+    t.back_up(forgetful)
+    faults, busy = [], set()
+    for _ in range(10):
+        names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
+        word = random.choice([word for word in ABSENCES if "from" not in word] + ["kill", "forget", "join"])
+        if word in ("kill", "stop"):
+            names = [name for name in names if name not in spared]
+        if word == "join" and len(t.nodes()) < most_nodes and not busy:
+            t.dev("add", "--nodes", 1)
+        elif word == "forget" and forgetful and forgetful not in busy:
+            with t.down("kill", [forgetful]):
+                t.put_back(forgetful) if random.random() < 0.5 else t.dev("wipe", forgetful)
+            forgetful = None
+        elif word in ABSENCES and names and not busy & set(names):
+            faults.append((set(names), ExitStack()))
+            t.cleanups.push(faults[-1][1])
+            faults[-1][1].enter_context(ABSENCES[word](t, names))
+            busy |= set(names)
+        time.sleep(random.choice((0, 0.2, 1, 2.5)))
+        while faults and random.random() < 0.5:
+            names, fault = faults.pop(random.randrange(len(faults)))
+            fault.close()
+            busy -= names
+    t.cleanups.close()
+    t.await_count("out", 0)
+    t.settle()
+
+
 def random_mix(t):
-    """Any number of nodes may be absent, but only one forgets between two times that the cluster is whole."""
     t.allowed_errors |= {"hangup"}
     for _ in range(3):
-        forgetful = random.choice(t.nodes())
-        t.back_up(forgetful)
-        faults, busy = [], set()
-        for _ in range(10):
-            names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
-            word = random.choice([word for word in ABSENCES if "from" not in word] + ["kill", "forget", "join"])
-            if word == "join" and len(t.nodes()) < 12 and not busy:
-                t.dev("add", "--nodes", 1)
-            elif word == "forget" and forgetful and forgetful not in busy:
-                with t.down("kill", [forgetful]):
-                    t.put_back(forgetful) if random.random() < 0.5 else t.dev("wipe", forgetful)
-                forgetful = None
-            elif word in ABSENCES and not busy & set(names):
-                faults.append((set(names), ExitStack()))
-                t.cleanups.push(faults[-1][1])
-                faults[-1][1].enter_context(ABSENCES[word](t, names))
-                busy |= set(names)
-            time.sleep(random.choice((0, 0.2, 1, 2.5)))
-            while faults and random.random() < 0.5:
-                names, fault = faults.pop(random.randrange(len(faults)))
-                fault.close()
-                busy -= names
-        t.cleanups.close()
-        t.await_count("out", 0)
-        t.settle()
+        storm(t)
         t.read_everything()
 
 

@@ -19,7 +19,7 @@ class Trial(Cluster):
     def begin(self, options):
         self.dev("up", "--detach", *options)
         self.record = Record(self.dir / "record")
-        self.guests, self.former_guests = [], []
+        self.guests, self.former_guests, self.before = [], [], {}
         self.allowed_errors, self.prompt_spans, self.stalled_spans = set(), [], []
         for disk in DISKS:
             self.run("disk", "create", disk, DISK_BYTES)
@@ -27,13 +27,13 @@ class Trial(Cluster):
         self.serves(2)
         self.settle()
 
-    def load(self, gateway, prefix=""):
+    def load(self, gateway, prefix="", door=None):
         """Starts guests on `gateway`. Earlier guests go on for as long as their connections last."""
         self.say("load", gateway)
         for guest in self.guests:
             guest.reconnects = False
         self.former_guests += self.guests
-        self.guests = [Guest(self.record, self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
+        self.guests = [Guest(self.record, door or self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
 
     def unload(self):
         require(all([guest.stop(60) for guest in self.guests + self.former_guests]), "a request was never answered")
@@ -86,7 +86,7 @@ class Trial(Cluster):
         errors_until, members = now(), self.members()
         self.crash(self.everybody())
         self.unload()
-        self._count_copies(History(self.record.path))
+        self._count_copies(self.history())
         self.dev("up", "--detach")
         zones = sorted({self[name]["zone"] for name in members})
         for zone in random.sample(zones, 3):
@@ -94,7 +94,10 @@ class Trial(Cluster):
             with self.down("kill", [name for name in self.nodes(zone) if name in members]):
                 self.read_everything()
         self.settle()
-        return self._verdict(History(self.record.path), errors_until)
+        return self._verdict(self.history(), errors_until)
+
+    def history(self):
+        return History(self.record.path, self.before)
 
     def _count_copies(self, history):
         """Promise 1, for the blocks that were acknowledged last before the crash and for some others."""

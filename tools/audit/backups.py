@@ -1,0 +1,100 @@
+"""Backups, growing disks and long families of snapshots and clones, held against an exact model."""
+
+import random
+import time
+from collections import Counter
+from contextlib import contextmanager
+
+import nbd
+from cluster import meanwhile, require
+from estate import Estate
+from interface import first_block
+from layers import zone_absent
+from scenarios import scenario, storm
+
+
+@contextmanager
+def estates(t, count, gateways):
+    """Yields a function that raises what they have found so far."""
+    all_of_them = [Estate(t, f"e{number}-", gateways) for number in range(count)]
+    with meanwhile(*(estate.step for estate in all_of_them)) as check:
+        yield check
+    for estate in all_of_them:
+        estate.clear()
+    done = sum((estate.done for estate in all_of_them), Counter())
+    t.say("the estates did", dict(done))
+    require(done["apply"] and done["grow"], f"the estates did too little: {dict(done)}")
+
+
+@scenario("--gateways 2 --lease 2s")
+def backups_while_zones_and_gateways_fail(t):
+    with estates(t, 6, ["g1", "g2"]) as check:
+        for word in ("kill", "pause", "cut", "stop", "lossy", "kill"):
+            with zone_absent(t, word):
+                time.sleep(3)
+                with t.down(random.choice(("kill", "stop")), ["g2"]):
+                    time.sleep(1)
+            t.settle()
+            time.sleep(1.5)
+            check()
+
+
+@scenario("--gateways 2 --lease 1s --grace 5s")
+def backups_in_a_random_mix(t):
+    t.allowed_errors.add("hangup")
+    with estates(t, 6, ["g1", "g2"]) as check:
+        for _ in range(3):
+            time.sleep(3)
+            storm(t)
+            check()
+
+
+@scenario()
+def diffs_that_do_not_fit_are_refused(t):
+    """Each refusal must leave the disk as it was."""
+    raw, diff, spoiled = (t.dir / name for name in ("raw", "diff", "spoiled"))
+    for disk in ("source", "stranger"):
+        t.run("disk", "create", disk, "8M")
+        first_block(t, "g1", disk, disk[1].encode() * 4096)
+        t.run("disk", "snapshot", disk, "monday")
+    first_block(t, "g1", "source", b"2" * 4096)
+    t.run("disk", "snapshot", "source", "tuesday")
+    t.run("disk", "export", "source@monday", raw)
+    t.run("disk", "export", "source@tuesday", diff, "--since", "monday")
+    t.run("disk", "import", raw, "restored")
+    t.run("disk", "snapshot", "restored", "monday")
+    accepted = []
+
+    def refuses(what, file, disk="restored"):
+        before = first_block(t, "g1", disk)
+        if t.attempt("disk", "apply", file, disk).returncode == 0 or first_block(t, "g1", disk) != before:
+            accepted.append(what)
+
+    def reset(*snapshots):
+        t.run("disk", "roll-back", "restored@monday", "--yes")
+        for name in snapshots:
+            t.attempt("disk", "remove", f"restored@{name}", "--yes")
+
+    whole = diff.read_bytes()
+    for at in (0, 20, 40, len(whole) // 2, len(whole) - 18, len(whole) - 1):
+        spoiled.write_bytes(whole[:at])
+        refuses(f"cut short at {at}", spoiled)
+        spoiled.write_bytes(whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :])
+        refuses(f"damaged at {at}", spoiled)
+    first_block(t, "g1", "restored", b"x" * 4096)
+    refuses("written since", diff)
+    t.run("disk", "snapshot", "restored", "other")
+    refuses("written before a later snapshot", diff)
+    reset("other")
+    guest = nbd.Connection(t["g1"]["socket"], "restored")
+    refuses("in use", diff)
+    guest.close()
+    time.sleep(1)
+    reset("tuesday")
+    t.run("disk", "snapshot", "restored", "tuesday")
+    refuses("its snapshot's name is taken", diff)
+    reset("tuesday")
+    refuses("of another disk that has a snapshot of the same name", diff, "stranger")
+    require(not accepted, f"a diff changed a disk, though: {accepted}")
+    t.run("disk", "apply", diff, "restored")
+    require(first_block(t, "g1", "restored@tuesday") == b"2" * 4096, "a sound diff was not applied")

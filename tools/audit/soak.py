@@ -1,0 +1,134 @@
+"""Random faults for as long as is asked, with every answer judged and every process watched for leaks.
+
+The record is kept in chapters, one for each storm of faults. A chapter ends by reading everything, is judged
+by another process, and is deleted. What it read last is all that the next one needs.
+"""
+
+import itertools
+import multiprocessing
+import os
+import random
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, suppress
+
+from backups import estates
+from cluster import meanwhile, require, until
+from growth import MIB, Watch, held_by, space_in
+from history import History
+from record import DISK_BYTES, Guest
+from scenarios import storm
+from trial import DISKS
+
+OPTIONS = "--nodes 9 --gateways 2 --lease 2s --grace 8s".split()
+# A restart would hide a leak, so these are paused and cut off like the rest, but never ended.
+SPARED = ("n1", "n2", "n4", "n7", "g1")
+# These are served by the other gateway, so only their clients may be hung up on.
+EXPOSED_DISKS = ("hot-2", "fine-2")
+SAMPLES = 720
+# What a store that holds nothing may take, for its journals and tables.
+EMPTY_STORE_BYTES = 160 * MIB
+
+
+def judge(path, before):
+    history = History(path, before)
+    require(not history.violations, f"{path} has {len(history.violations)} wrong answers: {history.violations[:3]}")
+    errors = [r for r in history.requests if r.error != 0 and (r.error != "hangup" or r.disk not in EXPOSED_DISKS)]
+    require(not errors, f"{path} has {len(errors)} errors: {errors[:3]}")
+    after = history.last_read()
+    os.remove(path)
+    return after, len(history.requests)
+
+
+class Soak:
+    def __init__(self, trial, seconds):
+        self.t, self.seconds, self.began = trial, seconds, time.monotonic()
+        self.watch, self.totals, self.judging = Watch(), Counter(), None
+        self.pids = {name: trial[name]["pid"] for name in SPARED}
+        self.snapshots = (f"s{number}" for number in itertools.count())
+
+    def run(self):
+        t = self.t
+        for disk in EXPOSED_DISKS:
+            t.run("disk", "create", disk, DISK_BYTES)
+            t.guests.append(Guest(t.record, t["g2"]["socket"], disk))
+        with ExitStack() as stack:
+            self.samples = stack.enter_context(open(t.dir.parent / "samples.csv", "w", buffering=1))
+            self.samples.write("seconds,process,pid,memory,descriptors,threads,disk\n")
+            judges = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
+            checks = [stack.enter_context(estates(t, 3, ["g1", "g2"]))]
+            checks += [stack.enter_context(meanwhile(self.sample, self.snapshot_a_busy_disk))]
+            while time.monotonic() < self.began + self.seconds:
+                storm(t, SPARED, most_nodes=0)
+                t.serves(3)
+                self.end_chapter(judges)
+                for check in checks:
+                    check()
+            self.await_verdict()
+        t.serves(2)
+        print(self.watch.table(), flush=True)
+
+    def end_chapter(self, judges):
+        t, path = self.t, self.t.record.path
+        self.await_verdict()
+        with ExitStack() as stack:
+            for guest in t.guests:
+                stack.enter_context(guest.held(60))
+            t.read_everything()
+            self.totals["storms"] += 1
+            t.record.turn_to(t.dir / f"record{self.totals['storms']}")
+        self.judging = judges.submit(judge, path, t.before)
+        for name in t.nodes():
+            with suppress(FileNotFoundError):
+                (t.dir / f"{name}.old/store").unlink()
+
+    def await_verdict(self):
+        if self.judging:
+            self.t.before, requests = self.judging.result()
+            self.totals["requests"] += requests
+            self.t.say(f"judged after {time.monotonic() - self.began:.0f} s:", dict(self.totals))
+
+    def sample(self):
+        manifest, seconds, space = self.t.manifest(), round(time.monotonic() - self.began), 0
+        for each in manifest["nodes"] + manifest["gateways"]:
+            name, held, disk = each["name"], {}, space_in(each["data"]) if "data" in each else 0
+            with suppress(OSError, KeyError):
+                held = held_by(each["pid"])
+                print(seconds, name, each["pid"], *held.values(), disk, sep=",", file=self.samples)
+            if name in SPARED:
+                require(held and each["pid"] == self.pids[name], f"{name} has ended by itself")
+                self.watch.add(name, held)
+            space += disk
+        self.watch.add("all nodes", {"disk": space})
+        self.watch.add("this checker", {"memory": held_by(os.getpid())["memory"]})
+        time.sleep(max(0.5, self.seconds / SAMPLES))
+
+    def snapshot_a_busy_disk(self):
+        """The guests' reads show whether taking and folding them changes anything."""
+        disk = random.choice(DISKS + EXPOSED_DISKS)
+        self.totals["snapshots"] += self.t.attempt("disk", "snapshot", disk, next(self.snapshots)).returncode == 0
+        with suppress(Exception):
+            for snapshot in self.t.ask("disk", "info", disk)["snapshots"][:-1]:
+                self.t.attempt("disk", "remove", f"{disk}@{snapshot['name']}", "--yes")
+        time.sleep(3)
+
+    def give_everything_back(self):
+        t = self.t
+        for disk in t.ask("disk", "list"):
+            for name in [f"{disk['name']}@{snapshot['name']}" for snapshot in disk["snapshots"]] + [disk["name"]]:
+                t.run("disk", "remove", name, "--yes")
+        for name in t.nodes():
+            until(f"{name} holds no data", lambda: t.metric(name, "paddock_store_used_bytes") == 0)
+            until(f"{name} gives its space back", lambda: space_in(t[name]["data"]) < EMPTY_STORE_BYTES)
+        t.say("left in the stores, in MiB:", [space_in(t[name]["data"]) // MIB for name in t.nodes()])
+
+
+def soak(trial, seconds):
+    trial.begin(OPTIONS)
+    soaking = Soak(trial, seconds)
+    soaking.run()
+    result = trial.end()
+    soaking.give_everything_back()
+    require(not soaking.watch.growing(), f"these keep growing: {soaking.watch.growing()}")
+    return {**soaking.totals, "requests": soaking.totals["requests"] + result["requests"], "epochs": result["epochs"]}
