@@ -2,6 +2,8 @@
 
 mod cluster;
 
+use std::time::Duration;
+
 use cluster::*;
 use paddock_membership::*;
 use paddock_types::Losses;
@@ -50,6 +52,20 @@ fn grace_does_not_run_while_the_leader_is_frozen() {
     cluster.now += seconds(3600);
     cluster.run_for(seconds(10));
     assert_eq!(cluster.member("n1").state, MemberState::Away);
+}
+
+#[test]
+fn grace_does_not_run_through_a_return_that_the_steward_never_saw() {
+    let mut cluster = Cluster::new(9, 3);
+    cluster.stop("n1");
+    cluster.run_for(seconds(599));
+    cluster.start("n1");
+    cluster.now += seconds(5);
+    cluster.stop("n1");
+    cluster.run_for(Duration::from_millis(900));
+    assert_eq!(cluster.member("n1").state, MemberState::Away);
+    cluster.run_for(Duration::from_millis(100));
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
 }
 
 #[test]

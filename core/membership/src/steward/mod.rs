@@ -81,18 +81,25 @@ impl Steward {
     /// It takes a few milliseconds at most.
     pub fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
         let absences = state.members().filter_map(|(node, member)| {
-            let (absence, runs) = (member.absence?, member.state == MemberState::Away);
+            let absence = member.absence?;
+            let run = (member.state == MemberState::Away).then_some(member.return_epoch);
             Some(Wait {
                 node,
                 since: absence.since,
                 logged: absence.used,
                 limit: state.grace_of(member),
-                runs,
+                run,
             })
         });
         let reservations = state.members().filter_map(|(node, member)| {
             let held = member.reservation?;
-            Some(Wait { node, since: held.since, logged: held.used, limit: held.lasts, runs: true })
+            Some(Wait {
+                node,
+                since: held.since,
+                logged: held.used,
+                limit: held.lasts,
+                run: Some(Epoch::default()),
+            })
         });
         let mut events = self.mover.poll(now, state, reports);
         events.extend(self.absences.read(now, absences).map(Event::GraceUsed));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{NodeId, Time};
+use paddock_types::{Epoch, NodeId, Time};
 
 use crate::Used;
 
@@ -24,7 +24,8 @@ pub(super) struct Wait<Since> {
     pub(super) since: Since,
     pub(super) logged: Duration,
     pub(super) limit: Duration,
-    pub(super) runs: bool,
+    /// Changes whenever it stops and starts again, and is `None` while it stands still.
+    pub(super) run: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,17 +52,19 @@ impl<Since: Copy + Eq> Stopwatches<Since> {
         self.last_read = now;
         let advance = |wait: Wait<Since>| match self.watches.get(&wait.node) {
             Some(watch) if watch.wait.since == wait.since => {
-                let used = watch.used + if watch.wait.runs { elapsed } else { Duration::ZERO };
-                Watch { wait, used: used.max(wait.logged), proposed: watch.proposed.filter(|_| wait.runs) }
+                // Any number of entries may pass between two readings, so only an unbroken run counts.
+                let ran = wait.run.is_some() && wait.run == watch.wait.run;
+                let used = watch.used + if ran { elapsed } else { Duration::ZERO };
+                Watch { wait, used: used.max(wait.logged), proposed: watch.proposed.filter(|_| ran) }
             }
             _ => Watch { wait, used: wait.logged, proposed: None },
         };
         self.watches = waits.map(|wait| (wait.node, advance(wait))).collect();
-        if !self.watches.values().any(|watch| watch.wait.runs && watch.until_due(self.tick).is_zero()) {
+        if !self.watches.values().any(|watch| watch.runs() && watch.until_due(self.tick).is_zero()) {
             return None;
         }
         // All at once, so that the log grows by time and not by the size of a wave.
-        let worth_logging = |watch: &&mut Watch<Since>| watch.wait.runs || watch.used > watch.wait.logged;
+        let worth_logging = |watch: &&mut Watch<Since>| watch.runs() || watch.used > watch.wait.logged;
         let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
             watch.proposed = Some(watch.used);
             Used { node: watch.wait.node, since: watch.wait.since, used: watch.used }
@@ -70,13 +73,17 @@ impl<Since: Copy + Eq> Stopwatches<Since> {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        let running = self.watches.values().filter(|watch| watch.wait.runs);
+        let running = self.watches.values().filter(|watch| watch.runs());
         let soonest = running.map(|watch| watch.until_due(self.tick)).min();
         soonest.map_or(Time::NEVER, |span| self.last_read + span.clamp(Duration::from_micros(1), self.tick))
     }
 }
 
 impl<Since> Watch<Since> {
+    fn runs(&self) -> bool {
+        self.wait.run.is_some()
+    }
+
     fn until_due(&self, tick: Duration) -> Duration {
         let Wait { logged, limit, .. } = self.wait;
         let due = match self.proposed {
