@@ -17,6 +17,16 @@ pub(crate) fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
     seen.finish()
 }
 
+/// Whether a damaged block of `below` is not hidden by one that was written `above`.
+pub(crate) fn shows_damage(above: Option<&Blocks>, below: &Blocks) -> bool {
+    let is_damaged = |version: Version| version.content == Content::Damaged;
+    match above {
+        None => below.spans.iter().any(|span| is_damaged(span.version)),
+        Some(above) => iter::zip(above.versions(), below.versions())
+            .any(|(above, below)| above == Version::UNWRITTEN && is_damaged(below)),
+    }
+}
+
 /// Status never writes: a block that would need a remedy is reported as one that may hold data, or have changed.
 pub(crate) fn sure_zeroes(blocks: &Blocks, remedies: &[Remedy], since: Option<Generation>) -> Vec<bool> {
     let zero = |version: Version| match since {
@@ -39,7 +49,7 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
 pub(crate) fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
     let mut write = BlocksBuilder::new(finding.blocks.start);
     for ((_, version, data), remedy) in finding.blocks.iter().zip(&finding.remedies) {
-        let content = if version.has_data() { Content::Data } else { Content::Zero };
+        let content = if version == Version::UNWRITTEN { Content::Zero } else { version.content };
         match remedy {
             Remedy::None => write.push(Version::UNWRITTEN, None),
             Remedy::WriteBack => write.push(version, data),

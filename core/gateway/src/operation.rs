@@ -138,7 +138,8 @@ impl Operation {
     /// Asks whoever must be asked now, and moves on as far as the answers allow.
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Progress {
         while let Phase::Reading { reading, layer, above } = &mut self.phase {
-            let Some(finding) = reading.advance(cx, links) else { return Progress::Pending };
+            let covered = above.as_ref().map(|above| &above.blocks);
+            let Some(finding) = reading.advance(cx, links, covered) else { return Progress::Pending };
             reading.round.end(links);
             let (layer, above) = (*layer, above.take());
             if let Some(result) =
@@ -243,7 +244,8 @@ impl Operation {
             Some(Access::Exclusive) => Burial::IfDamaged,
             Some(Access::Shared) | None => Burial::Never,
         };
-        let question = Question { target, index, range, with_data, caution, burial };
+        let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
+        let question = Question { target, index, range, with_data, caution, burial, carries_damage };
         let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())

@@ -4,11 +4,12 @@
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
-use paddock_types::{BlockRange, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, NodeId, ObjectIndex};
 use paddock_wire::{Answer, Ask, Reply, Target};
 use smallvec::SmallVec;
 
 use crate::IoError;
+use crate::compose::shows_damage;
 use crate::context::Context;
 use crate::links::{Links, Promptness};
 use crate::round::Round;
@@ -30,6 +31,9 @@ pub(crate) struct Question {
     pub with_data: bool,
     pub caution: Caution,
     pub burial: Burial,
+    /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
+    /// so every holder must be heard first, even one that is `Out`.
+    pub carries_damage: bool,
 }
 
 /// What to do about a winner of an earlier generation (R8).
@@ -66,17 +70,25 @@ impl Reading {
         }
     }
 
-    /// Asks whoever must be asked now. `None` until the read is decided.
+    /// Asks whoever must be asked now. `None` until the read is decided. Damage counts only where it
+    /// shows through `above`.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
         links: &mut Links,
+        above: Option<&Blocks>,
     ) -> Option<Result<Finding, IoError>> {
         if !self.round.slot.is_write_quorum(|node| self.tally.has_heard(node)) {
             self.ask_for_quorum(cx, links);
             return None;
         }
         match self.tally.judge(self.standard()) {
+            Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
+                if self.has_heard_every_copy(cx) {
+                    return Some(Err(IoError::Damaged));
+                }
+                self.ask_for_data(cx, links, |_| false);
+            }
             Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
             Verdict::Found(finding) => return Some(Ok(finding)),
             Verdict::NeedsData(holders) => {
@@ -86,23 +98,20 @@ impl Reading {
                 let other = |node| self.tally.has_heard(node) && !holders.contains(&node);
                 if all_late && self.round.slot.is_write_quorum(other) {
                     holders.into_iter().for_each(|node| self.tally.forget(node));
-                    return self.advance(cx, links);
+                    return self.advance(cx, links, above);
                 }
             }
-            Verdict::Damaged if self.has_heard_every_copy(cx) => return Some(Err(IoError::Damaged)),
-            Verdict::Damaged => self.ask_for_data(cx, links, |_| false),
         }
         None
     }
 
     fn standard(&self) -> Standard {
-        let heard_all = || self.round.slot.all_holders().all(|node| self.tally.has_heard(node));
         let rewrite_before = match (self.question.target, self.question.caution) {
             (Target::Sealed(_) | Target::Layer(_), _) | (_, Caution::None) => None,
-            (_, Caution::HearAll) if heard_all() => None,
+            (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        let burial = Some(self.question.burial).filter(|_| heard_all()).unwrap_or(Burial::Never);
+        let burial = Some(self.question.burial).filter(|_| self.has_heard_all()).unwrap_or(Burial::Never);
         Standard { slot: self.round.slot, with_data: self.question.with_data, rewrite_before, burial }
     }
 
@@ -112,8 +121,16 @@ impl Reading {
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
         self.question.is_for_all()
             && finding.remedies.contains(&Remedy::Rewrite)
-            && self.round.slot.all_holders().any(|node| !self.tally.has_heard(node))
+            && !self.has_heard_all()
             && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
+    }
+
+    fn minds_damage(&self) -> bool {
+        self.question.with_data && !(self.question.carries_damage && self.has_heard_all())
+    }
+
+    fn has_heard_all(&self) -> bool {
+        self.round.slot.all_holders().all(|node| self.tally.has_heard(node))
     }
 
     fn has_heard_every_copy(&self, cx: &Context) -> bool {

@@ -88,7 +88,7 @@ impl Sweep {
     pub(crate) fn rewritten(&mut self, cx: &Context, succeeded: bool) {
         self.rewriting = false;
         if let (Some(Step::Rewrite { index, .. }), false) = (self.steps.pop(), succeeded) {
-            // A block that is damaged everywhere cannot be rewritten, and need not be once its holders agree.
+            // There may be no room, or no good copy for now. Nothing need be rewritten once the holders agree.
             self.steps.push(Step::Audit { index });
             self.resume_at = cx.now + cx.tuning.repropose;
         }

@@ -13,7 +13,8 @@ pub(crate) struct Tally {
 /// What a read found.
 #[derive(Debug)]
 pub(crate) struct Finding {
-    /// The winning version of each block, with its data if that was wanted.
+    /// The winning version of each block, with its data if that was wanted. It is damaged if no holder
+    /// that has answered has a good copy.
     pub blocks: Blocks,
     /// One for each block, or none at all if every block is settled.
     pub remedies: Vec<Remedy>,
@@ -57,8 +58,6 @@ pub(crate) enum Verdict {
     Found(Finding),
     /// These holders have a winning version whose data nobody has sent.
     NeedsData(SmallVec<[NodeId; 4]>),
-    /// No holder that has answered has a good copy of a winner.
-    Damaged,
 }
 
 impl Tally {
@@ -109,9 +108,6 @@ impl Tally {
             let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
-            if standard.with_data && winner.content == Content::Damaged {
-                return Verdict::Damaged;
-            }
             if standard.with_data && winner.has_data() && data.is_none() {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }

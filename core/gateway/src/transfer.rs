@@ -1,7 +1,7 @@
 //! Carries out a transfer: the copying by which a layer is folded into another, or a clone is flattened.
 //!
 //! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock, and
-//! may be given up at any point.
+//! may be given up at any point. A block with no good copy is copied as that: a stamp, marked as damaged.
 
 use paddock_membership::{Disk, Origin, State, Transfer};
 use paddock_types::{BlockRange, ObjectIndex, Time, Version};

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use paddock_group::Write;
 use paddock_membership::Disk;
-use paddock_store::{Done, MemoryDevice, Op, OpenError, Settings, Store};
-use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time};
+use paddock_store::{Done, InspectedBlock, MemoryDevice, Op, OpenError, Settings, Store};
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
 
 use crate::dice::Dice;
 
@@ -51,6 +51,17 @@ impl Media {
         let mut copy = Self { writing: None, ..self.clone() };
         copy.device.lose_power();
         copy
+    }
+
+    /// Every block that would have a stamp after that, in any layer. `None` if some stamps cannot be read.
+    pub(crate) fn blocks(&self) -> Option<Vec<(ObjectId, InspectedBlock)>> {
+        let mut store = paddock_store::Inspection::open(self.after_power_loss().device).ok()?;
+        let mut found = Vec::new();
+        for (object, _) in Vec::from_iter(store.objects()) {
+            let blocks = store.blocks(object, BlockRange::OBJECT).ok()??.into_iter();
+            found.extend(blocks.filter(|it| it.version != Version::UNWRITTEN).map(|block| (object, block)));
+        }
+        Some(found)
     }
 }
 

@@ -1,7 +1,6 @@
 //! What can be done to the cluster of a story.
 
-use paddock_store::Inspection;
-use paddock_types::{BLOCK_BYTES, Time};
+use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Input, Media, ToData, locate};
@@ -115,9 +114,11 @@ impl Cluster {
         self.stop(node, Ending::PowerLoss);
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
         let mut device = self.world.host(node).media.device.clone();
-        let mut store = Inspection::open(device.clone()).expect("the store opens");
-        let found = store.blocks(object, range).ok().flatten().and_then(|blocks| blocks[0].offset);
-        let page = found.expect("the node has data for the block");
+        let mut copies = self.world.host(node).media.blocks().expect("the stamps can be read");
+        copies
+            .retain(|&(of, it)| ObjectId { layer: object.layer, ..of } == object && it.block == range.start);
+        let newest = copies.into_iter().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
+        let page = newest.and_then(|copy| copy.offset).expect("the node has data for the block");
         device.damage(page, &[0xff; BLOCK_BYTES]);
         self.world.put_rotten(node, device, page);
         self.start(node);

@@ -90,7 +90,11 @@ impl Cluster {
     }
 
     pub fn begin_read(&mut self, guest: Guest, block: Block) -> Pending {
-        Pending(self.world.submit(guest.client, Kind::Read, block.number..block.number + 1))
+        self.begin_long_read(guest, block, 1)
+    }
+
+    pub fn begin_long_read(&mut self, guest: Guest, first: Block, blocks: u64) -> Pending {
+        Pending(self.world.submit(guest.client, Kind::Read, first.number..first.number + blocks))
     }
 
     /// Waits for the answer: the word that a read found, or "" for a write.

@@ -1,0 +1,119 @@
+//! A block with no good copy reads as an error until it is overwritten, and holds up nothing else (promise 7).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+
+use crate::{minutes, monday, strand_tuesday};
+
+#[test]
+fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    cluster.write(guest, block.plus(1), "neighbour");
+    rot_everywhere(&mut cluster, block);
+
+    remove_snapshot(&mut cluster, block);
+    cluster.wait_until(|cluster| is_kempt(cluster, block));
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
+
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+    cluster.settle();
+}
+
+#[test]
+fn a_fold_gives_up_no_block_while_a_holder_that_is_out_may_have_it() {
+    let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
+    take_snapshot(&mut cluster, block);
+    cluster.write(guest, block, "tuesday");
+    cluster.settle();
+    let [sound, first, second] = cluster.holders(block);
+    rot(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
+
+    remove_snapshot(&mut cluster, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_kempt(cluster, block)));
+    cluster.start(sound);
+    cluster.wait_until(|cluster| is_kempt(cluster, block));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_flattening_carries_a_lost_block_along() {
+    let (mut cluster, guest, block) = clone_of_a_lost_block();
+    cluster.command(Command::Flatten { disk: block.disk });
+    cluster
+        .wait_until(|cluster| cluster.state().base(cluster.state().disk(block.disk).unwrap().top).is_none());
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn a_clone_that_has_overwritten_a_lost_block_no_longer_meets_it() {
+    let (mut cluster, guest, block) = clone_of_a_lost_block();
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.write(guest, block, "tuesday");
+
+    // The second block was never written, so the read goes on to the snapshot.
+    let read = cluster.begin_long_read(guest, block, 2);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_sweep_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_lost() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let holders = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &holders[..1]);
+    rot(&mut cluster, &holders, block, |cluster| cluster.lose(merges));
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    assert_eq!(try_read(&mut cluster, new, block), Err(IoError::Damaged));
+}
+
+/// Returns a guest of the clone, and its first block.
+fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
+    let (mut cluster, _, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    cluster.command(Command::Clone { disk: block.disk, snapshot: "daily".into(), name: "web-2".into() });
+    cluster.wait_until(|cluster| cluster.state().disk_named("web-2").is_some());
+    rot_everywhere(&mut cluster, block);
+    let block = Block { disk: cluster.state().disk_named("web-2").unwrap().id, ..block };
+    let guest = cluster.open(cluster.gateway(2), block);
+    (cluster, guest, block)
+}
+
+fn rot_everywhere(cluster: &mut Cluster, block: Block) {
+    cluster.settle();
+    rot(cluster, &cluster.holders(block), block, |_| {});
+}
+
+/// No copy is repaired until all have rotted, and `meanwhile` has happened.
+fn rot(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
+    let repairs = cluster.hold_all(Traffic::MergeData);
+    nodes.iter().for_each(|&node| cluster.rot_block(node, block));
+    meanwhile(cluster);
+    cluster.lose(repairs);
+}
+
+fn take_snapshot(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+}
+
+fn remove_snapshot(cluster: &mut Cluster, block: Block) {
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
+}
+
+fn is_kempt(cluster: &Cluster, block: Block) -> bool {
+    !cluster.state().disk(block.disk).unwrap().history.needs_upkeep()
+}
+
+fn try_read(cluster: &mut Cluster, guest: Guest, block: Block) -> Result<&'static str, IoError> {
+    let read = cluster.begin_read(guest, block);
+    cluster.finish(read)
+}
