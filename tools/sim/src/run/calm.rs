@@ -155,8 +155,9 @@ impl Run {
             run.archive.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
         };
         let unkempt = |run: &Self| {
-            let mut disks = run.world.head().disks().filter(|_| !run.world.has_lasting_rot());
-            disks
+            run.world
+                .head()
+                .disks()
                 .find(|disk| disk.history.needs_upkeep())
                 .map(|disk| format!("{} needs upkeep: {disk:?}", disk.name))
         };

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use paddock_membership::{Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
-use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
+use paddock_types::{
+    BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time,
+};
 
 use super::{Ending, World};
 use crate::check::Violation;
@@ -303,26 +305,30 @@ impl World {
         }
     }
 
+    /// The objects in which a node has a block that does not read back, in any layer that still exists.
+    /// `None` if it has stamps that do not.
+    pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<ObjectId>> {
+        let blocks = self.host(host).media.blocks()?.into_iter();
+        let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);
+        Some(
+            bad.map(|(object, _)| object)
+                .filter(|object| self.head().layer(object.layer).is_some())
+                .collect(),
+        )
+    }
+
     /// Whether the node is trusted, and everything in its store reads back.
     fn is_sound(&self, host: HostId) -> bool {
-        let (Some(node), Ok(mut copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
+        let (Some(node), Ok(copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
         let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica.as_ref())
         else {
             return false;
-        };
-        let in_a_block = self.guests.sectors.in_a_block();
-        let blocks: BTreeSet<_> =
-            self.guests.histories.keys().map(|&(disk, sector)| (disk, sector / in_a_block)).collect();
-        let mut reads_back = |&(disk, block): &(_, u64)| {
-            let Some(disk) = self.head().disk(disk) else { return true };
-            let found = copy.read_block(disk, block);
-            found.is_some_and(|found| found.spans[0].version.content != Content::Damaged)
         };
         let is_current =
             self.head().member(node).is_some_and(|member| replica.report().mark.boot == member.return_epoch);
         is_current
             && self.head().distrusted_slots(node).next().is_none()
-            && blocks.iter().all(&mut reads_back)
+            && self.bad_blocks(host).is_some_and(|bad| bad.is_empty())
             && copy.store.lost() == Losses::None
             && copy.store.mark().covers(replica.report().mark)
     }

@@ -220,6 +220,9 @@ impl Archive {
                 world.totals.did(Work::ArchiveReads, 1);
             }
             (Err(IoError::Fenced), ..) => self.close(world, id),
+            (&Err(error @ IoError::Damaged), ..) if !world.has_lasting_rot() => {
+                return Err(Violation::NeedlessError { tag, error });
+            }
             _ => {}
         }
         Ok(())
