@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Command, Entry as Ordered, Event, Intent, Member, MemberState, State, View};
+use paddock_membership::{Command, Event, Intent, MemberState, State, View};
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
@@ -85,12 +85,7 @@ impl Order {
                 MemberState::Up => *away = Duration::ZERO,
                 MemberState::CatchingUp | MemberState::Out => {}
             }
-            let expired = self.head.member(node).is_some_and(|member| has_expired(was, member));
-            // An operator may remove an absent node and take that back, all within one entry.
-            let removal = Event::Command(Command::SetIntent { node, intent: Intent::Remove });
-            let removes =
-                |entry: &Arc<Ordered>| entry.proposals.iter().any(|proposal| proposal.event == removal);
-            let expired = expired && !self.head.entries_after(earlier.position()).iter().any(removes);
+            let expired = has_expired(earlier, &self.head, node);
             if expired && *away < earlier.settings().grace && !self.clocks_skewed {
                 return Err(Violation::GraceCutShort { host: was.name.clone(), away: *away });
             }
@@ -153,11 +148,25 @@ fn is_on_target(state: &State, id: SlotId) -> bool {
     both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_holder(node)))
 }
 
-fn has_expired(was: &Member, is: &Member) -> bool {
-    was.state != MemberState::Out && is.state == MemberState::Out && is.intent != Intent::Remove
+/// Whether the node has gone `Out`, and not by a removal. The events tell, and not its intent afterwards:
+/// an operator may take a removal back within the entry that completes it.
+fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
+    let Some((was, is)) = earlier.member(node).zip(later.member(node)) else { return false };
+    if was.state == MemberState::Out || is.state != MemberState::Out {
+        return false;
+    }
+    let removes = |event: &Event| {
+        *event == Event::Command(Command::SetIntent { node, intent: Intent::Remove })
+            || *event == Event::Retire { node } && was.intent == Intent::Remove
+    };
+    match &later.entries_after(earlier.position())[..] {
+        // The head has come from a snapshot.
+        [] => is.intent != Intent::Remove,
+        entries => !entries.iter().flat_map(|entry| &entry.proposals).any(|it| removes(&it.event)),
+    }
 }
 
-fn count(earlier: &State, later: &State, totals: &mut Totals) {
+fn count(earlier: &State, later: &View, totals: &mut Totals) {
     totals.did(Work::SeatChanges, usize::from(earlier.seats().ne(later.seats())));
     let swept = earlier.disks().filter(|was| was.unswept && later.disk(was.id).is_some_and(|is| !is.unswept));
     totals.did(Work::Sweeps, swept.count());
@@ -169,7 +178,7 @@ fn count(earlier: &State, later: &State, totals: &mut Totals) {
         let Some(is) = later.member(node) else { continue };
         totals.did(Work::Returns, usize::from(was.return_epoch != is.return_epoch));
         totals.did(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
-        totals.did(Work::Expiries, usize::from(has_expired(was, is)));
+        totals.did(Work::Expiries, usize::from(has_expired(earlier, later, node)));
         let rebuilt = |&slot: &SlotId| {
             later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_holder(node))
         };
