@@ -40,6 +40,8 @@ pub enum Work {
     CopiesAudited,
     /// Runs in which I/O was shown to finish beside a holder that hung and was never reported.
     HungHolderTrials,
+    /// Runs in which a second node left during the trial beside a paused one, which was therefore made again.
+    TrialsRepeated,
     /// Runs that stalled as R3 says, until the operator vouched for the disks.
     StallsForVouching,
     /// Runs that stalled as R12 says, until the operator accepted the loss.

@@ -43,6 +43,8 @@ pub(crate) struct Process {
     pub(crate) heard: Option<(Time, Mark)>,
     /// The device finishes nothing before this true time.
     pub(crate) disk_hung_until: Time,
+    /// It has been asked to stop, and has yet to.
+    pub(crate) is_leaving: bool,
     /// Peers with an open link of the group layer, which need no address.
     pub(crate) linked: BTreeSet<(Peer, Lane)>,
 }
@@ -87,6 +89,7 @@ impl Process {
             marks_sent: VecDeque::new(),
             heard: None,
             disk_hung_until: Time::ZERO,
+            is_leaving: false,
             linked: BTreeSet::new(),
         }
     }

@@ -1,9 +1,10 @@
 //! After the storm: once faults stop, everything completes, or stalls exactly as R3 or R12 says.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, Intent, MemberState};
+use paddock_membership::{Command, Intent, MemberState, State};
 use paddock_types::Time;
 
 use super::archive::Archive;
@@ -26,7 +27,7 @@ impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
         self.mend()?;
         self.serve_beside_a_hung_node()?;
-        self.settle(|run| run.unfinished_io().or_else(|| run.unswept()).or_else(|| unrest(&run.world)))?;
+        self.settle(Self::unsteady)?;
         self.serve_beside_a_paused_node()?;
         self.read_everything()?;
         self.read_archive()?;
@@ -109,8 +110,23 @@ impl Run {
         let Some(paused) = world.dice.any(candidates).filter(|_| is_quick && !world.has_losses()) else {
             return Ok(());
         };
-        trace!(world, Events, "{} is paused", world.host(paused).name);
-        world.hold(paused, Thread::ALL, Time::NEVER);
+        let before = Arc::clone(world.head());
+        match self.serve_while_paused(paused) {
+            // A report that was made in the storm may be ordered at any time, and two absent holders are a stall
+            // by promise 4. The same trial is made once more, and then nothing excuses it.
+            Err(Violation::WaitedForDetection { .. }) if has_lost_another(&before, &self.world, paused) => {
+                self.world.totals.did(Work::TrialsRepeated, 1);
+                self.world.hold(paused, Thread::ALL, self.world.now());
+                self.settle(Self::unsteady)?;
+                self.serve_while_paused(paused)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn serve_while_paused(&mut self, paused: HostId) -> Result<(), Violation> {
+        trace!(self.world, Events, "{} is paused", self.world.host(paused).name);
+        self.world.hold(paused, Thread::ALL, Time::NEVER);
         self.serve_beside(paused, self.world.lease() / 2, Self::pending)
     }
 
@@ -248,6 +264,10 @@ impl Run {
         }
     }
 
+    fn unsteady(&self) -> Option<String> {
+        self.unfinished_io().or_else(|| self.unswept()).or_else(|| unrest(&self.world))
+    }
+
     fn unfinished_io(&self) -> Option<String> {
         self.pending().or_else(|| {
             (!self.workload.is_running(&self.world)).then(|| "a disk cannot be made or opened".into())
@@ -298,6 +318,15 @@ impl Run {
             .find(|disk| !disk.caretaken && disk.attachment.is_some_and(|to| is_running(to.session)))
             .map(|disk| format!("{} is still attached", disk.name))
     }
+}
+
+/// Whether a node other than `paused` has left since `before`, whether or not it is back.
+fn has_lost_another(before: &State, world: &World, paused: HostId) -> bool {
+    let has_left = |node| {
+        let both = before.member(node).zip(world.head().member(node));
+        both.is_some_and(|(was, is)| (was.state, was.return_epoch) != (is.state, is.return_epoch))
+    };
+    world.nodes().any(|(host, node)| host != paused && has_left(node))
 }
 
 /// R3 lets seats wait for an operator only if one of them is gone, or has lost its log.

@@ -18,7 +18,8 @@ fn members(world: &World) -> Option<String> {
         let (name, member) = (&world.host(host).name, head.member(node));
         let leaves =
             world.retired.contains(&host) || member.is_some_and(|member| member.intent == Intent::Remove);
-        let is_back = member.map(|member| member.session).as_ref() == world.host(host).sessions.last();
+        let is_back = member.map(|member| member.session).as_ref() == world.host(host).sessions.last()
+            && world.host(host).process.as_ref().is_some_and(|process| !process.is_leaving);
         match member.map(|member| member.state) {
             Some(MemberState::Out) | None if world.retired.contains(&host) && !head.is_seat(node) => {}
             Some(MemberState::Up) if is_back && !leaves => {}

@@ -56,7 +56,8 @@ impl World {
             return;
         }
         trace!(self, Events, "{} stops: {ending:?}", self.host(id).name);
-        if ending == Ending::Goodbye {
+        if let (Ending::Goodbye, Some(process)) = (ending, &mut self.hosts[id.0].process) {
+            process.is_leaving = true;
             return self.hand(id, Input::Control(ToControl::Goodbye));
         }
         let host = &mut self.hosts[id.0];
