@@ -108,6 +108,10 @@ pub enum Fault {
 }
 
 impl Totals {
+    pub(crate) fn count(&self, work: Work) -> u64 {
+        self.work.get(&work).copied().unwrap_or_default()
+    }
+
     pub(crate) fn did(&mut self, work: Work, count: usize) {
         *self.work.entry(work).or_default() += count as u64;
     }

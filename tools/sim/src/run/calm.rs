@@ -19,7 +19,7 @@ use crate::totals::{Fault, Work};
 use crate::trace::trace;
 use crate::world::{Ending, World};
 
-/// How many leases anything may take, grace aside. The operator looks in after each few.
+/// How many leases anything may take, grace and the pace of moves aside. The operator looks in after each few.
 const PATIENCE: u32 = 60;
 const VISIT: u32 = 10;
 
@@ -198,16 +198,26 @@ impl Run {
     fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let lease = self.world.lease();
         let mut limit = self.world.now() + lease * PATIENCE + self.world.setup.settings.grace;
+        let handovers = self.world.totals.count(Work::Handovers);
         self.scrub_rot();
         while !self.wait(lease * VISIT, |run| waiting(run).is_none())? {
             trace!(self.world, Events, "the operator finds that {}", waiting(self).unwrap_or_default());
             if self.intervene()? {
                 limit = limit.max(self.world.now() + lease * PATIENCE);
-            } else if self.world.now() >= limit {
+            } else if self.world.now() >= limit + self.paced_since(handovers) {
                 return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
             }
         }
         Ok(())
+    }
+
+    /// How long the steward's own pace has made the handovers since then take. No slot needs more than three.
+    fn paced_since(&self, handovers: u64) -> Duration {
+        let steward = self.world.setup.tunings.group.steward;
+        let needed = 3 * self.world.head().slots().count() as u64;
+        let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
+        let batches = made / steward.moves_into_node.min(steward.moves_in_all) as u64;
+        steward.pace * u32::try_from(batches).expect("there are few slots")
     }
 
     /// Takes a last resort that is called for, once. Says whether there was one.
