@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, Intent, MemberState, State};
+use paddock_membership::{Command, Disk, Intent, MemberState, State};
 use paddock_types::Time;
 
 use super::archive::Archive;
@@ -223,6 +223,7 @@ impl Run {
     /// Takes a last resort that is called for, once. Says whether there was one.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
+        self.open_damaged_disks()?;
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
         let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
@@ -263,6 +264,29 @@ impl Run {
             world.census.as_ref().map(|census| (census.leader, &census.seats))
         );
         Ok(Some(through))
+    }
+
+    /// A dead writer's write that has rotted on its only holder is never copied, and only a sweep may bury it (R8).
+    /// The guests' disks are always open. One of the archive's is opened for that, as the runbook says.
+    fn open_damaged_disks(&mut self) -> Result<(), Violation> {
+        let (world, Some(archive)) = (&mut self.world, &mut self.archive) else { return Ok(()) };
+        let hurt = world.all().filter(|&host| world.is_hurt(host));
+        let damaged = Vec::from_iter(hurt.filter_map(|host| world.bad_blocks(host)).flatten());
+        let head = Arc::clone(world.head());
+        let is_undrained = |disk: &Disk| disk.unswept || disk.attachment.is_some();
+        let needs_sweep = |disk: &&Disk| {
+            is_undrained(disk)
+                && head.live_holder(disk).is_none()
+                && damaged.iter().any(|it| it.layer == disk.top)
+        };
+        let visits =
+            Vec::from_iter(head.disks().filter(needs_sweep).filter_map(|it| archive.visit(world, it)));
+        if !visits.is_empty() {
+            self.advance(self.world.now() + self.world.lease() * VISIT)?;
+        }
+        let archive = self.archive.as_mut().expect("it was there before");
+        visits.into_iter().for_each(|client| archive.close(&mut self.world, client));
+        Ok(())
     }
 
     fn scrub_rot(&mut self) {

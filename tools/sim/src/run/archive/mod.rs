@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, Io, IoError, Outcome};
-use paddock_membership::{ProposalId, State};
+use paddock_membership::{Disk, ProposalId, State};
 use paddock_types::{BLOCK_BYTES, GatewayId, OBJECT_BYTES, Time};
 
 use self::model::{Contents, ZERO};
@@ -149,9 +149,9 @@ impl Archive {
             .filter(|_| unopened.is_none() || self.due == Time::NEVER)
         else {
             let host = unopened.or(self.dice.any(world.running()));
-            host.filter(|&host| world.takes_guests(host))
-                .into_iter()
-                .for_each(|host| self.open(world, export, host));
+            if let Some(host) = host.filter(|&host| world.takes_guests(host)) {
+                self.open(world, export, host);
+            }
             return false;
         };
         let tag = self.draw_tag();
@@ -228,11 +228,18 @@ impl Archive {
         Ok(())
     }
 
-    fn open(&mut self, world: &mut World, export: &str, host: HostId) {
+    /// Opens one of its disks anywhere, and does nothing with it.
+    pub(super) fn visit(&mut self, world: &mut World, disk: &Disk) -> Option<ClientId> {
+        let host = self.dice.any(world.running().filter(|&host| world.takes_guests(host)))?;
+        disk.name.starts_with('a').then(|| self.open(world, &disk.name, host))
+    }
+
+    fn open(&mut self, world: &mut World, export: &str, host: HostId) -> ClientId {
         let id = ClientId(self.draw_tag());
         trace!(world, Events, "the archive opens {export} on {}", world.host(host).name);
         self.clients.insert(id, Client { export: export.into(), host, is_open: false, operation: None });
         world.hand(host, Input::Gateway(ToGateway::Open(id, export.into())));
+        id
     }
 
     fn hang_up(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
@@ -241,7 +248,7 @@ impl Archive {
         ids.into_iter().for_each(|id| self.close(world, id));
     }
 
-    fn close(&mut self, world: &mut World, id: ClientId) {
+    pub(super) fn close(&mut self, world: &mut World, id: ClientId) {
         if let Some(client) = self.clients.remove(&id) {
             world.hand(client.host, Input::Gateway(ToGateway::Close(id)));
         }
