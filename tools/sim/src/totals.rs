@@ -84,6 +84,8 @@ pub enum Fault {
     ColdStart,
     FailedSync,
     BitRot,
+    /// Two or three copies of one block rot at once. It counts as bit rot too, and as a second loss.
+    SharedRot,
     /// A run whose stores are too small for its load.
     SmallStores,
     Wipe,

@@ -125,6 +125,11 @@ impl History {
         Some(self.acknowledged.tag).filter(|&tag| tag > 0)
     }
 
+    /// The tag of the latest acknowledged write, if that comes before `rank`, and otherwise 0.
+    pub(crate) fn acknowledged_before(&self, rank: Rank) -> u64 {
+        if self.acknowledged < rank { self.acknowledged.tag } else { 0 }
+    }
+
     /// An operator has accepted a loss (R12): any value that the sector ever had may come back.
     pub(crate) fn forgive(&mut self) {
         (self.acknowledged, self.floor) = Default::default();

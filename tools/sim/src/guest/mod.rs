@@ -40,7 +40,7 @@ pub(crate) struct Operation {
     pub(crate) sectors: Range<u64>,
     /// The newest as it began.
     pub(crate) epoch: Epoch,
-    rank: Rank,
+    pub(crate) rank: Rank,
     /// For a read, each sector's floor as it began.
     floors: Vec<Rank>,
 }

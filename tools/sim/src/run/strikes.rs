@@ -204,9 +204,25 @@ impl Nemesis {
             _ => {
                 let at = self.later(world);
                 self.cues.at(at, Cue::Scrub(victim));
-                world.rot(victim).then_some(())
+                if self.dice.one_in(2) {
+                    self.rot_block(world, victim)
+                } else {
+                    world.rot_anywhere(victim).then_some(())
+                }
             }
         }
+    }
+
+    /// Rot at random seldom meets the same block twice, so a reckless run aims at its other copies too.
+    fn rot_block(&mut self, world: &mut World, victim: HostId) -> Option<()> {
+        let is_member = |&(host, node): &_| host != victim && world.head().member(node).is_some();
+        let mut others = Vec::from_iter(world.nodes().filter(is_member).map(|(host, _)| host));
+        others.retain(|host| self.reckless && !world.retired.contains(host) && !self.dice.one_in(4));
+        let rotten = world.rot_block(victim, &others);
+        if rotten > 1 {
+            world.totals.suffered(Fault::SharedRot);
+        }
+        (rotten > 0).then_some(())
     }
 
     pub(super) fn roll_back(&mut self, world: &mut World, host: HostId, to: Box<Media>, tries: u32) {

@@ -177,7 +177,12 @@ impl World {
     fn excuse(&self, operation: &Operation, error: IoError) -> Option<Work> {
         let disk = self.head().disk(operation.disk);
         let generation = disk.map(|disk| disk.generation);
-        let is_rotten = |sector| disk.is_none_or(|disk| self.may_stay_damaged(disk, sector, 0));
+        // Rot cannot reach what was written after it.
+        let is_rotten = |sector| {
+            let written =
+                self.guests.histories[&(operation.disk, sector)].acknowledged_before(operation.rank);
+            disk.is_none_or(|disk| self.may_stay_damaged(disk, sector, written))
+        };
         match error {
             IoError::Fenced if generation != Some(operation.generation()) => Some(Work::FailedAsFenced),
             IoError::NoSpace

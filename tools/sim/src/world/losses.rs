@@ -3,6 +3,7 @@
 //! The design survives one such loss at a time. A loss lasts until the node is whole again, or holds nothing.
 
 use std::collections::BTreeSet;
+use std::iter;
 
 use bytes::Bytes;
 use paddock_membership::{Disk, Member, MemberState, State, View};
@@ -100,13 +101,29 @@ impl World {
         true
     }
 
-    /// Garbles a byte, a sector or a page of the node's store. Does nothing if that would pass for a crash: the same limit again.
-    pub(crate) fn rot(&mut self, host: HostId) -> bool {
-        let mut device = self.host(host).media.device.clone();
+    pub(crate) fn rot_anywhere(&mut self, host: HostId) -> bool {
         // Picking the neighbourhood first gives the few pages of stamps a chance beside the many of data.
-        let pages = device.pages();
+        let pages = self.host(host).media.device.pages();
         let near = self.dice.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
-        let Some(page) = near.map(|near| self.dice.pick(near)) else { return false };
+        near.map(|near| self.dice.pick(near)).is_some_and(|page| self.rot(host, page))
+    }
+
+    /// Garbles the data of one of the node's blocks, of any layer, and the `others`' copies of it. Says how many.
+    pub(crate) fn rot_block(&mut self, host: HostId, others: &[HostId]) -> usize {
+        let with_data = |world: &Self, host| {
+            let blocks = world.host(host).media.blocks().into_iter().flatten();
+            blocks.filter_map(|(object, it)| Some(((object, it.block), it.offset?)))
+        };
+        let Some((block, _)) = self.dice.any(with_data(self, host)) else { return 0 };
+        let rots = |&host: &HostId| {
+            with_data(self, host).find(|&(it, _)| it == block).is_some_and(|(_, page)| self.rot(host, page))
+        };
+        iter::once(host).chain(others.iter().copied()).filter(rots).count()
+    }
+
+    /// Garbles a byte, a sector or all of a page. Does nothing if that would pass for a crash: the same limit again.
+    fn rot(&mut self, host: HostId, page: u64) -> bool {
+        let mut device = self.host(host).media.device.clone();
         let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.dice.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.dice.bits().to_le_bytes()[0] | 1)));
