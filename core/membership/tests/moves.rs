@@ -166,7 +166,7 @@ fn a_preview_names_what_will_move() {
     let command = Command::SetWeight { node: id("n1"), weight: 3 };
     let preview = Preview::of(&cluster.state, &cluster.reports, &command).unwrap();
     cluster.command(command).unwrap();
-    assert_eq!(cluster.health().bytes_left, preview.bytes);
+    assert_eq!(cluster.health().bytes_to_move, preview.bytes);
     cluster.settle();
     let copies = cluster.moves_opened() as u64;
     assert!(copies > 0 && preview == Preview { copies, bytes: copies * GIB, fits: true });
@@ -197,7 +197,7 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
 }
 
 #[test]
-fn a_rebuild_shows_the_bytes_left_and_when_it_will_end() {
+fn a_rebuild_shows_the_bytes_to_move_and_when_it_will_end() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.store("n2").used_bytes = 16 * GIB;
     cluster.store("n3").used_bytes = 16 * GIB;
@@ -205,6 +205,6 @@ fn a_rebuild_shows_the_bytes_left_and_when_it_will_end() {
     cluster.start("n1");
     cluster.report("n1").rates.merged_bytes_per_second = GIB / 2;
     let health = cluster.health();
-    assert_eq!(health.bytes_left, 16 * GIB);
+    assert_eq!(health.bytes_to_move, 16 * GIB);
     assert_eq!(health.eta(), Some(seconds(32)));
 }

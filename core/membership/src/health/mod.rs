@@ -31,7 +31,7 @@ pub struct Health {
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     /// An estimate of what moves and rebuilds have yet to copy.
-    pub bytes_left: u64,
+    pub bytes_to_move: u64,
     /// The gravest first, and at most one for each code.
     pub exceptions: Vec<Exception>,
     /// The longest that a running process has gone unheard. `None` if one was never heard.
@@ -95,7 +95,7 @@ impl Health {
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
-        health.bytes_left = findings.copies_left.saturating_mul(space.slot_bytes);
+        health.bytes_to_move = findings.copies_left.saturating_mul(space.slot_bytes);
         health.exceptions = exception::find(state, reports, &space, &health, &findings);
         health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
         health.verdict = health.verdict();
@@ -113,8 +113,8 @@ impl Health {
 
     /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
     pub fn eta(&self) -> Option<Duration> {
-        let seconds = self.bytes_left.checked_div(self.rates.merged_bytes_per_second);
-        seconds.filter(|_| self.bytes_left > 0).map(Duration::from_secs)
+        let seconds = self.bytes_to_move.checked_div(self.rates.merged_bytes_per_second);
+        seconds.filter(|_| self.bytes_to_move > 0).map(Duration::from_secs)
     }
 
     fn count_nodes(&mut self, state: &State, findings: &mut Findings) {

@@ -109,7 +109,7 @@ pub(crate) fn status_in(survey: &Survey) -> Status {
         disks: health.disks,
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
-        bytes_to_move: health.bytes_left,
+        bytes_to_move: health.bytes_to_move,
         seconds_to_move: health.eta().map(|eta| eta.as_secs()),
         operations_per_second: health.rates.operations_per_second,
         copied_bytes_per_second: health.rates.merged_bytes_per_second,
