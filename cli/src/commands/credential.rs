@@ -31,6 +31,16 @@ pub(crate) enum TokenCommand {
         #[arg(long, default_value = "1h", value_name = "TIME", value_parser = parse_duration)]
         expires: Duration,
     },
+    /// End a token before it expires. Hosts that have joined with it stay
+    #[command(after_help = "Example:\n  paddock token withdraw --all")]
+    Withdraw {
+        /// As `token create` printed it
+        #[arg(required_unless_present = "all")]
+        serial: Option<u64>,
+        /// Every token made until now
+        #[arg(long, conflicts_with = "serial")]
+        all: bool,
+    },
 }
 
 #[derive(clap::Subcommand)]
@@ -91,14 +101,24 @@ pub(crate) struct TokenSource {
 
 impl TokenCommand {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let Self::Create { role, name, expires } = self;
-        let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
-        let token = context.client()?.create_token(&NewToken { role: role.into(), name, lasts_seconds })?;
-        context.show(&token, &token.token);
-        eprintln!(
-            "for {}, this token lets a host in\n  next:  paddock join {role} --help",
-            format_duration(expires)
-        );
+        match self {
+            Self::Create { role, name, expires } => {
+                let lasts_seconds = expires.as_secs().try_into().unwrap_or(u32::MAX);
+                let token =
+                    context.client()?.create_token(&NewToken { role: role.into(), name, lasts_seconds })?;
+                context.show(&token, &token.token);
+                let (lasts, serial) = (format_duration(expires), token.serial);
+                eprintln!(
+                    "this token lets hosts in for {lasts}, or until `paddock token withdraw {serial}`\n  \
+                     next:  paddock join {role} --help"
+                );
+            }
+            Self::Withdraw { serial, .. } => {
+                context.client()?.withdraw_tokens(serial)?;
+                let which = serial.map_or("every token".to_owned(), |serial| format!("token {serial}"));
+                context.show(&json!({ "serial": serial }), format!("withdrew {which}"));
+            }
+        }
         Ok(())
     }
 }

@@ -1,9 +1,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use paddock_api::types::{Disk, Limits};
-use paddock_load::Uri;
-use serde::Serialize;
+use paddock_api::types::{Attachment, Connection, Disk, Limits};
 use serde_json::json;
 
 use super::{history, images};
@@ -33,6 +31,29 @@ pub(crate) enum Command {
         #[arg(long, value_name = "PATH")]
         socket: Option<PathBuf>,
     },
+    /// Give a disk to one gateway, so that no other host can open or read it
+    #[command(after_help = "\
+Example:
+  paddock disk attach web-1 --to hv-17
+
+This is optional. A disk that was never attached so goes to whichever gateway opens it first.")]
+    Attach {
+        name: String,
+        /// The gateway, or node, on the VM's host
+        #[arg(long, value_name = "GATEWAY")]
+        to: String,
+        /// That gateway's socket, if not the usual one
+        #[arg(long, value_name = "PATH")]
+        socket: Option<PathBuf>,
+    },
+    /// Take a disk that is not in use from its gateway, and let none open it
+    #[command(after_help = "Example:\n  paddock disk detach web-1")]
+    Detach {
+        name: String,
+        /// Let any gateway open it instead, like a new disk
+        #[arg(long)]
+        to_anyone: bool,
+    },
     /// Show which nodes hold one byte of a disk
     Locate {
         name: String,
@@ -60,7 +81,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
         burst: Duration,
     },
-    /// Fence the gateway that has a disk, so that another can open it
+    /// Take a disk from its gateway by force, even under a running VM
     TakeOver {
         name: String,
         #[command(flatten)]
@@ -81,33 +102,33 @@ pub(crate) enum Command {
     },
 }
 
-/// A disk, and how a VM reaches it.
-#[derive(Serialize)]
-struct Info {
-    #[serde(flatten)]
-    disk: Disk,
-    uri: String,
-    qemu: String,
-    libvirt: String,
-}
-
 impl Command {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
+        let socket_or_usual =
+            |socket: Option<PathBuf>| socket.as_deref().unwrap_or(client.socket()).display().to_string();
         match self {
             Self::Create { name, size: bytes } => {
-                let info = Info::new(client.create_disk(&name, bytes)?, client.socket().to_owned());
+                let info = Connection::new(client.create_disk(&name, bytes)?, &socket_or_usual(None));
                 context.show(&info, format!("created {name}, {}, at {}", size(bytes), info.uri));
             }
             Self::List => {
                 let disks = client.disks()?;
-                let row = |disk: &Disk| [disk.name.clone(), size(disk.size), attachment(disk).to_owned()];
+                let row = |disk: &Disk| [disk.name.clone(), size(disk.size), attachment(disk)];
                 context.show(&disks, table(["NAME", "SIZE", "ATTACHED TO"], disks.iter().map(row)));
             }
             Self::Info { name, socket } => {
-                let info =
-                    Info::new(client.disk(&name)?, socket.unwrap_or_else(|| client.socket().to_owned()));
-                context.show(&info, info.in_words());
+                let info = Connection::new(client.disk(&name)?, &socket_or_usual(socket));
+                context.show(&info, in_words(&info));
+            }
+            Self::Attach { name, to: gateway, socket } => {
+                let to = Attachment { gateway, socket: Some(socket_or_usual(socket)) };
+                let info = client.attach_disk(&name, &to)?;
+                context.show(&info, in_words(&info));
+            }
+            Self::Detach { name, to_anyone } => {
+                let disk = client.detach_disk(&name, to_anyone)?;
+                context.show(&disk, who_may_open(&disk));
             }
             Self::Locate { name, offset } => {
                 let at = client.locate(&name, offset)?;
@@ -133,7 +154,8 @@ impl Command {
             Self::TakeOver { name, consent } => {
                 client.disk(&name)?;
                 consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
-                context.show(&client.take_over_disk(&name)?, format!("any gateway may now open {name}"));
+                let disk = client.take_over_disk(&name)?;
+                context.show(&disk, who_may_open(&disk));
             }
             Self::Images(command) => command.run(context, &client)?,
             Self::History(command) => command.run(context, &client)?,
@@ -151,47 +173,21 @@ impl Command {
     }
 }
 
-impl Info {
-    /// Both forms set a reconnect delay, without which a gateway's restart is an I/O error in the guest.
-    fn new(disk: Disk, socket: PathBuf) -> Self {
-        let (name, path) = (&disk.name, socket.to_string_lossy());
-        let option_path = path.replace(',', ",,");
-        let blockdev = format!(
-            "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
-             discard=unmap,reconnect-delay=600"
-        );
-        let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
-        let xml_path = path.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
-        let libvirt = format!(
-            "<disk type='network' device='disk'>
-  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
-  <source protocol='nbd' name='{name}'>
-    <host transport='unix' socket='{xml_path}'/>
-    <reconnect delay='600'/>
-  </source>
-  <target dev='vda' bus='virtio'/>
-</disk>"
-        );
-        Self { uri: Uri::unix(&socket, name).to_string(), qemu, libvirt, disk }
-    }
-
-    fn in_words(&self) -> String {
-        let Self { disk, uri, qemu, libvirt } = self;
-        let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
-        let notes = [
-            ("clone of", disk.clone_of.clone()),
-            ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
-            ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
-            ("migrating to", disk.migrating_to.clone()),
-        ];
-        let notes: String =
-            notes.into_iter().filter_map(|(label, note)| Some(format!("{label:13}{}\n", note?))).collect();
-        format!(
-            "name         {name}\nsize         {size}\nlimits       {limits}\n\
+fn in_words(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
+    let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
+    let notes = [
+        ("clone of", disk.clone_of.clone()),
+        ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
+        ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
+        ("migrating to", disk.migrating_to.clone()),
+    ];
+    let notes: String =
+        notes.into_iter().filter_map(|(label, note)| Some(format!("{label:13}{}\n", note?))).collect();
+    format!(
+        "name         {name}\nsize         {size}\nlimits       {limits}\n\
              attached to  {attached}\n{notes}uri          {uri}\n\n\
              For QEMU:\n{qemu}\n\nFor libvirt:\n{libvirt}"
-        )
-    }
+    )
 }
 
 fn limits(disk: &Disk) -> String {
@@ -204,6 +200,20 @@ fn limits(disk: &Disk) -> String {
     format!("{} a second, saved up for at most {burst_seconds} s", rates.join(" and "))
 }
 
-fn attachment(disk: &Disk) -> &str {
-    disk.attached_to.as_deref().unwrap_or("-")
+fn attachment(disk: &Disk) -> String {
+    match (&disk.attached_to, disk.restricted) {
+        (Some(gateway), true) if disk.in_use => format!("{gateway} only"),
+        (Some(gateway), true) => format!("{gateway} only, not in use"),
+        (Some(gateway), false) => gateway.clone(),
+        (None, true) => "detached".to_owned(),
+        (None, false) => "-".to_owned(),
+    }
+}
+
+fn who_may_open(Disk { name, restricted, .. }: &Disk) -> String {
+    if *restricted {
+        format!("detached {name}; no gateway may open it until `paddock disk attach`")
+    } else {
+        format!("any gateway may now open {name}")
+    }
 }

@@ -27,7 +27,7 @@ pub(crate) enum Command {
     Wait(status::Wait),
     /// Print a link to the cluster's web page
     Web(web::Web),
-    /// Create, snapshot, clone and remove disks
+    /// Create, attach, snapshot, clone and remove disks
     #[command(subcommand)]
     Disk(disk::Command),
     /// Run, list, add, drain and remove storage nodes
@@ -57,7 +57,7 @@ pub(crate) enum Command {
     /// Set this host up as a node, gateway or admin of a cluster, with a token
     #[command(subcommand)]
     Join(host::Join),
-    /// Make tokens, with which hosts join
+    /// Make and withdraw tokens, with which hosts join
     #[command(subcommand)]
     Token(credential::TokenCommand),
     /// Show, renew and revoke credentials

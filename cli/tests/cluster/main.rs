@@ -1,6 +1,7 @@
 //! Stories about real clusters: real processes, sockets and files, under real NBD clients.
 
 mod admin;
+mod attaching;
 mod bench;
 mod dev;
 mod documents;

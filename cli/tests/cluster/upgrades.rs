@@ -31,7 +31,7 @@ fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when
     assert_snapshots_wait(&rig, &["n5"]);
 
     rig.start(&["n5"]).unwrap();
-    rig.until_status("the format has risen", |status| status.format == Format::SNAPSHOTS.0);
+    rig.until_status("the format has risen", |status| status.format == Format::NEWEST.0);
     rig.run("disk snapshot vm-1 upgraded");
     keeps_writing(&load);
     rig.settle();

@@ -133,18 +133,12 @@ impl Attached {
     }
 
     /// Answers openers and proposes what comes next. Returns when to act again, short of any other news.
-    pub(crate) fn act(
-        &mut self,
-        cx: &mut Context,
-        me: Attachment,
-        disk: &Disk,
-        drained: bool,
-    ) -> Option<Time> {
+    pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, drained: bool) -> Option<Time> {
         let event = match self.stage {
-            Stage::Serving(generation) => self.serve(cx, me, disk, generation, drained),
+            Stage::Serving(generation) => self.serve(cx, disk, generation, drained),
             Stage::Sealing(generation) => Some(Event::Drained { disk: disk.id, generation }),
             Stage::Detaching(generation) => Some(Event::Detach { disk: disk.id, generation }),
-            Stage::Detached | Stage::Attaching(_) => self.acquire(cx, me, disk),
+            Stage::Detached | Stage::Attaching(_) => self.acquire(cx, disk),
         };
         self.proposed = match (self.proposed.take(), event) {
             (Some((earlier, again_at)), Some(event)) if earlier == event && cx.now < again_at => {
@@ -158,18 +152,18 @@ impl Attached {
         self.proposed.iter().map(|&(_, again_at)| again_at).chain(answer_at).min()
     }
 
-    fn acquire(&mut self, cx: &mut Context, me: Attachment, disk: &Disk) -> Option<Event> {
-        let (to, replaces) = (me, disk.generation);
+    fn acquire(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
+        let (to, replaces) = (cx.me, disk.generation);
         let for_guest = !self.openers.is_empty() || !self.clients.is_empty() || !self.deferred.is_empty();
         let event = if self.adopting && !for_guest && cx.view.may_adopt(disk) {
             Event::Adopt { disk: disk.id, to, replaces }
-        } else if for_guest && cx.view.may_attach(disk, me) {
+        } else if for_guest && cx.view.may_attach(disk, to) {
             Event::Attach { disk: disk.id, to, replaces }
         } else if self.subject.is_some() && !self.is_displaced {
             self.let_in(cx, disk);
             let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
             let migration = disk.migration.filter(|_| must_claim)?;
-            return Some(Event::Claim { disk: disk.id, by: me, since: migration.since });
+            return Some(Event::Claim { disk: disk.id, by: cx.me, since: migration.since });
         } else {
             return self.knock(cx, disk);
         };
@@ -207,7 +201,6 @@ impl Attached {
     fn serve(
         &mut self,
         cx: &mut Context,
-        me: Attachment,
         disk: &Disk,
         generation: Generation,
         drained: bool,
@@ -216,7 +209,7 @@ impl Attached {
         // for, that may be ordered at any time, so it is awaited even if the guest goes away.
         self.must_renew |= disk.caretaken && !self.openers.is_empty();
         if self.must_renew {
-            return Some(Event::Attach { disk: disk.id, to: me, replaces: generation });
+            return Some(Event::Attach { disk: disk.id, to: cx.me, replaces: generation });
         }
         self.let_in(cx, disk);
         let needed = !self.clients.is_empty()

@@ -1,7 +1,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Event, View};
+use paddock_membership::{Attachment, Event, View};
 use paddock_types::{Generation, Stamp, Time};
 
 use crate::{Output, Tuning};
@@ -9,6 +9,7 @@ use crate::{Output, Tuning};
 /// What every part of the gateway needs in order to act: the time, the view, and a way out.
 #[derive(Debug)]
 pub(crate) struct Context {
+    pub me: Attachment,
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
@@ -22,8 +23,8 @@ pub(crate) struct Context {
 pub(crate) struct OperationId(pub u64);
 
 impl Context {
-    pub(crate) fn new(view: Arc<View>, tuning: Tuning) -> Self {
-        Self { now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }
+    pub(crate) fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
+        Self { me, now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }
     }
 
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {

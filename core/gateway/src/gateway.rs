@@ -24,7 +24,6 @@ use crate::{ClientId, Export, Io, IoError, OpenError, Outcome, Tuning};
 /// A process may run several, but must always take one disk to the same one: stamps are drawn here.
 #[derive(Debug)]
 pub struct Gateway {
-    me: Attachment,
     cx: Context,
     links: Links,
     operations: Operations,
@@ -69,8 +68,7 @@ pub enum Output {
 impl Gateway {
     pub fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
         Self {
-            me,
-            cx: Context::new(view, tuning),
+            cx: Context::new(me, view, tuning),
             links: Links::default(),
             operations: Operations::default(),
             disks: BTreeMap::new(),

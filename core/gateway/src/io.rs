@@ -90,4 +90,6 @@ pub enum OpenError {
     NotFound { name: String },
     #[error("disk {name} is in use on gateway {holder}; close it there first")]
     InUse { name: String, holder: String },
+    #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
+    NotAttachedHere { name: String },
 }

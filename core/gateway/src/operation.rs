@@ -139,7 +139,10 @@ impl Operation {
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Progress {
         while let Phase::Reading { reading, layer, above } = &mut self.phase {
             let covered = above.as_ref().map(|above| &above.blocks);
-            let Some(finding) = reading.advance(cx, links, covered) else { return Progress::Pending };
+            let withheld = self.subject.is_withheld(cx).then_some(Err(IoError::Fenced));
+            let Some(finding) = withheld.or_else(|| reading.advance(cx, links, covered)) else {
+                return Progress::Pending;
+            };
             reading.round.end(links);
             let (layer, above) = (*layer, above.take());
             if let Some(result) =
@@ -245,7 +248,8 @@ impl Operation {
             Some(Access::Shared) | None => Burial::Never,
         };
         let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
-        let question = Question { target, index, range, with_data, caution, burial, carries_damage };
+        let disk = self.subject.disk();
+        let question = Question { disk, target, index, range, with_data, caution, burial, carries_damage };
         let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())

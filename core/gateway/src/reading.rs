@@ -4,7 +4,7 @@
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
-use paddock_types::{BlockRange, Blocks, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, DiskId, NodeId, ObjectIndex};
 use paddock_wire::{Answer, Ask, Reply, Target};
 use smallvec::SmallVec;
 
@@ -25,6 +25,8 @@ pub(crate) struct Reading {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Question {
+    /// The disk for whose sake it is asked.
+    pub disk: DiskId,
     pub target: Target,
     pub index: ObjectIndex,
     pub range: BlockRange,
@@ -47,6 +49,16 @@ pub(crate) enum Caution {
 }
 
 impl Question {
+    /// Who may read a clone's base can change between two tries of one read.
+    fn target_now(self, cx: &Context) -> Target {
+        match self.target {
+            Target::Sealed(layer) if cx.view.is_withheld(cx.me.gateway, layer) => {
+                Target::Base { clone: self.disk, layer }
+            }
+            target => target,
+        }
+    }
+
     fn is_for_all(self) -> bool {
         self.caution == Caution::HearAll || self.burial == Burial::Always
     }
@@ -107,7 +119,7 @@ impl Reading {
 
     fn standard(&self) -> Standard {
         let rewrite_before = match (self.question.target, self.question.caution) {
-            (Target::Sealed(_) | Target::Layer(_), _) | (_, Caution::None) => None,
+            (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, Caution::None) => None,
             (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
@@ -180,7 +192,7 @@ impl Reading {
     }
 
     fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, with_data: bool) -> bool {
-        let Question { target, index, range, .. } = self.question;
+        let (Question { index, range, .. }, target) = (self.question, self.question.target_now(cx));
         let asked = self.round.ask(cx, links, node, || Ask::Read { target, index, range, with_data });
         if asked {
             self.asked_for_data.retain(|earlier| *earlier != node);

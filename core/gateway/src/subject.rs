@@ -3,6 +3,7 @@ use paddock_types::{DiskId, LayerId};
 use paddock_wire::{Fence, Target};
 
 use crate::IoError;
+use crate::context::Context;
 
 /// What an operation is about, and by what right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,12 @@ impl Subject {
             | Self::Visit(Fence { disk, .. })
             | Self::Snapshot { disk, .. } => disk,
         }
+    }
+
+    /// Whether this is a snapshot that the gateway may read no longer. No generation fences its readers.
+    pub(crate) fn is_withheld(self, cx: &Context) -> bool {
+        let Self::Snapshot { disk, .. } = self else { return false };
+        cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read(cx.me.gateway, disk))
     }
 
     /// What to ask the holders for, and the layer that this means. Both can change with an epoch.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
+use paddock_membership::{Encoded, Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub(crate) struct Ledger {
 
 /// All that the entries up to one position imply. Taking one is cheap; encoding it is not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "EncodedSnapshot", into = "EncodedSnapshot")]
 pub(crate) struct Snapshot {
     pub(crate) state: State,
     /// Of the last entry.
@@ -35,6 +36,20 @@ impl Snapshot {
 
     pub(crate) fn tip(&self) -> Tip {
         Tip { term: self.term, position: self.state.position() }
+    }
+}
+
+type EncodedSnapshot = Encoded<(u64, VecDeque<Arc<EpochRecord>>)>;
+
+impl From<Snapshot> for EncodedSnapshot {
+    fn from(Snapshot { state, term, history }: Snapshot) -> Self {
+        Self(state, (term, history))
+    }
+}
+
+impl From<EncodedSnapshot> for Snapshot {
+    fn from(Encoded(state, (term, history)): EncodedSnapshot) -> Self {
+        Self { state, term, history }
     }
 }
 

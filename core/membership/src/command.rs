@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, GatewayId, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Intent, Limits};
+use crate::{Access, Intent, Limits};
 
 /// What an operator can ask of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,8 @@ pub enum Command {
         disk: DiskId,
         size: u64,
     },
-    /// Fences whoever has the disk, live or not, so that another gateway can attach it.
+    /// Fences whoever has the disk, live or not, so that another gateway can attach it. If an operator
+    /// attached the disk, it is now detached.
     TakeOver {
         disk: DiskId,
     },
@@ -93,5 +94,15 @@ pub enum Command {
     LimitDisk {
         disk: DiskId,
         limits: Limits,
+    },
+    /// Says who may open the disk. It takes the disk from no live gateway: that needs `TakeOver`.
+    SetAccess {
+        disk: DiskId,
+        access: Access,
+    },
+    /// The tokens with these serials admit no more hosts. Serials follow the clock.
+    WithdrawTokens {
+        from: u64,
+        through: u64,
     },
 }

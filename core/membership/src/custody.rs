@@ -28,13 +28,13 @@ impl State {
         self.gateway(to).is_some_and(|destination| destination.live && destination.since < claimed)
     }
 
-    /// Whether no other live gateway has the disk or has claimed it. A gateway may always replace its own
-    /// attachments (R5).
+    /// Whether the disk is open to the gateway, and no other live one has it or has claimed it. A gateway
+    /// may always replace its own attachments (R5).
     pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
         let promised_to_another =
             self.is_claimed(disk) && disk.migration.is_some_and(|migration| migration.to != to.gateway);
         disk.attachment.is_some_and(|held| held.gateway == to.gateway)
-            || self.live_holder(disk).is_none() && !promised_to_another
+            || disk.is_open_to(to.gateway) && self.live_holder(disk).is_none() && !promised_to_another
     }
 
     /// Whether the disk needs upkeep and has no gateway to do it.

@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Migration, Rare};
+use crate::{Access, History, Migration, Rare};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -32,6 +32,8 @@ pub struct Disk {
     pub migration: Option<Migration>,
     pub history: Rare<History>,
     pub limits: Limits,
+    #[serde(skip)] // See `encoding.rs`.
+    pub access: Access,
 }
 
 /// How fast a disk's gateway lets its requests start. By default there is no limit.

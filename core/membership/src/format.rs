@@ -20,8 +20,10 @@ impl Format {
     pub const FIRST: Self = Self(1);
     /// Snapshots, clones, migration, and limits on a disk's I/O.
     pub const SNAPSHOTS: Self = Self(2);
+    /// Disks that only one gateway may use, and tokens that are withdrawn.
+    pub const ACCESS: Self = Self(3);
     /// The latest that this program understands.
-    pub const NEWEST: Self = Self::SNAPSHOTS;
+    pub const NEWEST: Self = Self::ACCESS;
 }
 
 /// What is supposed of a process that has not said more.
@@ -123,6 +125,7 @@ impl Command {
             | Self::Flatten { .. }
             | Self::Migrate { .. }
             | Self::LimitDisk { .. } => Format::SNAPSHOTS,
+            Self::SetAccess { .. } | Self::WithdrawTokens { .. } => Format::ACCESS,
         }
     }
 }

@@ -3,11 +3,13 @@
 //! Every process applies the same entries and so holds the same [`State`]. This crate does not know
 //! how entries get their order, nor how blocks are read, written or stored.
 
+mod access;
 mod apply;
 mod chain;
 mod command;
 mod custody;
 mod disk;
+mod encoding;
 mod epoch;
 mod event;
 mod format;
@@ -27,10 +29,12 @@ mod traffic;
 mod view;
 pub mod words;
 
+pub use access::Access;
 pub use apply::{Applied, Outcome};
 pub use command::Command;
 pub use custody::Migration;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
+pub use encoding::Encoded;
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, Proposal, ProposalId, Rebalance, Step, Used};
 pub use format::Format;

@@ -63,6 +63,11 @@ pub enum Refusal {
     HasSnapshots { name: String, snapshot: String },
     #[error("no such gateway is running\n  next:  start it, and check its name")]
     NoSuchGateway,
+    #[error(
+        "{name} is attached to {gateway}\n  \
+         next:  paddock disk detach {name}, or for a running VM, paddock disk migrate {name}"
+    )]
+    AttachedElsewhere { name: String, gateway: String },
 }
 
 /// Why nodes may not stop now.

@@ -11,6 +11,7 @@ use crate::{Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outco
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")] // This is only the head of the encoding: see `encoding.rs` before adding a field.
 pub struct State {
     pub(crate) position: Position,
     pub(crate) record: Arc<EpochRecord>,
@@ -30,6 +31,9 @@ pub struct State {
     pub(crate) revoked: OrdMap<String, u64>,
     pub(crate) outcomes: Outcomes,
     pub(crate) seats: OrdSet<NodeId>,
+    /// The serials of withdrawn tokens, as ranges from the key through the value.
+    #[serde(skip)]
+    pub(crate) withdrawn: OrdMap<u64, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +82,7 @@ impl State {
             revoked: OrdMap::new(),
             outcomes: Outcomes::default(),
             seats: OrdSet::new(),
+            withdrawn: OrdMap::new(),
         }
     }
 
@@ -215,6 +220,10 @@ impl State {
 
     pub fn is_revoked(&self, holder: &str, serial: u64) -> bool {
         self.revoked.get(holder).is_some_and(|&through| serial <= through)
+    }
+
+    pub fn is_token_withdrawn(&self, serial: u64) -> bool {
+        self.withdrawn.range(..=serial).any(|(_, &through)| serial <= through)
     }
 
     /// Each holder that has revoked credentials, with the highest serial among them.

@@ -118,3 +118,43 @@ fn a_claim_counts_only_for_its_own_migration_and_process() {
     cluster.order_all(vec![claim, Event::GatewayHello { name: "g1".into(), session: Session(2) }]);
     assert!(!cluster.state.is_claimed(cluster.disk("d1")));
 }
+
+fn set_access(cluster: &mut Cluster, access: Access) -> Outcome {
+    cluster.command(Command::SetAccess { disk: cluster.disk("d1").id, access })
+}
+
+#[test]
+fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_is_gone() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (first, second) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
+    set_access(&mut cluster, Access::Only(first.gateway)).unwrap();
+    attach(&mut cluster, first).unwrap();
+    assert!(matches!(set_access(&mut cluster, Access::Nobody), Err(Refusal::InUse { .. })));
+
+    let since = cluster.state.gateway(first.gateway).unwrap().since;
+    cluster.order(Event::GatewayGone { gateway: first.gateway, since }).unwrap();
+    assert!(attach(&mut cluster, second).is_err());
+    let elsewhere = set_access(&mut cluster, Access::Only(second.gateway));
+    assert!(matches!(elsewhere, Err(Refusal::AttachedElsewhere { .. })));
+
+    // It may be only cut off, so detaching fences it.
+    let generation = cluster.disk("d1").generation;
+    set_access(&mut cluster, Access::Nobody).unwrap();
+    assert!(cluster.disk("d1").generation > generation && cluster.disk("d1").unswept);
+    assert!(attach(&mut cluster, first).is_err() && attach(&mut cluster, second).is_err());
+    set_access(&mut cluster, Access::Only(second.gateway)).unwrap();
+    attach(&mut cluster, second).unwrap();
+}
+
+#[test]
+fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
+    let mut cluster = Cluster::new(3, 3).with_disks(2);
+    set_access(&mut cluster, Access::Nobody).unwrap();
+    cluster.command(Command::WithdrawTokens { from: 7, through: 7 }).unwrap();
+
+    let bytes = postcard::to_stdvec(&Encoded(cluster.state.clone(), "more")).unwrap();
+    let Encoded(state, more): Encoded<&str> = postcard::from_bytes(&bytes).unwrap();
+
+    assert_eq!((&state, more), (&cluster.state, "more"));
+    assert_eq!([6, 7, 8].map(|serial| state.is_token_withdrawn(serial)), [false, true, false]);
+}

@@ -3,8 +3,8 @@
 use std::cmp::Ordering;
 
 use paddock_membership::{Disk, View};
-use paddock_types::{Epoch, GatewayId, Peer};
-use paddock_wire::{Fence, Refusal};
+use paddock_types::{Epoch, GatewayId, Peer, Position};
+use paddock_wire::{Fence, Refusal, Target};
 
 /// Why a request does not go to the store now.
 #[derive(Debug)]
@@ -49,5 +49,20 @@ pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), H
         Some(_) => Err(Halt::Refuse(Refusal::Invalid)),
         // The third copy of an acknowledged write, overtaken by the detach. A hint will bring it.
         None => Err(Halt::Stale),
+    }
+}
+
+/// Access changes without an epoch, so a gateway that is refused may be ahead of this node, or behind it.
+pub(crate) fn check_reader(view: &View, target: Target, peer: Peer, sender: Position) -> Result<(), Halt> {
+    let Peer::Gateway(gateway) = peer else { return Ok(()) };
+    let may_read = match target {
+        Target::Disk(fence) => view.disk(fence.disk).is_some_and(|disk| view.may_read(gateway, disk)),
+        Target::Sealed(layer) | Target::Layer(layer) => !view.is_withheld(gateway, layer),
+        Target::Base { clone, layer } => view.may_read_base(gateway, clone, layer),
+    };
+    match may_read {
+        true => Ok(()),
+        false if sender > view.position() => Err(Halt::Behind),
+        false => Err(Halt::Stale),
     }
 }

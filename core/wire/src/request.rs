@@ -54,10 +54,15 @@ pub enum WriteKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
     Disk(Fence),
-    /// A sealed layer never changes, so anyone may read it, under no generation.
+    /// A sealed layer never changes, so it is read under no generation.
     Sealed(LayerId),
     /// A sealed layer without those below it.
     Layer(LayerId),
+    /// As `Sealed`, by a gateway that may read the layer only because it shows through this clone.
+    Base {
+        clone: DiskId,
+        layer: LayerId,
+    },
 }
 
 /// The steps of a merge, from coarse to fine.

@@ -12,6 +12,9 @@ mod web;
 pub use client::{AdminConfig, Client};
 pub use server::{description, serve};
 
+/// Where a gateway serves NBD unless it is told otherwise.
+pub const USUAL_SOCKET: &str = "/run/paddock/nbd.sock";
+
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// On every answer: the seats' addresses, with spaces between.
 const NODES_HEADER: &str = "paddock-nodes";

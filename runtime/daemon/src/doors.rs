@@ -75,7 +75,7 @@ impl Doors for NodeDoors {
             Proof::Credential(identity) => (identity.role, identity.name, identity.serial),
         };
         let grant = authority.grant(role, &name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
-        info!("issued a credential to {role} {name}");
+        info!(serial = serial.0, "issued a credential to {role} {name}");
         Ok(Enrolled { grant, contacts: self.contacts(&view) })
     }
 }
@@ -108,6 +108,7 @@ fn check_token<'a>(
     let invitation = authority.honour(token, SystemTime::now())?;
     let taken = view.member(NodeId::of(name)).is_some() || view.gateway(GatewayId::of(name)).is_some();
     match &invitation.name {
+        _ if view.is_token_withdrawn(invitation.serial.0) => Err(Refusal::Withdrawn),
         Some(invited) if invited != name => Err(Refusal::OtherName(invited.clone())),
         None if taken => Err(Refusal::NameTaken(name.to_owned())),
         _ if view.is_revoked(&invitation.role.holder(name), invitation.serial.0) => Err(Refusal::Revoked),

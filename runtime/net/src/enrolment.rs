@@ -67,6 +67,8 @@ pub enum Refusal {
         "the name or the key is not valid: a name has 1 to 63 letters, digits, dots, hyphens or underscores"
     )]
     Invalid,
+    #[error("the token was withdrawn\n  next:  paddock token create")]
+    Withdrawn,
 }
 
 #[derive(Debug, thiserror::Error)]

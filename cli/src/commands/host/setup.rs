@@ -92,7 +92,7 @@ pub(crate) struct Host {
     #[command(flatten)]
     home: Home,
     /// Where to serve NBD
-    #[arg(long, default_value = AdminConfig::USUAL_SOCKET, value_name = "PATH")]
+    #[arg(long, default_value = paddock_api::USUAL_SOCKET, value_name = "PATH")]
     socket: PathBuf,
     /// Where to serve metrics, to anybody, and a node's web page [default: port 7401 of a node on port 7400]
     #[arg(long, value_name = "IP:PORT")]
@@ -163,7 +163,7 @@ impl Join {
             Self::Admin { home, token } => {
                 let file = home.unused_file(Role::Admin)?;
                 let nodes = home.enrol(Role::Admin, &token)?.iter().map(ToString::to_string).collect();
-                let config = AdminConfig::new(nodes, AdminConfig::USUAL_SOCKET.into());
+                let config = AdminConfig::new(nodes, paddock_api::USUAL_SOCKET.into());
                 config.save(&file).map_err(failed("cannot_write"))?;
                 let next = format!("paddock --config {} status", file.display());
                 let text = format!("this host is set up as admin {}\n  next:  {next}", home.name);

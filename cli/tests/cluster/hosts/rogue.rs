@@ -12,10 +12,13 @@ use mio::{Events, Poll};
 use paddock_api::types::Location;
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_group::{Config, Control, Message, Output, Tuning};
-use paddock_membership::{Command, Event, Format, Session, View};
+use paddock_membership::{Attachment, Command, Event, Format, Session, View};
 use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links, Loss};
-use paddock_types::{BlockRange, Digest, Epoch, LayerId, NodeId, ObjectId, Peer, Position, SlotId, Time};
-use paddock_wire::{Answer, Ask, Query, Refusal, Reply, Request, RequestId, Summary};
+use paddock_types::{
+    BlockRange, Digest, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, SlotId,
+    Time,
+};
+use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Reply, Request, RequestId, Summary, Target};
 
 use super::Site;
 use crate::rig::PATIENCE;
@@ -79,6 +82,43 @@ fn a_gateway_cannot_read_by_way_of_a_merge() {
 
     assert!(matches!(Rogue::new(&site, Role::Node, Lane::Data).ask(&request), Answer::Runs(_)));
     assert_eq!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn a_gateway_cannot_read_or_take_a_disk_that_is_attached_to_another() {
+    let site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    site.client("n1", "web-1").write(0, b"private").unwrap();
+    site.run("disk snapshot web-1 monday");
+    site.run("disk create own 1G");
+    site.run("wait --timeout 120s");
+    let view = Rogue::new(&site, Role::Gateway, Lane::Control).propose(|_| Event::Barrier);
+    let disk = view.disk_named("web-1").unwrap();
+    let (fence, layer) =
+        (Fence { disk: disk.id, generation: disk.generation }, disk.history.snapshots[0].layer);
+    let index = ObjectIndex(0);
+    let read = |target| Ask::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
+    let is_answered = |ask: &Ask| {
+        let request =
+            Request { id: RequestId(1), epoch: view.epoch(), position: Position(0), ask: ask.clone() };
+        !matches!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(_))
+    };
+    let asks = [
+        read(Target::Disk(fence)),
+        read(Target::Sealed(layer)),
+        read(Target::Layer(layer)),
+        Ask::Survey { fence, slot: disk.slot_of(index), from: index },
+    ];
+    assert!(asks.iter().all(is_answered), "a disk that is open to anyone");
+
+    site.run("disk attach web-1 --to n2");
+    let to = Attachment { gateway: GatewayId::of("rogue"), session: Session(1) };
+    let attach = Event::Attach { disk: disk.id, to, replaces: disk.generation };
+    let after = Rogue::new(&site, Role::Gateway, Lane::Control).propose(|_| attach);
+
+    assert_eq!(after.disk(disk.id).unwrap().attachment, None);
+    assert!(!asks.iter().any(is_answered));
+    assert!(!is_answered(&read(Target::Base { clone: view.disk_named("own").unwrap().id, layer })));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use paddock_api::types::Token;
 use paddock_credentials::Credential;
 use paddock_load::{Area, Client, Disks};
 
@@ -52,6 +53,26 @@ fn a_token_allows_only_what_it_was_made_for() {
     assert!(site.refusal(&only_g1, &join_gateway("g1")).contains("revoked after the token was made"));
     assert!(!site.path("g1/gateway.pem").exists());
     site.run_with(&site.run("token create --role gateway --name g1"), &join_gateway("g1"));
+}
+
+#[test]
+fn a_withdrawn_token_admits_nobody_more_and_those_that_it_admitted_stay() {
+    let mut site = Site::with_nodes(1);
+    let create = || serde_json::from_str::<Token>(&site.run("token create --role gateway --json")).unwrap();
+    let [leaked, other] = [create(), create()];
+    site.run_with(&leaked.token, &join_gateway("g1"));
+
+    site.run(&format!("token withdraw {}", leaked.serial));
+    assert!(site.refusal(&leaked.token, &join_gateway("g2")).contains("the token was withdrawn"));
+    site.run_with(&other.token, &join_gateway("g2"));
+
+    site.run("token withdraw --all");
+    site.stop("n1");
+    site.start("node", "n1");
+    site.run("wait --timeout 120s");
+    assert!(site.refusal(&other.token, &join_gateway("g3")).contains("the token was withdrawn"));
+    site.run_with(&site.run("token create --role gateway"), &join_gateway("g3"));
+    site.run(&format!("credential renew g1/gateway.pem --issuer {}", site.founder));
 }
 
 #[test]

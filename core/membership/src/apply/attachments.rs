@@ -3,7 +3,7 @@
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Attachment, Disk, GatewayMember, Migration, Refusal, Session};
+use crate::{Access, Attachment, Disk, GatewayMember, Migration, Refusal, Session};
 
 impl Change<'_> {
     pub(super) fn attach(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
@@ -35,7 +35,9 @@ impl Change<'_> {
         disk.displaced = earlier.filter(|_| !disk.caretaken).or(disk.displaced).filter(|_| caretaken);
         (disk.generation, disk.caretaken) = (generation, caretaken);
         // A migration outlasts a restart of its source, and ends when the disk gets there.
-        disk.migration.take_if(|migration| migration.to == to.gateway && !caretaken);
+        if disk.migration.take_if(|migration| migration.to == to.gateway && !caretaken).is_some() {
+            disk.access = disk.access.moved_to(to.gateway);
+        }
         Ok(())
     }
 
@@ -70,6 +72,31 @@ impl Change<'_> {
         if disk.attachment.or(disk.displaced).is_some() {
             self.fence(id);
         }
+        let disk = self.disk_mut(id);
+        disk.access = disk.access.detached();
+        Ok(())
+    }
+
+    pub(super) fn set_access(&mut self, id: DiskId, access: Access) -> Outcome {
+        let disk = self.disk(id)?;
+        if let Access::Only(to) = access {
+            self.state.gateway(to).ok_or(Refusal::NoSuchGateway)?;
+            if let Access::Only(other) = disk.access
+                && let Some(other) = self.state.gateway(other).filter(|_| other != to)
+            {
+                let (name, gateway) = (disk.name.clone(), other.name.clone());
+                return Err(Refusal::AttachedElsewhere { name, gateway });
+            }
+        }
+        // A gateway that is thought to be gone may be only cut off, so it is fenced like any other.
+        let guest = disk.attachment.filter(|_| !disk.caretaken).or(disk.displaced);
+        if guest.is_some_and(|guest| !access.allows(guest.gateway)) {
+            self.check_free(disk)?;
+            self.fence(id);
+        }
+        let disk = self.disk_mut(id);
+        disk.migration.take_if(|_| access == Access::Nobody);
+        disk.access = access;
         Ok(())
     }
 

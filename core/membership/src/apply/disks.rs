@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Disk, Layer, Limits, Rare, Refusal};
+use crate::{Access, Disk, Layer, Limits, Rare, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -16,6 +16,8 @@ impl Change<'_> {
         if self.state.disk_named(name).is_some() {
             return Err(Refusal::DiskExists { name: name.into() });
         }
+        let origin = base.and_then(|base| self.state.disk_of(self.state.layer(base)?.lineage));
+        let access = origin.map_or(Access::Anyone, |origin| origin.access.detached());
         self.state.last_id += 1;
         let id = self.state.last_id;
         let disk = Disk {
@@ -34,6 +36,7 @@ impl Change<'_> {
             migration: None,
             history: Rare::default(),
             limits: Limits::default(),
+            access,
         };
         self.acquire(disk.slots(), self.state.epoch());
         self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: base });

@@ -143,6 +143,7 @@ impl Change<'_> {
             Command::LimitDisk { disk, limits } => self.limit_disk(disk, limits)?,
             Command::GrowDisk { disk, size } => self.grow_disk(disk, size)?,
             Command::TakeOver { disk } => self.take_over(disk)?,
+            Command::SetAccess { disk, access } => self.set_access(disk, access)?,
             Command::SetIntent { node, intent } => self.set_intent(node, intent)?,
             Command::SetWeight { node, weight } => self.set_weight(node, weight)?,
             Command::SetZone { node, ref zone } => self.set_zone(node, zone)?,
@@ -153,6 +154,10 @@ impl Change<'_> {
             Command::Revoke { ref holder, through } => {
                 let highest = self.state.revoked.entry(holder.clone()).or_default();
                 *highest = through.max(*highest);
+            }
+            Command::WithdrawTokens { from, through } => {
+                let last = self.state.withdrawn.entry(from).or_default();
+                *last = through.max(*last);
             }
             Command::BeginMaintenance { ref nodes, lasts, grace } => self.reserve(nodes, lasts, grace)?,
             Command::EndMaintenance { ref nodes } => self.release(nodes)?,

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
 use crate::context::{Context, read_one_layer};
-use crate::fence::{Halt, check_epoch, check_generation, check_writer};
+use crate::fence::{Halt, check_epoch, check_generation, check_reader, check_writer};
 use crate::job::{Address, Admitted, Job, Shape};
 use crate::merge::Merge;
 
@@ -64,10 +64,12 @@ pub(super) fn admit(
             Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
         }
         &Ask::Read { target, index, range, with_data } => {
+            check_reader(&cx.view, target, caller.peer, request.position)?;
             plan_read(cx, merge, request.position, target, (index, range, with_data))?
         }
         &Ask::Survey { fence, slot, from } => {
             let layer = check_generation(&cx.view, fence)?.top;
+            check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
             if !may_vouch(cx, slot)? || merge.is_behind(slot) {
                 return Err(NOT_READY);
             }
@@ -103,7 +105,7 @@ fn plan_read(
 ) -> Result<Plan, Halt> {
     let (top, fence) = match target {
         Target::Disk(fence) => (check_generation(&cx.view, fence)?.top, Some(fence)),
-        Target::Sealed(layer) | Target::Layer(layer) => (layer, None),
+        Target::Sealed(layer) | Target::Layer(layer) | Target::Base { layer, .. } => (layer, None),
     };
     let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
     let slot = slot_of(cx.view.layer(top).ok_or(unknown)?.lineage, index);

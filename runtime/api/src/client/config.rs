@@ -24,7 +24,6 @@ pub struct AdminConfig {
 }
 
 impl AdminConfig {
-    pub const USUAL_SOCKET: &str = "/run/paddock/nbd.sock";
     const FILE: &str = "admin.toml";
 
     pub fn new(nodes: Vec<String>, socket: PathBuf) -> Self {
@@ -72,5 +71,5 @@ impl AdminConfig {
 }
 
 fn usual_socket() -> PathBuf {
-    AdminConfig::USUAL_SOCKET.into()
+    crate::USUAL_SOCKET.into()
 }

@@ -1,6 +1,7 @@
 //! A blocking client. Every answer reflects every change that was made before it was asked for,
 //! through whichever node; the few that cannot say so.
 
+mod attachments;
 mod config;
 mod contacts;
 mod history;
@@ -145,11 +146,6 @@ impl Client {
         self.send(&Request::new(Method::DELETE, format!("/disks/{}?force={force}", escaped(name))))
     }
 
-    /// Fences whoever has the disk, so that another gateway can attach it.
-    pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
-        self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
-    }
-
     pub fn locate(&self, disk: &str, offset: u64) -> Result<Location> {
         self.send(&Request::get(format!("/disks/{}/locations/{offset}", escaped(disk))))
     }
@@ -230,6 +226,12 @@ impl Client {
 
     pub fn create_token(&self, token: &NewToken) -> Result<Token> {
         self.send(&Request::new(Method::POST, "/tokens").with(token))
+    }
+
+    /// With no serial, every token made until now.
+    pub fn withdraw_tokens(&self, serial: Option<u64>) -> Result<()> {
+        let path = serial.map_or_else(|| "/tokens".to_owned(), |serial| format!("/tokens/{serial}"));
+        self.send(&Request::new(Method::DELETE, path))
     }
 
     pub fn revoke(&self, revocation: &Revocation) -> Result<()> {

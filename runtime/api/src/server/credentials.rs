@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Path, State};
 use paddock_credentials::{Invitation, Role, Serial, check_name};
 use paddock_membership::{Command, View};
 use paddock_types::NodeId;
@@ -30,10 +30,29 @@ pub(super) async fn create_token(
         .next("start the node on which `paddock init` ran, and list it in admin.toml"));
     };
     let expires = SystemTime::now() + Duration::from_secs(wish.lasts_seconds.into());
-    let invitation =
-        Invitation { role: wish.role.into(), name: wish.name, serial: Serial::now(), expires, issuer };
+    let serial = Serial::now();
+    let invitation = Invitation { role: wish.role.into(), name: wish.name, serial, expires, issuer };
     let expires = expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
-    Ok(Json(Token { token: authority.invite(invitation).reveal(), expires }))
+    Ok(Json(Token { token: authority.invite(invitation).reveal(), serial: serial.0, expires }))
+}
+
+/// Withdraw one token. Hosts that have joined with it stay
+#[utoipa::path(delete, path = "/tokens/{serial}", params(("serial" = u64, Path), KeyHeader), responses((status = OK)))]
+pub(super) async fn withdraw_token(
+    State(cluster): State<Cluster>,
+    Path(serial): Path<u64>,
+    key: Key,
+) -> Result<(), Problem> {
+    cluster.command(key, |_| Ok(Command::WithdrawTokens { from: serial, through: serial })).await.map(drop)
+}
+
+/// Withdraw every token made until now. Hosts that have joined stay
+#[utoipa::path(delete, path = "/tokens", params(KeyHeader), responses((status = OK)))]
+pub(super) async fn withdraw_tokens(State(cluster): State<Cluster>, key: Key) -> Result<(), Problem> {
+    cluster
+        .command(key, |_| Ok(Command::WithdrawTokens { from: 0, through: Serial::now().0 }))
+        .await
+        .map(drop)
 }
 
 /// List the holders that have revoked credentials

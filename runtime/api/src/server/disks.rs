@@ -4,7 +4,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
-use paddock_membership::{self as membership, Command, View};
+use paddock_membership::{self as membership, Access, Command, View};
 use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -124,20 +124,6 @@ pub(super) async fn remove(
         .map(drop)
 }
 
-/// Fence the gateway that has a disk, so that another can attach it
-#[utoipa::path(
-    delete, path = "/disks/{name}/attachment",
-    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))
-)]
-pub(super) async fn take_over(
-    State(cluster): State<Cluster>,
-    Path(name): Path<String>,
-    key: Key,
-) -> Answer<Disk> {
-    let view = cluster.command(key, |view| Ok(Command::TakeOver { disk: named(view, &name)?.id })).await?;
-    described(&view, &name)
-}
-
 /// Show which nodes hold one byte of a disk
 #[utoipa::path(
     get, path = "/disks/{name}/locations/{offset}",
@@ -210,10 +196,12 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
     Disk {
         name: disk.name.clone(),
         size: disk.size,
-        attached_to: disk
-            .attachment
-            .filter(|_| !disk.caretaken)
-            .and_then(|attachment| name_of(attachment.gateway)),
+        attached_to: match disk.access {
+            Access::Only(gateway) => name_of(gateway),
+            _ => disk.attachment.filter(|_| !disk.caretaken).and_then(|holder| name_of(holder.gateway)),
+        },
+        restricted: disk.access != Access::Anyone,
+        in_use: view.live_holder(disk).is_some(),
         snapshots: history
             .snapshots
             .iter()

@@ -1,5 +1,6 @@
 //! Routes, and the connections that reach them.
 
+mod attachments;
 mod cluster;
 mod credentials;
 mod disks;
@@ -77,7 +78,9 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))
         .routes(routes!(disks::limit))
-        .routes(routes!(disks::take_over))
+        .routes(routes!(attachments::attach))
+        .routes(routes!(attachments::detach))
+        .routes(routes!(attachments::take_over))
         .routes(routes!(disks::locate))
         .routes(routes!(history::snapshot))
         .routes(routes!(history::remove_snapshot))
@@ -94,7 +97,8 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(maintenance::plan))
         .routes(routes!(maintenance::begin))
         .routes(routes!(maintenance::end))
-        .routes(routes!(credentials::create_token))
+        .routes(routes!(credentials::create_token, credentials::withdraw_tokens))
+        .routes(routes!(credentials::withdraw_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
         .routes(routes!(own::epochs))
         .routes(routes!(own::page))

@@ -37,6 +37,7 @@ impl From<Refusal> for Problem {
             Refusal::Removed { .. } => (Kind::Conflict, "removed"),
             Refusal::DiskExists { .. } => (Kind::Conflict, "disk_exists"),
             Refusal::InUse { .. } => (Kind::Conflict, "in_use"),
+            Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
             Refusal::NothingLost => (Kind::Failed, "nothing_lost"),
             Refusal::NoSuchSnapshot { .. } => (Kind::NotFound, "no_such_snapshot"),
@@ -78,8 +79,9 @@ pub(super) fn describe_refusals(description: &mut OpenApi) {
     let refusal =
         openapi::Response::builder().description("A refusal").content("application/json", content).build();
     for path in description.paths.paths.values_mut() {
-        for operation in
-            [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten()
+        for operation in [&mut path.get, &mut path.post, &mut path.put, &mut path.patch, &mut path.delete]
+            .into_iter()
+            .flatten()
         {
             operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
         }

@@ -16,6 +16,9 @@ super::json! {
     pub struct Token {
         /// A secret. `paddock join` reads it from standard input.
         pub token: String,
+        /// No secret. It names the token, and is the serial of every credential that the token obtains.
+        #[serde(default)]
+        pub serial: u64,
         /// In seconds since 1970.
         pub expires: u64,
     }

@@ -5,6 +5,12 @@ super::json! {
         pub size: u64,
         /// The gateway that may write it.
         pub attached_to: Option<String>,
+        /// It is attached and detached only on request, and not by opening and closing it.
+        #[serde(default)]
+        pub restricted: bool,
+        /// A client has it open.
+        #[serde(default)]
+        pub in_use: bool,
         pub generation: u64,
         pub limits: Limits,
         /// Oldest first.

@@ -1,5 +1,6 @@
 //! What travels over the API, and what `--json` prints. Fields are only ever added, and numbers are raw.
 
+mod connection;
 mod credential;
 mod disk;
 mod maintenance;
@@ -8,6 +9,7 @@ mod problem;
 mod rescue;
 mod status;
 
+pub use connection::{Attachment, Connection};
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
 pub use maintenance::{Plan, Reservation, Wave};

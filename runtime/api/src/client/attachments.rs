@@ -1,0 +1,25 @@
+use http::Method;
+
+use super::transport::Request;
+use super::{Client, Result, escaped};
+use crate::types::{Attachment, Connection, Disk};
+
+impl Client {
+    /// Until it is detached, no other gateway can open the disk.
+    pub fn attach_disk(&self, name: &str, to: &Attachment) -> Result<Connection> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/attach", escaped(name))).with(to))
+    }
+
+    /// Afterwards no gateway can open the disk, or else any can.
+    pub fn detach_disk(&self, name: &str, to_anyone: bool) -> Result<Disk> {
+        self.send(&Request::new(
+            Method::POST,
+            format!("/disks/{}/detach?to_anyone={to_anyone}", escaped(name)),
+        ))
+    }
+
+    /// Fences whoever has the disk, so that another gateway can have it.
+    pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
+    }
+}

@@ -1,0 +1,46 @@
+use super::Disk;
+
+super::json! {
+    pub struct Attachment {
+        /// A gateway's name, or a node's.
+        pub gateway: String,
+        /// Where that gateway serves NBD, if not at /run/paddock/nbd.sock. It only shapes the answer.
+        pub socket: Option<String>,
+    }
+
+    /// A disk, and how a VM on its gateway's host reaches it.
+    pub struct Connection {
+        #[serde(flatten)]
+        pub disk: Disk,
+        pub uri: String,
+        /// Arguments for QEMU, quoted for a shell.
+        pub qemu: String,
+        /// A `disk` element for a libvirt domain.
+        pub libvirt: String,
+    }
+}
+
+impl Connection {
+    /// Both forms set a reconnect delay, without which a gateway's restart is an I/O error in the guest.
+    pub fn new(disk: Disk, socket: &str) -> Self {
+        let name = &disk.name;
+        let option_path = socket.replace(',', ",,");
+        let blockdev = format!(
+            "driver=nbd,node-name=d0,server.type=unix,server.path={option_path},export={name},\
+             discard=unmap,reconnect-delay=600"
+        );
+        let qemu = format!("-blockdev {} -device virtio-blk,drive=d0", shell_words::quote(&blockdev));
+        let xml_path = socket.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;");
+        let libvirt = format!(
+            "<disk type='network' device='disk'>
+  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
+  <source protocol='nbd' name='{name}'>
+    <host transport='unix' socket='{xml_path}'/>
+    <reconnect delay='600'/>
+  </source>
+  <target dev='vda' bus='virtio'/>
+</disk>"
+        );
+        Self { uri: format!("nbd+unix:///{name}?socket={socket}"), qemu, libvirt, disk }
+    }
+}
