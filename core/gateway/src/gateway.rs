@@ -1,22 +1,24 @@
+mod requests;
 mod tending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use paddock_membership::{Attachment, Entry, Event, GatewayReport, SnapshotId, View};
+use paddock_membership::{Attachment, Entry, Event, GatewayReport, Limits, SnapshotId, View};
 use paddock_types::{DiskId, NodeId, Position, Time};
 use paddock_wire::{Answer, Refusal, Reply, Request};
 
+use self::requests::Ticket;
 use crate::attachment::{Attached, Opener};
 use crate::context::Context;
 use crate::guest::GuestRequest;
 use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::operations::{News, Operations, Owner};
-use crate::piece::Yield;
+use crate::scheduler::Scheduler;
 use crate::subject::Subject;
-use crate::{ClientId, Export, Io, IoError, OpenError, Outcome, Tuning};
+use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
 /// poll again by its [`deadline`](Self::deadline).
@@ -33,9 +35,11 @@ pub struct Gateway {
     /// Clients that named a disk which this gateway has not heard of yet.
     strangers: Vec<(String, Opener)>,
     requests: Ledger<GuestRequest>,
+    scheduler: Scheduler<Ticket>,
     /// When each disk next needs [`Gateway::tend`].
     timers: BTreeSet<(Time, DiskId)>,
     submitted: u64,
+    gave_way: u64,
     /// The furthest position that a refusal has named.
     heard_of: Position,
 }
@@ -68,6 +72,7 @@ pub enum Output {
 impl Gateway {
     pub fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
         Self {
+            scheduler: Scheduler::new(tuning.fairness.clone()),
             cx: Context::new(me, view, tuning),
             links: Links::default(),
             operations: Operations::default(),
@@ -77,6 +82,7 @@ impl Gateway {
             requests: Ledger::default(),
             timers: BTreeSet::new(),
             submitted: 0,
+            gave_way: 0,
             heard_of: Position(0),
         }
     }
@@ -94,21 +100,15 @@ impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`. Attaches the disk, if need be, and answers with [`Output::Opened`].
     pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
         self.cx.now = now;
+        self.scheduler.join(client, name, limits_of(&self.cx.view, name));
         self.strangers.push((name.to_owned(), Opener { client, since: now, knocked: None }));
         self.greet_strangers();
     }
 
-    /// Answers with [`Output::Done`], even if the client has closed by then.
-    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
-        self.cx.now = now;
-        if let Err(error) = self.start(client, tag, &io) {
-            self.cx.out.push_back(Output::Done { client, tag, result: Err(error) });
-        }
-    }
-
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId) {
-        self.cx.now = now;
+        self.hurry(now, client);
+        self.scheduler.leave(client);
         self.strangers.retain(|(_, opener)| opener.client != client);
         if let Some((disk, None)) = self.clients.remove(&client)
             && let Some(attached) = self.disks.get_mut(&disk)
@@ -123,6 +123,7 @@ impl Gateway {
         self.cx.now = now;
         let earlier = mem::replace(&mut self.cx.view, view);
         assert!(earlier.position() <= self.cx.view.position(), "installed an older view");
+        self.scheduler.follow(now, |export| limits_of(&self.cx.view, export));
         let new_epoch = earlier.epoch() != self.cx.view.epoch();
         if new_epoch {
             self.links.install(&self.cx);
@@ -185,7 +186,8 @@ impl Gateway {
 
     pub fn deadline(&self) -> Time {
         let strangers = self.strangers.iter().map(|(_, opener)| opener.since + self.cx.tuning.patience);
-        let timers = strangers.chain(self.timers.first().map(|&(at, _)| at));
+        let timers =
+            strangers.chain(self.timers.first().map(|&(at, _)| at)).chain([self.scheduler.deadline()]);
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
@@ -197,6 +199,11 @@ impl Gateway {
     pub fn report(&self) -> GatewayReport {
         let hints_owed = self.links.hints_owed(&self.cx).try_into().unwrap_or(u32::MAX);
         GatewayReport { hints_owed, operations: self.submitted - self.requests.len() as u64, traffic: None }
+    }
+
+    /// How many requests of busy disks have given way to quiet ones.
+    pub fn gave_way(&self) -> u64 {
+        self.gave_way
     }
 
     /// Does one thing that is due. Says whether there was one.
@@ -220,56 +227,15 @@ impl Gateway {
     fn tick(&mut self) {
         self.links.tick(&mut self.cx);
         self.greet_strangers();
+        while let Some(flow) = self.scheduler.due(self.cx.now) {
+            self.start_scheduled(flow);
+        }
         while let Some(&(at, disk)) = self.timers.first()
             && at <= self.cx.now
         {
             self.timers.pop_first();
             self.tend(disk);
         }
-    }
-
-    fn start(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
-        let &(disk, snapshot) = self.clients.get(&client).ok_or(IoError::Fenced)?;
-        let mut attached = self.disks.get_mut(&disk).filter(|_| snapshot.is_none());
-        let subject = match snapshot {
-            Some(_) if matches!(io, Io::Write { .. } | Io::Zero { .. }) => return Err(IoError::ReadOnly),
-            Some(id) => Subject::Snapshot { disk, id },
-            None => attached.as_ref().and_then(|attached| attached.subject).ok_or(IoError::Fenced)?,
-        };
-        let (request, pieces) =
-            GuestRequest::split(client, tag, io, subject.size(&self.cx.view).ok_or(IoError::Fenced)?)?;
-        self.submitted += 1;
-        let state = self.cx.view.disk(disk).ok_or(IoError::Fenced)?;
-        let mut deferred = false;
-        for (part, piece) in pieces.into_iter().enumerate() {
-            let owner = Owner::Guest { request: self.submitted, part };
-            match attached.as_deref_mut() {
-                Some(attached)
-                    if !attached.deferred.is_empty() || !attached.admits(&self.cx, state, &piece) =>
-                {
-                    attached.deferred.push((piece, owner));
-                    deferred = true;
-                }
-                _ => self.operations.start(&self.cx, subject, piece, owner),
-            }
-        }
-        if request.is_complete() {
-            self.finish(request);
-        } else {
-            self.requests.insert(self.submitted, request);
-        }
-        if deferred {
-            self.tend(disk);
-        }
-        Ok(())
-    }
-
-    fn finish(&mut self, request: GuestRequest) {
-        self.cx.out.push_back(Output::Done {
-            client: request.client,
-            tag: request.tag,
-            result: request.finish(),
-        });
     }
 
     fn hear(&mut self, news: News) {
@@ -281,7 +247,8 @@ impl Gateway {
                 }
             }
             News::Ended { owner: Owner::Guest { request, part }, subject, result } => {
-                self.record(request, part, result);
+                let flow = self.record(request, part, result);
+                self.start_scheduled(flow);
                 if self.disks.get(&subject.disk()).is_some_and(|attached| attached.awaits_drain) {
                     self.tend(subject.disk());
                 }
@@ -294,14 +261,9 @@ impl Gateway {
             }
         }
     }
+}
 
-    fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) {
-        let request = self.requests.get_mut(number).expect("a request outlives its pieces");
-        request.record(part, result);
-        if request.is_complete()
-            && let Some(request) = self.requests.remove(number)
-        {
-            self.finish(request);
-        }
-    }
+/// A snapshot has none.
+fn limits_of(view: &View, export: &str) -> Limits {
+    view.disk_named(export).map(|disk| disk.limits).unwrap_or_default()
 }

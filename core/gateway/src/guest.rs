@@ -8,6 +8,7 @@ use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
 use crate::piece::{Piece, Purpose, Yield};
+use crate::scheduler::FlowId;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -22,49 +23,69 @@ static ZEROES: [u8; MAX_DATA_BYTES] = [0; MAX_DATA_BYTES];
 pub(crate) struct GuestRequest {
     pub client: ClientId,
     pub tag: u64,
-    /// For each piece, which of its bytes the guest asked for, and its result.
+    pub flow: FlowId,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
     outcome: Outcome,
 }
 
-type Part = (Range<usize>, Option<Result<Yield, IoError>>);
+/// What a request knows of one of its pieces.
+#[derive(Debug)]
+struct Part {
+    /// Which of the piece's bytes the guest asked for.
+    wanted: Range<usize>,
+    weight: u64,
+    result: Option<Result<Yield, IoError>>,
+}
 
 impl GuestRequest {
+    pub(crate) fn new(client: ClientId, tag: u64, flow: FlowId, io: &Io) -> Self {
+        let outcome = match io {
+            Io::Read { .. } => Outcome::Data(SmallVec::new()),
+            Io::Write { .. } | Io::Zero { .. } => Outcome::Done,
+            Io::Status { .. } | Io::Changes { .. } => Outcome::Extents(Vec::new()),
+        };
+        Self { client, tag, flow, parts: SmallVec::new(), remaining: 0, outcome }
+    }
+
+    /// No piece carries the data of more than `most_blocks`.
     pub(crate) fn split(
-        client: ClientId,
-        tag: u64,
+        &mut self,
         io: &Io,
         disk_size: u64,
-    ) -> Result<(Self, SmallVec<[Piece; 1]>), IoError> {
-        let (offset, length, outcome) = match *io {
-            Io::Read { offset, length } => (offset, length.into(), Outcome::Data(SmallVec::new())),
-            Io::Write { offset, ref data } => (offset, data.len() as u64, Outcome::Done),
-            Io::Zero { offset, length } => (offset, length.into(), Outcome::Done),
-            Io::Status { offset, length } | Io::Changes { offset, length, .. } => {
-                (offset, length.into(), Outcome::Extents(Vec::new()))
-            }
-        };
-        let mut end =
-            offset.checked_add(length).filter(|&end| end <= disk_size).ok_or(IoError::OutOfRange)?;
+        most_blocks: u16,
+    ) -> Result<SmallVec<[Piece; 1]>, IoError> {
+        let offset = io.offset();
+        let mut end = offset
+            .checked_add(io.length().into())
+            .filter(|&end| end <= disk_size)
+            .ok_or(IoError::OutOfRange)?;
         if let Io::Status { .. } | Io::Changes { .. } = io {
             end = end.min(offset + MAX_STATUS_BYTES);
         }
-        let (mut pieces, mut parts, mut at) = (SmallVec::new(), SmallVec::<[Part; 1]>::new(), offset);
+        let (mut pieces, mut at) = (SmallVec::new(), offset);
         while at < end {
-            let bytes = at..piece_end(io, at, end);
+            let bytes = at..piece_end(io, at..end, most_blocks);
             let (piece, wanted) = piece(io, offset, bytes.clone());
+            let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
             pieces.push(piece);
-            parts.push((wanted, None));
+            self.parts.push(Part { wanted, weight, result: None });
             at = bytes.end;
         }
-        Ok((Self { client, tag, remaining: parts.len(), parts, outcome }, pieces))
+        self.remaining = pieces.len();
+        Ok(pieces)
     }
 
-    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) {
-        let earlier = self.parts[part].1.replace(result);
+    pub(crate) fn weight(&self, part: usize) -> u64 {
+        self.parts[part].weight
+    }
+
+    /// Returns the piece's weight.
+    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) -> u64 {
+        let earlier = self.parts[part].result.replace(result);
         assert!(earlier.is_none(), "a piece ended twice");
         self.remaining -= 1;
+        self.weight(part)
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -72,7 +93,7 @@ impl GuestRequest {
     }
 
     pub(crate) fn finish(mut self) -> Result<Outcome, IoError> {
-        for (wanted, result) in self.parts {
+        for Part { wanted, result, .. } in self.parts {
             match (&mut self.outcome, result.expect("every piece has ended")?) {
                 (Outcome::Data(data), Yield::Blocks(blocks)) => append_data(data, &blocks, &wanted),
                 (Outcome::Extents(extents), Yield::Zeroes(zeroes)) => {
@@ -87,7 +108,7 @@ impl GuestRequest {
 }
 
 /// A block that is written in part is a piece of its own, so that only that block is read first.
-fn piece_end(io: &Io, start: u64, end: u64) -> u64 {
+fn piece_end(io: &Io, Range { start, end }: Range<u64>, most_blocks: u16) -> u64 {
     let (writes, carries_data) = match io {
         Io::Read { .. } => (false, true),
         Io::Write { .. } => (true, true),
@@ -97,7 +118,7 @@ fn piece_end(io: &Io, start: u64, end: u64) -> u64 {
     let block_start = start - start % BLOCK;
     let mut limit = ObjectIndex::containing(start).offset() + OBJECT_BYTES;
     if carries_data {
-        limit = limit.min(block_start + MAX_DATA_BYTES as u64);
+        limit = limit.min(block_start + u64::from(most_blocks) * BLOCK);
     }
     if writes && (start != block_start || end - start < BLOCK) {
         limit = block_start + BLOCK;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use paddock_membership::State;
-use paddock_types::Generation;
+use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
 /// One opening of a disk. The front end picks these, and never reuses one.
@@ -51,6 +51,46 @@ pub enum Io {
         length: u32,
         since: Generation,
     },
+}
+
+impl Io {
+    /// What it reads or writes, which is what counts towards a limit.
+    pub fn data_bytes(&self) -> u32 {
+        match self {
+            Self::Read { .. } | Self::Write { .. } => self.length(),
+            Self::Zero { .. } | Self::Status { .. } | Self::Changes { .. } => 0,
+        }
+    }
+
+    pub(crate) fn offset(&self) -> u64 {
+        let (Self::Read { offset, .. }
+        | Self::Write { offset, .. }
+        | Self::Zero { offset, .. }
+        | Self::Status { offset, .. }
+        | Self::Changes { offset, .. }) = *self;
+        offset
+    }
+
+    pub(crate) fn length(&self) -> u32 {
+        match *self {
+            Self::Write { ref data, .. } => data.len().try_into().expect("front ends bound a payload"),
+            Self::Read { length, .. }
+            | Self::Zero { length, .. }
+            | Self::Status { length, .. }
+            | Self::Changes { length, .. } => length,
+        }
+    }
+
+    /// Roughly how many small reads take as long as so many bytes of this, from measured peak rates.
+    pub(crate) fn weight(&self, bytes: u32) -> u64 {
+        let blocks = u64::from(bytes) / BLOCK_BYTES as u64;
+        match self {
+            Self::Read { .. } => 1 + blocks / 3,
+            Self::Write { .. } => 2 + blocks * 2 / 3,
+            Self::Zero { .. } => 2 + blocks / 64,
+            Self::Status { .. } | Self::Changes { .. } => 1 + blocks / 128,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

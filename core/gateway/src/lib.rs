@@ -3,10 +3,10 @@
 //! A disk has one writer, so its gateway orders the writes itself and no replica is a primary. That
 //! is why no I/O ever waits for a failure to be detected: any two holders will do.
 //!
-//! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`), each of which becomes
-//! an `operation`. That takes its block `locks`, draws a stamp, and asks every holder in one `round`,
-//! over the `links`. A read also weighs its answers in a `tally`. Around them, `attachment` takes and
-//! gives back disks, and `upkeep` runs a disk's `sweep` and `transfer`s in the background.
+//! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`). When the `scheduler`
+//! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and asks every
+//! holder in one `round`, over the `links`. A read also weighs its answers in a `tally`. Around them, `attachment`
+//! takes and gives back disks, and `upkeep` runs a disk's `sweep` and `transfer`s in the background.
 //!
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
 
@@ -24,6 +24,7 @@ mod operations;
 mod piece;
 mod reading;
 mod round;
+mod scheduler;
 mod subject;
 mod sweep;
 mod tally;
@@ -33,4 +34,5 @@ mod upkeep;
 
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use scheduler::Fairness;
 pub use tuning::Tuning;

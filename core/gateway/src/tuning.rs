@@ -1,5 +1,7 @@
 use std::time::Duration;
 
+use crate::Fairness;
+
 /// The gateway's bounds and timers. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
@@ -25,6 +27,7 @@ pub struct Tuning {
     pub patience: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,
+    pub fairness: Fairness,
 }
 
 impl Default for Tuning {
@@ -42,6 +45,7 @@ impl Default for Tuning {
             hint_max: Duration::from_secs(10),
             patience: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
+            fairness: Fairness::default(),
         }
     }
 }

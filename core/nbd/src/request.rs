@@ -33,21 +33,19 @@ pub enum Command {
 pub struct Demand {
     /// Held until the reply has been sent.
     pub memory_bytes: usize,
-    /// Data read or written. `None` if the request never reaches the disk.
-    pub disk_bytes: Option<u32>,
 }
 
 impl Demand {
     /// Of a request that is answered on the spot.
-    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES, disk_bytes: None };
+    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES };
 
     pub fn of_data(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize, disk_bytes: Some(length) }
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize }
     }
 
     /// Of a request that covers a range, but carries none of its data.
     pub fn of_stamps(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE, disk_bytes: Some(0) }
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE }
     }
 }
 
@@ -104,9 +102,7 @@ impl Header {
     pub(crate) fn demand(&self, plan: Plan) -> Demand {
         match plan {
             Plan::Read | Plan::Write => Demand::of_data(self.length),
-            Plan::Fill => {
-                Demand { disk_bytes: Some(self.length), ..Demand::of_data(self.length.min(FILL_BYTES)) }
-            }
+            Plan::Fill => Demand::of_data(self.length.min(FILL_BYTES)),
             Plan::Zero => Demand::of_stamps(self.length),
             Plan::Status { length, .. } => Demand::of_stamps(length),
             Plan::Flush | Plan::Fail(_) => Demand::NOTHING,

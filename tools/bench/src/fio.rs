@@ -52,6 +52,12 @@ pub(crate) struct Figures {
     pub(crate) device_work_per_operation: Option<DeviceWork>,
 }
 
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) struct Pace {
+    pub(crate) operations_per_second: f64,
+    pub(crate) p99_us: f64,
+}
+
 impl Job {
     pub(crate) fn run(
         self,
@@ -71,14 +77,10 @@ impl Job {
             Self::WriteStream => ("write", "--bs=1m", 4, disks),
             Self::ReadStream => ("read", "--bs=1m", 4, disks),
         };
-        let options = format!(
-            "--ioengine=nbd --rw={pattern} --rwmixread=70 {blocks} --iodepth={depth} --runtime={}ms --time_based \
-             --norandommap --randrepeat=0 --group_reporting --unified_rw_reporting=1 --lat_percentiles=1 \
-             --percentile_list=50:99 --output-format=json",
-            duration.as_millis()
+        let mut fio = fio(duration);
+        fio.args(
+            format!("--rw={pattern} --rwmixread=70 {blocks} --iodepth={depth} --group_reporting").split(' '),
         );
-        let mut fio = Command::new("fio");
-        fio.args(options.split(' '));
         let logs = tempfile::tempdir().map_err(cannot("create a folder in", &std::env::temp_dir()))?;
         fio.arg(format!("--write_iops_log={}/rate", logs.path().display()));
         // A little short, because fio does not log a period that ends with the run.
@@ -91,7 +93,7 @@ impl Job {
         let members = system.members()?;
         let cpu_time = || members.iter().map(|member| process::cpu_time(member.pid)).sum::<Duration>();
         let (before, device_before) = (cpu_time(), DeviceWork::under(folder));
-        let Output { jobs: [Group { mixed: totals }] } = process::json(&mut fio)?;
+        let [totals] = totals_of(&mut fio)?;
         Ok(Figures {
             operations_per_second: totals.iops,
             p50_us: totals.lat_ns.percentile.p50 / 1e3,
@@ -104,6 +106,33 @@ impl Job {
             cpu_us_per_operation: cpu_time().saturating_sub(before).as_secs_f64() * 1e6 / totals.total_ios,
         })
     }
+}
+
+/// Runs a job with its own options on each disk, all at once, and leaves out how they start.
+pub(crate) fn side_by_side<const N: usize>(
+    jobs: [(&Uri, &str); N],
+    duration: Duration,
+) -> Result<[Pace; N], Error> {
+    let mut fio = fio(duration);
+    fio.arg("--ramp_time=700ms");
+    for (number, (uri, options)) in jobs.into_iter().enumerate() {
+        fio.arg(format!("--name=disk{number}")).arg(format!("--uri={uri}")).args(options.split(' '));
+    }
+    let pace = |it: Totals| Pace { operations_per_second: it.iops, p99_us: it.lat_ns.percentile.p99 / 1e3 };
+    Ok(totals_of(&mut fio)?.map(pace))
+}
+
+fn fio(duration: Duration) -> Command {
+    let options = "--ioengine=nbd --time_based --norandommap --randrepeat=0 --unified_rw_reporting=1 \
+                   --lat_percentiles=1 --percentile_list=50:99 --output-format=json";
+    let mut fio = Command::new("fio");
+    fio.args(options.split(' ')).arg(format!("--runtime={}ms", duration.as_millis()));
+    fio
+}
+
+fn totals_of<const N: usize>(fio: &mut Command) -> Result<[Totals; N], Error> {
+    let mut groups = process::json::<Output>(fio)?.jobs.into_iter();
+    Ok(std::array::from_fn(|_| groups.next().expect("fio reports on each group").mixed))
 }
 
 /// Each line of fio's logs starts with the end of a tenth, in milliseconds, and one disk's rate in it.
@@ -122,7 +151,7 @@ fn held_percent(logs: &Path, tenth: Duration) -> Result<f64, Error> {
 
 #[derive(Deserialize)]
 struct Output {
-    jobs: [Group; 1],
+    jobs: Vec<Group>,
 }
 
 #[derive(Deserialize)]

@@ -9,6 +9,7 @@ mod error;
 mod fio;
 mod interrupt;
 mod month;
+mod neighbours;
 mod plot;
 mod snapshots;
 mod steady;
@@ -39,6 +40,7 @@ enum Benchmark {
     Wave(wave::Args),
     Compare(compare::Args),
     Snapshots(snapshots::Args),
+    Neighbours(neighbours::Args),
     Month(month::Args),
     Objects(month::objects::Args),
 }
@@ -55,6 +57,7 @@ enum Findings {
     Wave(Box<wave::Results>),
     Compare(compare::Results),
     Snapshots(snapshots::Results),
+    Neighbours(neighbours::Results),
     Month(Box<month::Results>),
 }
 
@@ -67,6 +70,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         Benchmark::Wave(args) => Findings::Wave(wave::run(args)?.into()),
         Benchmark::Compare(args) => Findings::Compare(compare::run(args)?),
         Benchmark::Snapshots(args) => Findings::Snapshots(snapshots::run(args)?),
+        Benchmark::Neighbours(args) => Findings::Neighbours(neighbours::run(args)?),
         Benchmark::Month(args) => Findings::Month(month::run(args)?.into()),
         Benchmark::Objects(args) => Findings::Month(month::objects::run(args)?.into()),
     });
@@ -79,7 +83,7 @@ pub fn run(args: &Args) -> Result<Results, Error> {
         match &results.0 {
             Findings::Load(results) => write("latency.svg", plot::draw(&[results.panel()]))?,
             Findings::Wave(results) => write("latency.svg", plot::draw(&results.panels()))?,
-            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Month(_) => {}
+            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Neighbours(_) | Findings::Month(_) => {}
         }
     }
     Ok(results)
@@ -92,7 +96,7 @@ impl Results {
             Findings::Load(results) => results.is_clean(),
             Findings::Wave(results) => results.is_clean(),
             Findings::Month(results) => results.is_clean(),
-            Findings::Compare(_) | Findings::Snapshots(_) => true,
+            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Neighbours(_) => true,
         }
     }
 }
@@ -104,6 +108,7 @@ impl fmt::Display for Results {
             Findings::Wave(results) => results.fmt(f),
             Findings::Compare(results) => results.fmt(f),
             Findings::Snapshots(results) => results.fmt(f),
+            Findings::Neighbours(results) => results.fmt(f),
             Findings::Month(results) => results.fmt(f),
         }
     }
@@ -120,6 +125,14 @@ fn table(labels: usize, header: &[&str], rows: impl Iterator<Item = Vec<String>>
         }
     }
     table
+}
+
+/// The median, and the range in brackets.
+fn spread(values: impl Iterator<Item = f64>, decimals: usize) -> String {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    let (median, least, most) = (values[values.len() / 2], values[0], values[values.len() - 1]);
+    format!("{median:.decimals$} ({least:.decimals$}-{most:.decimals$})")
 }
 
 fn cores() -> usize {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::fio::Job;
 use crate::system::{BLOCK_BYTES, OBJECT_BYTES, Paddock, Shape, Site, System, disk_name, in_parallel};
-use crate::{Error, interrupt, trace};
+use crate::{Error, interrupt, spread, trace};
 
 const JOBS: [Job; 3] = [Job::ReadLatency, Job::ReadOneDisk, Job::ReadStream];
 /// Between two snapshots, every object gets this many writes of this size. So every layer has every object.
@@ -153,9 +153,9 @@ impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let row = |&job: &Job| {
             let pairs = || self.chain.iter().filter(|pair| pair.job == job);
-            let shares = spread(pairs().map(|pair| 100.0 * pair.chain / pair.plain));
+            let shares = spread(pairs().map(|pair| 100.0 * pair.chain / pair.plain), 0);
             let [plain, chain] =
-                [spread(pairs().map(|pair| pair.plain)), spread(pairs().map(|pair| pair.chain))];
+                [spread(pairs().map(|pair| pair.plain), 0), spread(pairs().map(|pair| pair.chain), 0)];
             vec![job.to_string(), plain, chain, shares]
         };
         let header = ["job: median (range)", "plain, ops/s", "chain, ops/s", "chain of plain, %"];
@@ -170,10 +170,4 @@ impl fmt::Display for Results {
         let header = ["image", "reads of a node, mean", "most", "times the mean"];
         write!(f, "{}", crate::table(1, &header, self.crowds.iter().enumerate().map(crowd)).trim_fmt())
     }
-}
-
-fn spread(values: impl Iterator<Item = f64>) -> String {
-    let mut values: Vec<_> = values.collect();
-    values.sort_by(f64::total_cmp);
-    format!("{:.0} ({:.0}-{:.0})", values[values.len() / 2], values[0], values[values.len() - 1])
 }

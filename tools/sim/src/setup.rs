@@ -91,6 +91,18 @@ impl Setup {
 }
 
 impl Tunings {
+    pub(crate) fn crowd(&mut self, dice: &mut Dice, lease: Duration) {
+        self.gateway.fairness = paddock_gateway::Fairness {
+            window: dice.pick(&[2, 2, 4, 12]),
+            spare: dice.pick(&[1, 8, 64]),
+            savings: dice.pick(&[0, 0, 16]),
+            saving_time: lease,
+            quiet_after: lease / 100,
+            quiet_memory: lease,
+            slice_blocks: dice.pick(&[1, 4, 16]),
+        };
+    }
+
     /// Timers in step with the lease, and bounds so small that a few blocks reach them.
     fn draw(dice: &mut Dice, lease: Duration) -> Self {
         let gateway = paddock_gateway::Tuning {

@@ -25,6 +25,8 @@ pub enum Work {
     FailedAsFenced,
     FailedAsFull,
     FailedAsDamaged,
+    RequestsUnderLimits,
+    RequestsThatGaveWay,
     Opens,
     Sweeps,
     Epochs,

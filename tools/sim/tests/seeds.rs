@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{ARCHIVE_SEEDS, Detail, Fault, Totals, Trace, Work, run};
+use paddock_sim::{ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, Fault, Totals, Trace, Work, run};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
@@ -32,6 +32,14 @@ fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fau
     let totals = run_all(ARCHIVE_SEEDS..ARCHIVE_SEEDS + SEEDS);
     for work in [Work::Snapshots, Work::SnapshotsRestored, Work::Clones, Work::Transfers, Work::Migrations] {
         assert!(totals.work[&work] > SEEDS / 8, "too few {work:?}");
+    }
+}
+
+#[test]
+fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_fault() {
+    let totals = run_all(CROWDED_SEEDS..CROWDED_SEEDS + SEEDS);
+    for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {
+        assert!(totals.work[&work] > SEEDS, "too few {work:?}");
     }
 }
 

@@ -5,10 +5,6 @@
 //! small reserve of its own, so that no number of stalled neighbours can hold it up.
 
 use paddock_nbd::Demand;
-use paddock_types::Time;
-
-use super::courtesy::{Courtesy, Depth};
-use super::throttle::Throttle;
 
 const CLIENT_BYTES: usize = 16 << 20;
 /// More than one client can hold, so that one which stalls does not stop its siblings.
@@ -18,20 +14,15 @@ const WORKER_BYTES: usize = 256 << 20;
 const RESERVE_BYTES: usize = 2 << 20;
 
 /// What one worker has lent out.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Pool {
     held_bytes: usize,
-    pub(super) courtesy: Courtesy,
-    /// When the first request that a limit has deferred may start.
-    pub(super) retry_at: Time,
 }
 
 /// What one disk has borrowed.
 #[derive(Debug, Default)]
 pub(super) struct Share {
     held_bytes: usize,
-    pub(super) depth: Depth,
-    pub(super) throttle: Throttle,
     /// Finished in the open window.
     pub(super) operations: u64,
 }
@@ -50,10 +41,6 @@ pub(super) struct Account<'a> {
 }
 
 impl Pool {
-    pub(super) fn new(courtesy: Courtesy) -> Self {
-        Self { held_bytes: 0, courtesy, retry_at: Time::NEVER }
-    }
-
     pub(super) fn held_bytes(&self) -> usize {
         self.held_bytes
     }
@@ -64,21 +51,15 @@ impl Pool {
 }
 
 impl Account<'_> {
-    pub(super) fn admit(&mut self, now: Time, demand: Demand) -> bool {
+    pub(super) fn admit(&mut self, demand: Demand) -> bool {
         let in_reserve = self.share.held_bytes + demand.memory_bytes <= RESERVE_BYTES;
-        let has_room = self.share.depth.has_room(now, &self.pool.courtesy)
-            && self.loan.held_bytes < CLIENT_BYTES
+        let has_room = self.loan.held_bytes < CLIENT_BYTES
             && self.share.held_bytes < DISK_BYTES
             && (in_reserve || !self.pool.is_exhausted());
-        if !has_room {
-            return false;
+        if has_room {
+            self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
         }
-        if let Some(Err(ready_at)) = demand.disk_bytes.map(|bytes| self.share.throttle.pass(now, bytes)) {
-            self.pool.retry_at = self.pool.retry_at.min(ready_at);
-            return false;
-        }
-        self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
-        true
+        has_room
     }
 
     pub(super) fn release(&mut self, memory_bytes: usize) {

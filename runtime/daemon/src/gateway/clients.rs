@@ -8,12 +8,10 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome};
-use paddock_membership::View;
 use paddock_types::Time;
 use slab::Slab;
 
-use super::admission::{Pool, Share};
-use super::courtesy::Courtesy;
+use super::admission::Share;
 use super::desk::{Books, Desk, Work};
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
 use super::stats::WorkerStats;
@@ -29,7 +27,6 @@ pub(super) struct Clients {
     clients: Slab<Client>,
     disks: Slab<OpenDisk>,
     disk_keys: BTreeMap<String, usize>,
-    view: Arc<View>,
     arrivals: u64,
     work: Work,
     to_receive: Vec<usize>,
@@ -62,19 +59,13 @@ struct OpenDisk {
 }
 
 impl Clients {
-    pub(super) fn new(
-        registry: Registry,
-        view: Arc<View>,
-        courtesy: Courtesy,
-        stats: Arc<WorkerStats>,
-    ) -> Self {
+    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
         Self {
             clients: Slab::new(),
             disks: Slab::new(),
             disk_keys: BTreeMap::new(),
-            view,
             arrivals: 0,
-            work: Work::new(registry, Pool::new(courtesy), stats),
+            work: Work::new(registry, stats),
             to_receive: Vec::new(),
             to_send: Vec::new(),
             worth_retrying: false,
@@ -93,15 +84,10 @@ impl Clients {
         {
             now
         } else if self.work.pool.is_exhausted() {
-            self.work.pool.retry_at.min(now + STALL_LIMIT / 10)
+            now + STALL_LIMIT / 10
         } else {
-            self.work.pool.retry_at
+            Time::NEVER
         }
-    }
-
-    pub(super) fn install(&mut self, view: Arc<View>) {
-        self.disks.iter_mut().for_each(|(_, disk)| disk.follow(&view));
-        self.view = view;
     }
 
     pub(super) fn arrive(
@@ -133,7 +119,6 @@ impl Clients {
             self.disks.insert(OpenDisk { name: name.clone(), clients: Vec::new(), share: Share::default() })
         });
         self.disks[disk].clients.push(key);
-        self.disks[disk].follow(&self.view);
         let books = Books::new(id, disk);
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
@@ -202,7 +187,7 @@ impl Clients {
 
     /// Gives each client that has requests one turn.
     pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
-        (self.has_input, self.worth_retrying, self.work.pool.retry_at) = (false, false, Time::NEVER);
+        (self.has_input, self.worth_retrying) = (false, false);
         let mut due = mem::take(&mut self.to_receive);
         // The first in line gets what a shared disk has to spare, so the line must move.
         if due.len() > 1 {
@@ -237,11 +222,8 @@ impl Clients {
         let key = key_of(self.work.client_of(ticket));
         self.worth_retrying = true;
         let (stage, mut desk) = self.desk(now, core, key);
-        let Stage::Open(front) = stage else {
-            desk.close(ticket, result.is_ok());
-            return self.close_if_drained(now, core, key);
-        };
-        let Some((tag, result)) = desk.finish(ticket, result) else { return };
+        let tag = desk.close(ticket, result.is_ok());
+        let Stage::Open(front) = stage else { return self.close_if_drained(now, core, key) };
         match front.complete(tag, result) {
             Some(next) => desk.submit(tag, next),
             None => self.want_send(key),
@@ -279,6 +261,7 @@ impl Clients {
     pub(super) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
+            core.hurry(now, self.clients[key].books.id);
             match self.clients[key].stage {
                 Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
                 Stage::Open(_) => self.want_send(key),
@@ -361,12 +344,6 @@ impl Clients {
     fn desk<'a>(&'a mut self, now: Time, core: &'a mut Gateway, key: usize) -> (&'a mut Stage, Desk<'a>) {
         let Client { stage, books, .. } = &mut self.clients[key];
         (stage, Desk { now, core, work: &mut self.work, share: &mut self.disks[books.disk].share, books })
-    }
-}
-
-impl OpenDisk {
-    fn follow(&mut self, view: &View) {
-        self.share.throttle.set(view.disk_named(&self.name).map(|disk| disk.limits).unwrap_or_default());
     }
 }
 

@@ -11,8 +11,8 @@ use std::time::Instant;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::courtesy::Courtesy;
 use super::front::Applicant;
+use super::neighbours::Neighbours;
 use super::stats::Stats;
 use super::worker::{Mail, Worker};
 use crate::Handle;
@@ -20,7 +20,7 @@ use crate::mailbox::Mailbox;
 
 pub(super) struct Crew {
     handle: Handle,
-    courtesy: Courtesy,
+    neighbours: Vec<Neighbours>,
     stats: Arc<Stats>,
     roster: Mutex<Roster>,
 }
@@ -49,7 +49,7 @@ impl Crew {
             worker_of: BTreeMap::new(),
             given: vec![0; worker_limit],
         };
-        Self { handle, courtesy: Courtesy::default(), stats, roster: Mutex::new(roster) }
+        Self { handle, neighbours: Neighbours::all(worker_limit), stats, roster: Mutex::new(roster) }
     }
 
     pub(super) fn hand_over(&self, name: String, applicant: Box<dyn Applicant>) {
@@ -95,8 +95,12 @@ impl Crew {
     }
 
     fn start(&self, index: usize) -> io::Result<Running> {
-        let (worker, mailbox) =
-            Worker::new(index, self.handle.clone(), self.courtesy.clone(), self.stats.worker(index).clone())?;
+        let (worker, mailbox) = Worker::new(
+            index,
+            self.handle.clone(),
+            self.neighbours[index].clone(),
+            self.stats.worker(index).clone(),
+        )?;
         let (alive, ended) = mpsc::channel();
         super::spawn(format!("gateway-{index}"), move || {
             worker.run();

@@ -3,17 +3,14 @@
 use std::sync::Arc;
 
 use mio::Registry;
-use paddock_gateway::{ClientId, Gateway, Io, IoError, Outcome};
+use paddock_gateway::{ClientId, Gateway, Io};
 use paddock_nbd::Demand;
 use paddock_types::Time;
 use slab::Slab;
 
 use super::admission::{Account, Loan, Pool, Share};
 use super::front::Port;
-use super::slices::Slices;
 use super::stats::{Kind, WorkerStats};
-
-const HUGE_READ_BYTES: u32 = 4 << 20;
 
 /// The [`Port`] through which one client is served.
 pub(super) struct Desk<'a> {
@@ -47,12 +44,11 @@ struct InFlight {
     kind: Kind,
     bytes: u32,
     started: Time,
-    slices: Option<Box<Slices>>,
 }
 
 impl Work {
-    pub(super) fn new(registry: Registry, pool: Pool, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, pool, stats, in_flight: Slab::new() }
+    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
+        Self { registry, pool: Pool::default(), stats, in_flight: Slab::new() }
     }
 
     /// Whose each request in flight is, and when it was taken.
@@ -76,26 +72,10 @@ impl Books {
 }
 
 impl Desk<'_> {
-    /// Takes the core's answer. Returns the front end's tag with the result, unless slices remain.
-    pub(super) fn finish(
-        &mut self,
-        ticket: usize,
-        mut result: Result<Outcome, IoError>,
-    ) -> Option<(usize, Result<Outcome, IoError>)> {
-        if let (Some(slices), Ok(outcome)) = (&mut self.work.in_flight[ticket].slices, &mut result)
-            && let Some(next) = slices.after(outcome)
-        {
-            self.core.submit(self.now, self.books.id, ticket as u64, next);
-            return None;
-        }
-        Some((self.close(ticket, result.is_ok()), result))
-    }
-
-    /// Strikes a request off, with any slices that it has left. Returns the front end's tag.
+    /// Strikes off a request that the core has answered. Returns the front end's tag.
     pub(super) fn close(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
         self.work.stats.record(kind, bytes, self.now - started, succeeded);
-        self.share.depth.finished(self.now, bytes, &self.work.pool.courtesy);
         self.share.operations += 1;
         self.books.in_flight -= 1;
         tag
@@ -116,25 +96,14 @@ impl Port for Desk<'_> {
     }
 
     fn admit(&mut self, demand: Demand) -> bool {
-        let now = self.now;
-        self.account().admit(now, demand)
+        !self.core.is_backed_up(self.books.id) && self.account().admit(demand)
     }
 
     fn submit(&mut self, tag: usize, io: Io) {
-        let (kind, bytes) = Kind::of(&io);
-        // A read that no guest would send fills the links by itself, before its disk has had time to look busy.
-        let is_huge = matches!(io, Io::Read { length, .. } if length > HUGE_READ_BYTES);
-        let courtesy = &self.work.pool.courtesy;
-        let is_polite =
-            self.share.depth.is_polite(self.now, courtesy) || is_huge && courtesy.is_owed(self.now);
-        self.work.stats.polite_requests.add(is_polite.into());
-        let (first, slices) = if is_polite { Slices::of(io) } else { (io, None) };
-        let client = self.books.id;
-        let ticket =
-            self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now, slices });
+        let (client, kind, bytes) = (self.books.id, Kind::of(&io), io.data_bytes());
+        let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
         self.books.in_flight += 1;
-        self.share.depth.started(self.now, bytes);
-        self.core.submit(self.now, client, ticket as u64, first);
+        self.core.submit(self.now, client, ticket as u64, io);
     }
 
     fn release(&mut self, memory_bytes: usize) {

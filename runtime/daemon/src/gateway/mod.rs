@@ -7,15 +7,13 @@
 mod admission;
 mod clients;
 mod config;
-mod courtesy;
 mod crew;
 mod desk;
 mod front;
 mod listener;
 mod nbd;
-mod slices;
+mod neighbours;
 mod stats;
-mod throttle;
 mod vhost;
 mod window;
 mod worker;

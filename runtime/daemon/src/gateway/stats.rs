@@ -60,13 +60,12 @@ impl Kind {
     const ALL: [(Self, &str); 4] =
         [(Self::Read, "read"), (Self::Write, "write"), (Self::Zero, "zero"), (Self::Status, "status")];
 
-    /// Also returns how many bytes of data the operation carries.
-    pub(super) fn of(io: &Io) -> (Self, u32) {
+    pub(super) fn of(io: &Io) -> Self {
         match io {
-            Io::Read { length, .. } => (Self::Read, *length),
-            Io::Write { data, .. } => (Self::Write, data.len().try_into().expect("payloads are bounded")),
-            Io::Zero { .. } => (Self::Zero, 0),
-            Io::Status { .. } | Io::Changes { .. } => (Self::Status, 0),
+            Io::Read { .. } => Self::Read,
+            Io::Write { .. } => Self::Write,
+            Io::Zero { .. } => Self::Zero,
+            Io::Status { .. } | Io::Changes { .. } => Self::Status,
         }
     }
 }
@@ -80,8 +79,8 @@ impl Count {
         self.0.store(self.get() + amount, Relaxed);
     }
 
-    fn set(&self, value: usize) {
-        self.0.store(value as u64, Relaxed);
+    pub(super) fn set(&self, value: u64) {
+        self.0.store(value, Relaxed);
     }
 }
 
@@ -95,9 +94,9 @@ impl WorkerStats {
     }
 
     pub(super) fn note(&self, clients: usize, open_disks: usize, held_bytes: usize) {
-        self.clients.set(clients);
-        self.open_disks.set(open_disks);
-        self.held_bytes.set(held_bytes);
+        self.clients.set(clients as u64);
+        self.open_disks.set(open_disks as u64);
+        self.held_bytes.set(held_bytes as u64);
     }
 
     pub(super) fn totals(&self) -> Totals {

@@ -15,8 +15,8 @@ use paddock_types::Time;
 use paddock_wire::Reply;
 
 use super::clients::Clients;
-use super::courtesy::Courtesy;
 use super::front::Applicant;
+use super::neighbours::Neighbours;
 use super::stats::WorkerStats;
 use super::window::Window;
 use crate::mailbox::Mailbox;
@@ -32,6 +32,7 @@ pub(super) struct Worker {
     core: Gateway,
     clients: Clients,
     links: Links,
+    neighbours: Neighbours,
     mailbox: Arc<Mailbox<Mail>>,
     handle: Handle,
     stats: Arc<WorkerStats>,
@@ -55,7 +56,7 @@ impl Worker {
     pub(super) fn new(
         index: usize,
         handle: Handle,
-        courtesy: Courtesy,
+        neighbours: Neighbours,
         stats: Arc<WorkerStats>,
     ) -> io::Result<(Self, Arc<Mailbox<Mail>>)> {
         let poll = Poll::new()?;
@@ -65,11 +66,12 @@ impl Worker {
             index,
             views: handle.subscribe(move || bell.wake()),
             core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
-            clients: Clients::new(poll.registry().try_clone()?, handle.view(), courtesy, stats.clone()),
+            clients: Clients::new(poll.registry().try_clone()?, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
             window: Window::default(),
             poll,
+            neighbours,
             mailbox: mailbox.clone(),
             handle,
             stats,
@@ -101,6 +103,7 @@ impl Worker {
     fn turn(&mut self, events: &Events) {
         let now = self.handle.now();
         self.stats.turns.add(1);
+        self.neighbours.exchange(&mut self.core);
         let mut has_mail = false;
         for event in events {
             if event.token() == MAIL {
@@ -128,8 +131,7 @@ impl Worker {
         let mail = self.mailbox.take();
         // Looked for after the mail was taken, the view knows every disk that a client was let in for.
         if let Some(view) = self.views.changed() {
-            self.core.install(now, view.clone());
-            self.clients.install(view);
+            self.core.install(now, view);
         }
         for mail in mail {
             match mail {
@@ -181,6 +183,7 @@ impl Worker {
             self.window.wake(now);
         }
         if now >= self.report_at {
+            self.stats.polite_requests.set(self.core.gave_way());
             self.handle.report_gateway(
                 self.index,
                 GatewayReport { traffic: self.window.latest(), ..self.core.report() },

@@ -1,6 +1,7 @@
 //! Paddock with its defaults, as a development cluster, driven by the commands an operator would use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -12,6 +13,7 @@ use super::{
     Action, Block, Copied, Member, OBJECT_BYTES, Replicated, Role, Shape, System, disk_name, in_parallel,
     process,
 };
+use crate::error::cannot;
 use crate::{Error, interrupt};
 
 /// Objects this far apart share a slot, within each [`STRIPE_SET_BYTES`] of a disk.
@@ -65,6 +67,19 @@ impl Paddock {
             .into_iter()
             .find(|member| Some(&member.name) == leader.as_ref())
             .ok_or(Error::NoLeader)
+    }
+
+    /// Restarts each gateway with so many threads.
+    pub(crate) fn set_workers(&self, workers: u16) -> Result<(), Error> {
+        for Process { name, command, .. } in self.cluster.manifest()?.gateways {
+            let path = Path::new(command.last().expect("a gateway's command ends with its configuration"));
+            let config = fs::read_to_string(path).map_err(cannot("read", path))?;
+            let config = config.replace("[nbd]\n", &format!("[nbd]\nworkers = {workers}\n"));
+            fs::write(path, config).map_err(cannot("write", path))?;
+            self.cluster.stop(&[&name])?;
+            self.cluster.start(&[&name])?;
+        }
+        Ok(self.cluster.await_service()?)
     }
 
     /// Returns once they are all members.

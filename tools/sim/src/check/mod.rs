@@ -4,6 +4,7 @@
 mod copies;
 mod fence;
 mod history;
+mod limits;
 mod order;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use paddock_types::{DiskId, Epoch, Position, SlotId};
 pub(crate) use self::fence::Fences;
 pub use self::history::Anomaly;
 pub(crate) use self::history::{History, Rank};
+pub(crate) use self::limits::Meters;
 pub(crate) use self::order::Order;
 
 /// A broken promise.
@@ -50,6 +52,8 @@ pub enum Violation {
     WrongAnswer { tag: u64 },
     #[error("operation {tag} failed, and no fault explains it: {error}")]
     NeedlessError { tag: u64, error: IoError },
+    #[error("operation {tag} was done sooner than its disk's limits allow")]
+    OverLimit { tag: u64 },
     #[error("the store of {host} does not open: {cause}")]
     StoreRefused { host: String, cause: String },
     #[error("{host} exited: {cause}")]

@@ -109,6 +109,11 @@ pub(crate) enum Effect {
     Census(Arc<Census>),
     Opened(ClientId, Result<Export, OpenError>),
     Done(u64, Result<Outcome, IoError>),
+    /// A request under limits has succeeded.
+    Metered {
+        tag: u64,
+        kept_to_limits: bool,
+    },
     Exit(Exit),
     SyncFailed,
 }

@@ -11,6 +11,7 @@ use paddock_store::{MemoryDevice, Store};
 use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Time};
 
 use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
+use crate::check::Meters;
 use crate::clock::Clock;
 use crate::network::Lane;
 use crate::setup::Tunings;
@@ -31,6 +32,7 @@ pub(crate) struct Process {
     replica_view: Option<Arc<View>>,
     pub(crate) gateway: Option<Gateway>,
     gateway_view: Option<Arc<View>>,
+    meters: Meters,
     /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
     pub(crate) generations: BTreeMap<DiskId, Generation>,
     /// By the process's own clock.
@@ -83,6 +85,7 @@ impl Process {
             replica_view: None,
             gateway: None,
             gateway_view: None,
+            meters: Meters::default(),
             generations: BTreeMap::new(),
             lease: Time::ZERO,
             unleased_at: now,
@@ -290,7 +293,8 @@ impl Process {
                 Gateway::new(self.attachment, Arc::clone(view), self.tunings.gateway.clone())
             });
         }
-        let Some(gateway) = &mut self.gateway else { return };
+        let (Some(gateway), Some(view)) = (&mut self.gateway, &self.gateway_view) else { return };
+        self.meters.watch(now, view, &input);
         match input {
             ToGateway::Install(view) => {
                 gateway.install(now, Arc::clone(&view));
@@ -312,6 +316,10 @@ impl Process {
         let Some(gateway) = &mut self.gateway else { return Time::NEVER };
         let link = Link { host: self.host, life: self.life, lane: Lane::Guest };
         while let Some(output) = gateway.poll(now) {
+            if let gateway::Output::Done { client, tag, result: Ok(_) } = output {
+                let verdict = self.meters.judge(now, client, tag);
+                out.extend(verdict.map(|kept_to_limits| Effect::Metered { tag, kept_to_limits }));
+            }
             let to_control = |input| Effect::Hand(Input::Control(input));
             out.push(match output {
                 gateway::Output::Request { to, request } => {

@@ -15,6 +15,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
+use paddock_gateway::Gateway;
 use paddock_types::Time;
 
 use self::archive::Archive;
@@ -31,6 +32,9 @@ use crate::world::World;
 /// Seeds from here on also take snapshots, make clones and migrate disks.
 pub const ARCHIVE_SEEDS: u64 = 1_000_000_000;
 
+/// Seeds from here on also limit disks, and have a scheduler whose bounds a few requests reach.
+pub const CROWDED_SEEDS: u64 = 2_000_000_000;
+
 /// A seed that broke a promise.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("seed {seed} failed: {violation}\n  replay: cargo sim --seeds {seed} --trace")]
@@ -42,12 +46,15 @@ pub struct Failure {
 /// Runs one seed. The same seed gives the same run, on any machine, for as long as the code is the same.
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
-        let mut run = Run::new(Dice::new(seed), trace)?;
+        let mut run = Run::new(Dice::new(seed), seed >= CROWDED_SEEDS, trace)?;
         run.archive = (seed >= ARCHIVE_SEEDS).then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
         match run.storm().and_then(|()| run.calm()) {
             Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
             other => other?,
         }
+        let hosts = run.world.hosts.iter().filter_map(|host| host.process.as_ref()?.gateway.as_ref());
+        let gave_way: u64 = hosts.map(Gateway::gave_way).sum();
+        run.world.totals.did(Work::RequestsThatGaveWay, gave_way.try_into().expect("runs are short"));
         let simulated_millis = run.world.now().as_micros() / 1000;
         Ok(Totals { seeds: 1, simulated_millis, ..run.world.totals })
     });
@@ -63,16 +70,22 @@ struct Run {
 }
 
 impl Run {
-    fn new(mut dice: Dice, trace: Option<Trace>) -> Result<Self, Violation> {
+    fn new(mut dice: Dice, is_crowded: bool, trace: Option<Trace>) -> Result<Self, Violation> {
         let (mut setup, duel) = (Setup::draw(&mut dice), dice.one_in(3));
         if duel {
             // Enough seats that events are still ordered while two holders hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
         }
+        if is_crowded {
+            setup.tunings.crowd(&mut dice, setup.settings.lease);
+        }
         let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]) };
         let storm = setup.settings.lease * leases;
         let mut world = World::new(setup, dice.fork(), trace)?;
-        let workload = Workload::draw(dice.fork(), &world, storm, duel);
+        let mut workload = Workload::draw(dice.fork(), &world, storm, duel);
+        if is_crowded {
+            workload.impose_limits();
+        }
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
         Ok(Self { world, workload, archive: None, nemesis, storm })
     }

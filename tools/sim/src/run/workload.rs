@@ -1,10 +1,11 @@
 //! The load: a few disks whose guests read, write, zero and probe, and move from gateway to gateway.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, IoError};
-use paddock_membership::Command;
+use paddock_membership::{Command, Limits};
 use paddock_types::{BLOCK_BYTES, DiskId, OBJECT_BLOCKS, OBJECT_BYTES, Time};
 
 use crate::agenda::Agenda;
@@ -51,6 +52,8 @@ enum Cue {
     Tend(usize),
     Open(usize, HostId),
     Issue(ClientId),
+    /// Gives some disk other limits, or none.
+    Limit,
 }
 
 impl Workload {
@@ -77,6 +80,10 @@ impl Workload {
         // A span of any scale is an eighth of the longest, on average.
         let think = storm * streams * 8 / operations;
         Self { wander: dice.pick(&[0, 0, 100, 15]), dice, cues, disks, mix, depth, think, pace: Pace::Busy }
+    }
+
+    pub(super) fn impose_limits(&mut self) {
+        self.cues.at(Time::ZERO, Cue::Limit);
     }
 
     pub(super) fn due(&self) -> Time {
@@ -111,7 +118,11 @@ impl Workload {
                 let kind = self.dice.weighted(&self.mix).expect("there are always writes");
                 self.issue(world, client, kind);
             }
-            Some(Cue::Issue(_)) | None => {}
+            Some(Cue::Limit) if self.pace == Pace::Busy => {
+                self.limit(world);
+                self.cues.at(world.now() + self.dice.up_to(world.lease() * 3), Cue::Limit);
+            }
+            Some(Cue::Issue(_) | Cue::Limit) | None => {}
         }
     }
 
@@ -164,6 +175,21 @@ impl Workload {
         {
             self.cues.at(world.now() + self.dice.any_scale(world.lease() / 4), Cue::Open(disk, host));
         }
+    }
+
+    /// The limits bind in a burst, but hold no request for as long as the checks of progress wait.
+    fn limit(&mut self, world: &mut World) {
+        let plan = self.dice.pick(&self.disks);
+        let through = self.dice.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
+        let (Some(disk), Some((host, _))) = (plan.id, through) else { return };
+        let largest = plan.patches.iter().map(|patch| world.guests.sectors.bytes(patch) as u64).max();
+        let rate = u64::try_from(50_000 / world.lease().as_millis()).expect("a lease is short");
+        let limits = Limits {
+            operations_per_second: NonZeroU64::new(rate * self.dice.pick(&[0, 1, 4])),
+            bytes_per_second: NonZeroU64::new(rate * largest.unwrap_or(0) * self.dice.pick(&[0, 1])),
+            burst: world.lease() / self.dice.pick(&[u32::MAX, 10]),
+        };
+        world.command(host, Command::LimitDisk { disk, limits });
     }
 
     fn tend(&mut self, world: &mut World, at: usize) {

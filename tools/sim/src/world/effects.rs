@@ -55,6 +55,8 @@ impl World {
             }
             Effect::Opened(client, result) => self.opened(client, result),
             Effect::Done(tag, result) => self.done(tag, &result)?,
+            Effect::Metered { kept_to_limits: true, .. } => self.totals.did(Work::RequestsUnderLimits, 1),
+            Effect::Metered { tag, .. } => return Err(Violation::OverLimit { tag }),
             Effect::Exit(exit) => self.exit(host, &exit)?,
             Effect::SyncFailed => {
                 self.totals.suffered(Fault::FailedSync);

@@ -6,6 +6,7 @@ mod merging;
 mod moving;
 mod reading;
 mod returning;
+mod sharing;
 mod writing;
 
 use std::time::Duration;

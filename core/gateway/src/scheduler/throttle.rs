@@ -27,6 +27,10 @@ struct Allowance {
 }
 
 impl Throttle {
+    pub(super) fn new(limits: Limits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
     /// Pays for one request, or says when to ask again.
     pub(super) fn pass(&mut self, now: Time, bytes: u32) -> Result<(), Time> {
         let ready_at = self.operations.ready_at().max(self.bytes.ready_at());
@@ -40,10 +44,13 @@ impl Throttle {
     }
 
     /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.
-    pub(super) fn set(&mut self, limits: Limits) {
-        if limits != self.limits {
-            *self = Self { limits, ..Self::default() };
+    /// Says whether they are new.
+    pub(super) fn set(&mut self, limits: Limits) -> bool {
+        let is_new = limits != self.limits;
+        if is_new {
+            *self = Self::new(limits);
         }
+        is_new
     }
 }
 

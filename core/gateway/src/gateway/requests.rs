@@ -1,0 +1,140 @@
+//! A guest's request on its way through the gateway: cut into pieces, scheduled, started and answered.
+
+use paddock_membership::Disk;
+use paddock_types::{DiskId, Time};
+use paddock_wire::MAX_DATA_BLOCKS;
+
+use super::{Gateway, Output};
+use crate::guest::GuestRequest;
+use crate::operations::Owner;
+use crate::piece::{Piece, Yield};
+use crate::scheduler::{FlowId, Job, Scheduler};
+use crate::subject::Subject;
+use crate::{ClientId, Io, IoError};
+
+/// A piece in the scheduler's hands.
+#[derive(Debug)]
+pub(super) struct Ticket {
+    client: ClientId,
+    request: u64,
+    part: usize,
+    piece: Piece,
+}
+
+impl Gateway {
+    /// Answers with [`Output::Done`], even if the client has closed by then.
+    pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
+        self.cx.now = now;
+        if let Err(error) = self.schedule(client, tag, &io) {
+            self.cx.out.push_back(Output::Done { client, tag, result: Err(error) });
+        }
+    }
+
+    /// Whether a request for the client's disk waits for its turn. More would only wait behind it, and are
+    /// better left where they take no memory. Ask again after the next [`poll`](Self::poll).
+    pub fn is_backed_up(&self, client: ClientId) -> bool {
+        self.scheduler.is_backed_up(client)
+    }
+
+    /// Starts all that waits for the client's disk, whatever its limits, so that stopping does not wait for them.
+    pub fn hurry(&mut self, now: Time, client: ClientId) {
+        self.cx.now = now;
+        if let Some(flow) = self.scheduler.flow_of(client) {
+            self.start_each(|scheduler| scheduler.pop_at_once(flow));
+        }
+    }
+
+    /// Until when a disk of this gateway counts as quiet. The gateways of one process share the nodes, so
+    /// each should [hear](Self::hear_of_quiet) the latest such time of the others.
+    pub fn quiet_until(&self) -> Time {
+        self.scheduler.quiet_until()
+    }
+
+    pub fn hear_of_quiet(&mut self, until: Time) {
+        self.scheduler.hear_of_quiet(until);
+    }
+
+    pub(super) fn start_scheduled(&mut self, flow: FlowId) {
+        let now = self.cx.now;
+        self.start_each(|scheduler| scheduler.pop(now, flow));
+    }
+
+    /// Takes a piece's result. Returns its flow, which may have room for another now.
+    pub(super) fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) -> FlowId {
+        let request = self.requests.get_mut(number).expect("a request outlives its pieces");
+        let flow = request.flow;
+        self.scheduler.end(self.cx.now, flow, request.record(part, result));
+        if request.is_complete()
+            && let Some(request) = self.requests.remove(number)
+        {
+            self.finish(request);
+        }
+        flow
+    }
+
+    fn schedule(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
+        let (now, subject) = (self.cx.now, self.subject_of(client)?);
+        if matches!((subject, io), (Subject::Snapshot { .. }, Io::Write { .. } | Io::Zero { .. })) {
+            return Err(IoError::ReadOnly);
+        }
+        let size = subject.size(&self.cx.view).ok_or(IoError::Fenced)?;
+        let flow = self.scheduler.flow_of(client).expect("a client joins as it opens");
+        let slice_blocks = self.scheduler.slice_blocks(now, flow, io.weight(io.length()));
+        let mut request = GuestRequest::new(client, tag, flow, io);
+        let pieces = request.split(io, size, slice_blocks.unwrap_or(MAX_DATA_BLOCKS))?;
+        self.submitted += 1;
+        self.gave_way += u64::from(slice_blocks.is_some());
+        let mut fare = Some(io.data_bytes());
+        for (part, piece) in pieces.into_iter().enumerate() {
+            let piece = Ticket { client, request: self.submitted, part, piece };
+            self.scheduler.push(now, flow, Job { weight: request.weight(part), fare: fare.take(), piece });
+        }
+        if request.is_complete() {
+            self.finish(request);
+        } else {
+            self.requests.insert(self.submitted, request);
+        }
+        self.start_scheduled(flow);
+        Ok(())
+    }
+
+    fn start_each(&mut self, mut next: impl FnMut(&mut Scheduler<Ticket>) -> Option<Ticket>) {
+        let mut deferring = None;
+        while let Some(ticket @ Ticket { request, part, .. }) = next(&mut self.scheduler) {
+            match self.start(ticket) {
+                Ok(disk) => deferring = deferring.or(disk),
+                Err(error) => _ = self.record(request, part, Err(error)),
+            }
+        }
+        deferring.into_iter().for_each(|disk| self.tend(disk));
+    }
+
+    /// Returns the piece's disk if that cannot take it yet, and keeps it until it can.
+    fn start(&mut self, ticket: Ticket) -> Result<Option<DiskId>, IoError> {
+        let Ticket { client, request, part, piece } = ticket;
+        let (subject, owner) = (self.subject_of(client)?, Owner::Guest { request, part });
+        let disk @ &Disk { id, .. } = self.cx.view.disk(subject.disk()).ok_or(IoError::Fenced)?;
+        if let Some(attached) = self.disks.get_mut(&id).filter(|_| subject.fence().is_some())
+            && !(attached.deferred.is_empty() && attached.admits(&self.cx, disk, &piece))
+        {
+            attached.deferred.push((piece, owner));
+            return Ok(Some(id));
+        }
+        self.operations.start(&self.cx, subject, piece, owner);
+        Ok(None)
+    }
+
+    fn subject_of(&self, client: ClientId) -> Result<Subject, IoError> {
+        match *self.clients.get(&client).ok_or(IoError::Fenced)? {
+            (disk, Some(id)) => Ok(Subject::Snapshot { disk, id }),
+            (disk, None) => {
+                self.disks.get(&disk).and_then(|attached| attached.subject).ok_or(IoError::Fenced)
+            }
+        }
+    }
+
+    fn finish(&mut self, request: GuestRequest) {
+        let (client, tag) = (request.client, request.tag);
+        self.cx.out.push_back(Output::Done { client, tag, result: request.finish() });
+    }
+}

@@ -1,0 +1,260 @@
+//! Decides when each piece of a guest's request starts: within its disk's limits, and fairly.
+//!
+//! A disk's pieces start in the order in which they came. What delays a neighbour is the work that is
+//! already in the links and on the nodes, where nothing can be reordered, so the scheduler bounds that:
+//!
+//! - Every disk may always have a small *window* of work under way.
+//! - The disks that want more, the *deep* ones, get equal parts of a *spare*.
+//! - Going beyond the window spends a disk's *savings*, which grow back while it stays within. So a
+//!   popular disk can work off a hiccup, and only one that is deep for good runs out.
+//! - A disk without savings *gives way* while another is *quiet*: it keeps to its window, and its
+//!   large requests are cut into slices. When all disks are deep, nobody would gain from that.
+
+#[cfg(test)]
+mod tests;
+mod throttle;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use paddock_membership::Limits;
+use paddock_types::Time;
+use slab::Slab;
+
+use self::throttle::Throttle;
+use crate::ClientId;
+
+#[derive(Debug)]
+pub(crate) struct Scheduler<T> {
+    fairness: Fairness,
+    flows: Slab<Flow<T>>,
+    by_export: BTreeMap<String, FlowId>,
+    by_client: BTreeMap<ClientId, FlowId>,
+    /// How many flows are deep, and how many jobs wait in all.
+    deep_flows: u64,
+    waiting_jobs: usize,
+    /// The last two flows that were seen to be quiet, and until when that counts. One of them is always another's.
+    quiet: [(Time, Option<FlowId>); 2],
+    quiet_elsewhere: Time,
+    /// When a limit lets a flow go on.
+    timers: BTreeSet<(Time, FlowId)>,
+}
+
+/// The scheduler's bounds. Work is counted in units of one small read.
+#[derive(Clone, Debug)]
+pub struct Fairness {
+    pub window: u64,
+    pub spare: u64,
+    /// The most that a disk saves, and how long that takes it.
+    pub savings: u64,
+    pub saving_time: Duration,
+    /// A disk is quiet if it has not been deep for this long, and counts as such for `quiet_memory` after each answer.
+    pub quiet_after: Duration,
+    pub quiet_memory: Duration,
+    pub slice_blocks: u16,
+}
+
+/// The requests of all the clients of one disk or snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FlowId(usize);
+
+#[derive(Debug)]
+pub(crate) struct Job<T> {
+    pub weight: u64,
+    /// The first piece of a request pays the limits for all of it, which has so many bytes.
+    pub fare: Option<u32>,
+    pub piece: T,
+}
+
+#[derive(Debug)]
+struct Flow<T> {
+    export: String,
+    clients: usize,
+    throttle: Throttle,
+    waiting: VecDeque<Job<T>>,
+    under_way: u64,
+    /// What is under way or waits.
+    load: u64,
+    savings: u64,
+    /// Up to here, time within the window has been turned into savings.
+    saved_at: Time,
+    quiet_from: Time,
+}
+
+impl Default for Fairness {
+    fn default() -> Self {
+        Self {
+            window: 12,
+            spare: 1024,
+            savings: 16_000,
+            saving_time: Duration::from_secs(1),
+            quiet_after: Duration::from_millis(100),
+            quiet_memory: Duration::from_millis(250),
+            slice_blocks: 16,
+        }
+    }
+}
+
+impl<T> Scheduler<T> {
+    pub(crate) fn new(fairness: Fairness) -> Self {
+        Self {
+            fairness,
+            flows: Slab::new(),
+            by_export: BTreeMap::new(),
+            by_client: BTreeMap::new(),
+            deep_flows: 0,
+            waiting_jobs: 0,
+            quiet: Default::default(),
+            quiet_elsewhere: Time::ZERO,
+            timers: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) fn join(&mut self, client: ClientId, export: &str, limits: Limits) {
+        let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
+            FlowId(self.flows.insert(Flow::new(export.clone(), limits, self.fairness.savings)))
+        });
+        self.flows[id.0].clients += 1;
+        self.by_client.insert(client, id);
+    }
+
+    pub(crate) fn leave(&mut self, client: ClientId) {
+        if let Some(id) = self.by_client.remove(&client) {
+            self.flows[id.0].clients -= 1;
+            self.forget_if_unused(id);
+        }
+    }
+
+    pub(crate) fn flow_of(&self, client: ClientId) -> Option<FlowId> {
+        self.by_client.get(&client).copied()
+    }
+
+    pub(crate) fn follow(&mut self, now: Time, limits_of: impl Fn(&str) -> Limits) {
+        for (key, flow) in &mut self.flows {
+            if flow.throttle.set(limits_of(&flow.export)) {
+                self.timers.insert((now, FlowId(key)));
+            }
+        }
+    }
+
+    /// The most blocks for one piece of a request of this weight, if it is to give way.
+    pub(crate) fn slice_blocks(&self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
+        self.gives_way(now, id, weight).then_some(self.fairness.slice_blocks)
+    }
+
+    pub(crate) fn push(&mut self, now: Time, id: FlowId, job: Job<T>) {
+        self.set_load(now, id, self.flows[id.0].load + job.weight);
+        self.flows[id.0].waiting.push_back(job);
+        self.waiting_jobs += 1;
+    }
+
+    /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) of the flow's own
+    /// or its being [`due`](Self::due) can change that.
+    pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
+        let flow = self.flows.get(id.0)?;
+        let &Job { weight, fare, .. } = flow.waiting.front()?;
+        // One piece may pass the bound, or a large one would never start.
+        if let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window)
+            && (borrowed * self.deep_flows >= self.fairness.spare || self.gives_way(now, id, weight))
+        {
+            return None;
+        }
+        if let Some(Err(ready_at)) = fare.map(|bytes| self.flows[id.0].throttle.pass(now, bytes)) {
+            self.timers.insert((ready_at, id));
+            return None;
+        }
+        self.pop_at_once(id)
+    }
+
+    /// The flow's next piece, whatever the limits and the neighbours.
+    pub(crate) fn pop_at_once(&mut self, id: FlowId) -> Option<T> {
+        let flow = self.flows.get_mut(id.0)?;
+        let Job { weight, piece, .. } = flow.waiting.pop_front()?;
+        self.waiting_jobs -= 1;
+        flow.under_way += weight;
+        let beyond_window = flow.under_way.saturating_sub(self.fairness.window).min(weight);
+        flow.savings = flow.savings.saturating_sub(beyond_window);
+        Some(piece)
+    }
+
+    pub(crate) fn end(&mut self, now: Time, id: FlowId, weight: u64) {
+        self.set_load(now, id, self.flows[id.0].load - weight);
+        let flow = &mut self.flows[id.0];
+        flow.under_way -= weight;
+        if now >= flow.quiet_from {
+            let until = now + self.fairness.quiet_memory;
+            let other = self.quiet[usize::from(self.quiet[0].1 == Some(id))];
+            self.quiet = [(until, Some(id)), other];
+        }
+        self.forget_if_unused(id);
+    }
+
+    pub(crate) fn is_backed_up(&self, client: ClientId) -> bool {
+        self.waiting_jobs > 0 && self.flow_of(client).is_some_and(|id| !self.flows[id.0].waiting.is_empty())
+    }
+
+    /// A flow whose limits may let it go on by now.
+    pub(crate) fn due(&mut self, now: Time) -> Option<FlowId> {
+        (self.deadline() <= now).then(|| self.timers.pop_first()).flatten().map(|(_, id)| id)
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
+    }
+
+    pub(crate) fn quiet_until(&self) -> Time {
+        self.quiet[0].0
+    }
+
+    pub(crate) fn hear_of_quiet(&mut self, until: Time) {
+        self.quiet_elsewhere = until;
+    }
+
+    fn gives_way(&self, now: Time, id: FlowId, weight: u64) -> bool {
+        let is_quiet_neighbour = |&(until, flow): &(Time, _)| now < until && flow != Some(id);
+        self.flows[id.0].savings < weight
+            && (now < self.quiet_elsewhere || self.quiet.iter().any(is_quiet_neighbour))
+    }
+
+    fn set_load(&mut self, now: Time, id: FlowId, load: u64) {
+        let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
+        let (was_deep, is_deep) = (flow.load > fairness.window, load > fairness.window);
+        if was_deep {
+            (flow.saved_at, flow.quiet_from) = (now, now + fairness.quiet_after);
+        } else if is_deep {
+            flow.save(now, fairness);
+        }
+        flow.load = load;
+        self.deep_flows = self.deep_flows + u64::from(is_deep) - u64::from(was_deep);
+    }
+
+    fn forget_if_unused(&mut self, id: FlowId) {
+        if let Flow { clients: 0, load: 0, .. } = self.flows[id.0] {
+            self.by_export.remove(&self.flows.remove(id.0).export);
+            self.timers.retain(|&(_, flow)| flow != id);
+        }
+    }
+}
+
+impl<T> Flow<T> {
+    fn new(export: String, limits: Limits, savings: u64) -> Self {
+        Self {
+            export,
+            clients: 0,
+            throttle: Throttle::new(limits),
+            waiting: VecDeque::new(),
+            under_way: 0,
+            load: 0,
+            savings,
+            saved_at: Time::ZERO,
+            quiet_from: Time::ZERO,
+        }
+    }
+
+    fn save(&mut self, now: Time, fairness: &Fairness) {
+        let micros = |span| (Time::ZERO + span).as_micros();
+        let saved = fairness.savings * micros((now - self.saved_at).min(fairness.saving_time));
+        self.savings = (self.savings + saved / micros(fairness.saving_time)).min(fairness.savings);
+        self.saved_at = now;
+    }
+}

@@ -1,0 +1,86 @@
+//! The scheduler before one server that works in order of arrival, as links and nodes do.
+
+use super::*;
+
+/// What one unit of work takes the server, and what every request spends on its way besides.
+const SERVICE_MICROS: u64 = 10;
+const TRAVEL_MICROS: u64 = 200;
+const SECOND: u64 = 1_000_000;
+
+/// How many pieces a guest wants to have outstanding at some microsecond, and what each weighs.
+type Guest<'a> = (&'a dyn Fn(u64) -> usize, u64);
+
+#[derive(Clone, Debug, Default)]
+struct Seen {
+    outstanding: usize,
+    work: u64,
+    longest_wait_micros: u64,
+    held_back: bool,
+}
+
+/// Runs for two seconds, and reports on the second.
+fn run(guests: &[Guest]) -> Vec<Seen> {
+    let mut scheduler = Scheduler::new(Fairness::default());
+    (0..guests.len() as u64).for_each(|it| scheduler.join(ClientId(it), &it.to_string(), Limits::default()));
+    let (mut seen, mut answers, mut free_at) = (vec![Seen::default(); guests.len()], VecDeque::new(), 0);
+    for micros in (0..2 * SECOND).step_by(10) {
+        let (now, counts) = (Time::from_micros(micros), micros >= SECOND);
+        while let Some((_, guest, asked)) =
+            answers.pop_front_if(|&mut (at, ..): &mut (_, usize, _)| at <= micros)
+        {
+            scheduler.end(now, FlowId(guest), guests[guest].1);
+            let seen = &mut seen[guest];
+            seen.outstanding -= 1;
+            seen.work += if counts { guests[guest].1 } else { 0 };
+            seen.longest_wait_micros = seen.longest_wait_micros.max(if counts { micros - asked } else { 0 });
+        }
+        for (guest, &(depth, weight)) in guests.iter().enumerate() {
+            while seen[guest].outstanding < depth(micros) {
+                seen[guest].outstanding += 1;
+                scheduler.push(now, FlowId(guest), Job { weight, fare: Some(0), piece: micros });
+            }
+            while let Some(asked) = scheduler.pop(now, FlowId(guest)) {
+                free_at = micros.max(free_at) + weight * SERVICE_MICROS;
+                answers.push_back((free_at + TRAVEL_MICROS, guest, asked));
+            }
+            seen[guest].held_back |= counts && scheduler.is_backed_up(ClientId(guest as u64));
+        }
+    }
+    seen
+}
+
+const QUIET: Guest = (&|_| 1, 1);
+
+#[test]
+fn a_quiet_disk_waits_no_more_than_three_times_as_long_beside_any_busy_one() {
+    let alone = run(&[QUIET])[0].longest_wait_micros;
+    for weight in [1, 2, 6, 12] {
+        let beside = run(&[QUIET, (&|_| 500, weight)])[0].longest_wait_micros;
+        assert!(beside <= 3 * alone, "{beside} µs against {alone}, beside pieces of {weight}");
+    }
+}
+
+#[test]
+fn busy_disks_among_themselves_keep_the_server_busy_and_share_it_evenly() {
+    let seen = run(&[(&|_| 5000, 1), (&|_| 600, 2), (&|_| 100, 12)]);
+    let third = SECOND / SERVICE_MICROS / 3;
+    assert!(seen.iter().all(|it| it.work.abs_diff(third) < third / 20), "{seen:?}");
+}
+
+#[test]
+fn a_disk_never_gives_way_to_its_own_quiet_past() {
+    let mut scheduler = Scheduler::<()>::new(Fairness { savings: 0, ..Fairness::default() });
+    scheduler.join(ClientId(0), "vm", Limits::default());
+    scheduler.push(Time::ZERO, FlowId(0), Job { weight: 1, fare: None, piece: () });
+    scheduler.pop(Time::ZERO, FlowId(0));
+    scheduler.end(Time::ZERO, FlowId(0), 1);
+    assert_eq!(scheduler.slice_blocks(Time::ZERO, FlowId(0), 100), None);
+    scheduler.join(ClientId(1), "other", Limits::default());
+    assert!(scheduler.slice_blocks(Time::ZERO, FlowId(1), 100).is_some());
+}
+
+#[test]
+fn a_disk_that_is_deep_only_in_bursts_is_never_held_back() {
+    let bursts = |micros| if micros % 50_000 < 2000 { 200 } else { 4 };
+    assert!(!run(&[QUIET, (&bursts, 1)])[1].held_back);
+}

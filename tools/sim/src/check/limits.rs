@@ -1,0 +1,101 @@
+//! No client gets more done than its disk's limits allow, by its gateway's own clock.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use paddock_gateway::{ClientId, Io};
+use paddock_membership::{Limits, State};
+use paddock_types::Time;
+
+use crate::host::ToGateway;
+
+/// What a gateway saves up for a disk whose limits name no burst.
+const LEAST_BURST: Duration = Duration::from_millis(20);
+
+/// Watches what goes into one gateway, and what comes out.
+#[derive(Debug, Default)]
+pub(crate) struct Meters(BTreeMap<ClientId, Meter>);
+
+#[derive(Debug)]
+struct Meter {
+    export: String,
+    limits: Limits,
+    /// When each request under these limits was made, and how many bytes it has.
+    asked: BTreeMap<u64, (Time, u64)>,
+    /// Those that have succeeded, by tag and so oldest first.
+    done: BTreeMap<u64, (Time, u64)>,
+}
+
+impl Meters {
+    pub(crate) fn watch(&mut self, now: Time, state: &State, input: &ToGateway) {
+        match *input {
+            ToGateway::Open(client, ref export) => {
+                self.0.insert(client, Meter::new(export.clone(), limits_of(state, export)));
+            }
+            ToGateway::Close(client) => self.close(client),
+            ToGateway::Install(_) => self.install(state),
+            ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
+            ToGateway::Reply(..) | ToGateway::Disconnected(_) => {}
+        }
+    }
+
+    /// What waits when a client closes starts at once, also for the others of its disk.
+    fn close(&mut self, client: ClientId) {
+        let Some(closed) = self.0.remove(&client) else { return };
+        self.0
+            .values_mut()
+            .filter(|meter| meter.export == closed.export)
+            .for_each(|meter| meter.asked.clear());
+    }
+
+    fn install(&mut self, state: &State) {
+        for meter in self.0.values_mut() {
+            let limits = limits_of(state, &meter.export);
+            if limits != meter.limits {
+                *meter = Meter::new(meter.export.clone(), limits);
+            }
+        }
+    }
+
+    fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: &Io) {
+        if let Some(meter) = self.0.get_mut(&client).filter(|meter| meter.limits != Limits::default()) {
+            meter.asked.insert(tag, (now, io.data_bytes().into()));
+        }
+    }
+
+    /// Says whether a request that has succeeded kept to its limits, if it had any.
+    pub(crate) fn judge(&mut self, now: Time, client: ClientId, tag: u64) -> Option<bool> {
+        let meter = self.0.get_mut(&client)?;
+        let request = meter.asked.remove(&tag)?;
+        meter.done.insert(tag, request);
+        let Limits { operations_per_second, bytes_per_second, .. } = meter.limits;
+        Some(
+            meter.keeps_to(now, operations_per_second, |_| 1)
+                && meter.keeps_to(now, bytes_per_second, |it| it),
+        )
+    }
+}
+
+impl Meter {
+    fn new(export: String, limits: Limits) -> Self {
+        Self { export, limits, asked: BTreeMap::new(), done: BTreeMap::new() }
+    }
+
+    /// Over any span that ends now, all but the last request must fit the burst and the rate.
+    fn keeps_to(&self, now: Time, per_second: Option<NonZeroU64>, cost: impl Fn(u64) -> u64) -> bool {
+        // Times are whole microseconds, and costs are not.
+        let slack = self.limits.burst.max(LEAST_BURST) + Duration::from_micros(2);
+        let mut spent = 0;
+        self.done.values().rev().skip(1).all(|&(asked, bytes)| {
+            spent += u128::from(cost(bytes));
+            per_second.is_none_or(|rate| {
+                spent * 1_000_000 <= (now - asked + slack).as_micros() * u128::from(rate.get())
+            })
+        })
+    }
+}
+
+fn limits_of(state: &State, export: &str) -> Limits {
+    state.disk_named(export).map(|disk| disk.limits).unwrap_or_default()
+}

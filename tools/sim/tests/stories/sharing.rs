@@ -1,0 +1,73 @@
+//! Disks that share a gateway: limits, and giving way.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use paddock_gateway::IoError;
+use paddock_membership::{Command, Limits};
+use paddock_sim::story::{Block, Cluster, Guest, Pending, Sim, Traffic};
+
+use crate::{MOMENT, monday};
+
+fn limit(cluster: &mut Cluster, block: Block, operations_per_second: u64) {
+    let limits =
+        Limits { operations_per_second: NonZeroU64::new(operations_per_second), ..Limits::default() };
+    cluster.command(Command::LimitDisk { disk: block.disk, limits });
+    cluster.run_for(MOMENT);
+}
+
+fn begin_writes(cluster: &mut Cluster, guest: Guest, first: Block, count: u64) -> Vec<Pending> {
+    (0..count).map(|number| cluster.begin_write(guest, Block { number, ..first }, "tuesday")).collect()
+}
+
+#[test]
+fn a_disk_at_its_limit_gets_its_rate_holds_up_nobody_and_goes_on_when_the_limit_is_lifted() {
+    let (mut cluster, slow, block) = monday(Sim::new());
+    let other = cluster.create_disk("web-2");
+    let free = cluster.open(slow.gateway, other);
+    limit(&mut cluster, block, 2);
+
+    let writes = begin_writes(&mut cluster, slow, block, 100);
+    cluster.write(free, other, "meanwhile");
+    cluster.run_for(Duration::from_millis(4750));
+    assert_eq!(writes.iter().filter(|&&write| cluster.has_ended(write)).count(), 10);
+
+    limit(&mut cluster, block, 0);
+    assert!(writes.iter().all(|&write| cluster.has_ended(write)));
+}
+
+#[test]
+fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    limit(&mut cluster, block, 1);
+    cluster.read(old, block);
+    let late = cluster.begin_write(old, block, "tuesday");
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.finish(late), Err(IoError::Fenced));
+    assert_eq!(cluster.read(new, block), "monday");
+}
+
+#[test]
+fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
+    let (mut cluster, busy, block) = monday(Sim::new().tune(|it| it.gateway.fairness.savings = 0));
+    let other = cluster.create_disk("web-2");
+    let quiet = cluster.open(busy.gateway, other);
+    let [holder, others @ ..] = cluster.holders(block);
+    // Only one holder hears of the writes, so none ends, and that holder shows how many have started.
+    let started_of_fifty = |cluster: &mut Cluster, word| {
+        let blocks = (0..50).map(|number| Block { number, ..block });
+        let hold = cluster.hold(Traffic::Io, &[busy.gateway], &others);
+        let writes: Vec<_> = blocks.clone().map(|block| cluster.begin_write(busy, block, word)).collect();
+        cluster.run_for(MOMENT / 10);
+        let started = blocks.filter(|&block| cluster.copy_on(holder, block) == Some(word)).count();
+        cluster.release(hold);
+        writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+        started
+    };
+
+    cluster.read(quiet, other);
+    assert_eq!(started_of_fifty(&mut cluster, "tuesday"), 6);
+    cluster.run_for(MOMENT);
+    assert_eq!(started_of_fifty(&mut cluster, "wednesday"), 50);
+}
