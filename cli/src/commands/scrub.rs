@@ -1,11 +1,14 @@
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use paddock_api::types::{Node, NodeState, Problem, Scrub};
+use paddock_api::Client;
+use paddock_api::types::{Kind, Node, NodeState, Problem, Scrub};
 use serde_json::json;
 
 use crate::context::{Context, Outcome, spinner};
 use crate::words::{count, size};
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -31,7 +34,7 @@ impl Args {
             nodes.iter().map(|node| client.start_scrub(node)).collect::<Outcome<_>>()?;
         let bytes = |passes: &[Scrub]| passes.iter().map(|pass| pass.scrubbed_bytes).sum();
         while passes.iter().any(|pass| pass.running) {
-            thread::sleep(Duration::from_millis(200));
+            thread::sleep(POLL_PAUSE);
             for (node, pass) in nodes.iter().zip(&mut passes).filter(|(_, pass)| pass.running) {
                 *pass = client.scrub(node)?;
             }
@@ -44,9 +47,10 @@ impl Args {
             text += ", and found no damage";
         } else {
             waiting.set_message("repairing");
-            let repaired = client.wait_for(self.timeout, |status| status.slots.degraded == 0, |_| {});
-            let message = format!("damaged blocks found: {damaged}; not all are repaired yet");
-            repaired.map_err(|problem| Problem { message, ..problem })?;
+            self.await_repairs(&client, &nodes, &mut passes).map_err(|problem| Problem {
+                message: format!("damaged blocks found: {damaged}; {}", problem.message),
+                ..problem
+            })?;
             text += &format!("; damaged blocks found and repaired: {damaged}");
         }
         drop(waiting);
@@ -55,6 +59,28 @@ impl Args {
             text,
         );
         Ok(())
+    }
+
+    fn await_repairs(&self, client: &Client, nodes: &[Node], passes: &mut [Scrub]) -> Outcome {
+        let (began, unfinished) = (Instant::now(), "not all are repaired yet");
+        let settled = client.wait_for(self.timeout, |status| status.slots.degraded == 0, |_| {});
+        settled.map_err(|problem| Problem { message: unfinished.into(), ..problem })?;
+        for (node, pass) in nodes.iter().zip(passes.iter_mut()).filter(|(_, pass)| pass.damaged_blocks > 0) {
+            *pass = client.scrub(node)?;
+            while pass.repairing {
+                if began.elapsed() > self.timeout {
+                    return Err(Problem::new(Kind::TimedOut, "timed_out", unfinished).next("paddock status"));
+                }
+                thread::sleep(POLL_PAUSE);
+                *pass = client.scrub(node)?;
+            }
+        }
+        match passes.iter().map(|pass| pass.unrepaired_blocks).sum::<u64>() {
+            0 => Ok(()),
+            left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}"))
+                .because("no other holder has a good copy")
+                .next("paddock status, which says where they are")),
+        }
     }
 
     fn choose(&self, mut nodes: Vec<Node>) -> Outcome<Vec<Node>> {

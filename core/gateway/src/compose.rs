@@ -19,11 +19,10 @@ pub(crate) fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
 
 /// Whether a damaged block of `below` is not hidden by one that was written `above`.
 pub(crate) fn shows_damage(above: Option<&Blocks>, below: &Blocks) -> bool {
-    let is_damaged = |version: Version| version.content == Content::Damaged;
     match above {
-        None => below.spans.iter().any(|span| is_damaged(span.version)),
+        None => below.has_damage(),
         Some(above) => iter::zip(above.versions(), below.versions())
-            .any(|(above, below)| above == Version::UNWRITTEN && is_damaged(below)),
+            .any(|(above, below)| above == Version::UNWRITTEN && below.content == Content::Damaged),
     }
 }
 

@@ -8,12 +8,12 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use imbl::OrdMap;
-use paddock_types::DiskId;
+use paddock_types::{DiskId, NodeId};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Access, Format, State};
+use crate::{Access, BlockId, Format, State};
 
 /// The state and whatever is kept with it. The tail comes after both, so a program that is too old still
 /// reads all that it expects, finds the format, and can say that it must be upgraded.
@@ -30,6 +30,7 @@ struct Head(#[serde(with = "State")] State);
 struct Tail {
     access: Vec<(DiskId, Access)>,
     withdrawn: OrdMap<u64, u64>,
+    damage: OrdMap<NodeId, Vec<BlockId>>,
 }
 
 impl<T: Serialize> Serialize for Encoded<T> {
@@ -41,7 +42,8 @@ impl<T: Serialize> Serialize for Encoded<T> {
         if state.format() >= Format::ACCESS {
             let restricted = state.disks().filter(|disk| disk.access != Access::Anyone);
             let access = restricted.map(|disk| (disk.id, disk.access)).collect();
-            parts.serialize_element(&Tail { access, withdrawn: state.withdrawn.clone() })?;
+            let (withdrawn, damage) = (state.withdrawn.clone(), state.damage.clone());
+            parts.serialize_element(&Tail { access, withdrawn, damage })?;
         }
         parts.end()
     }
@@ -67,11 +69,11 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Parts<T> {
         let Head(mut state) = parts.next_element()?.ok_or_else(incomplete)?;
         let rest = parts.next_element()?.ok_or_else(incomplete)?;
         if state.format() >= Format::ACCESS {
-            let Tail { access, withdrawn } = parts.next_element()?.ok_or_else(incomplete)?;
+            let Tail { access, withdrawn, damage } = parts.next_element()?.ok_or_else(incomplete)?;
             for (disk, access) in access {
                 state.disks.get_mut(disk).ok_or_else(incomplete)?.access = access;
             }
-            state.withdrawn = withdrawn;
+            (state.withdrawn, state.damage) = (withdrawn, damage);
         }
         Ok(Encoded(state, rest))
     }

@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{DiskId, Epoch, GatewayId, Generation, Losses, Mark, NodeId, Peer, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Command, Disk, Format, Session, State, Transfer};
+use crate::{Attachment, BlockId, Command, Disk, Format, Session, State, Transfer};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +142,11 @@ pub enum Event {
         by: Attachment,
         since: Position,
     },
+    /// The node's blocks that repairs have left damaged. This replaces its last list.
+    Damaged {
+        node: NodeId,
+        blocks: Vec<BlockId>,
+    },
 }
 
 impl Event {
@@ -187,6 +192,7 @@ impl Event {
                 Losses::None | Losses::All => 512,
             },
             Self::Marks(marks) => marks.len() * 32,
+            Self::Damaged { blocks, .. } => blocks.len() * 24,
             Self::GraceUsed(nodes) => nodes.len() * 24,
             Self::ReservationUsed(nodes) => nodes.len() * 24,
             Self::Rebalance(steps) => steps.len() * 13,

@@ -20,7 +20,7 @@ impl Format {
     pub const FIRST: Self = Self(1);
     /// Snapshots, clones, migration, and limits on a disk's I/O.
     pub const SNAPSHOTS: Self = Self(2);
-    /// Disks that only one gateway may use, and tokens that are withdrawn.
+    /// Disks that only one gateway may use, tokens that are withdrawn, and lists of damaged blocks.
     pub const ACCESS: Self = Self(3);
     /// The latest that this program understands.
     pub const NEWEST: Self = Self::ACCESS;
@@ -96,6 +96,7 @@ impl Event {
             Self::Adopt { .. } | Self::Drained { .. } | Self::Transferred { .. } | Self::Claim { .. } => {
                 Format::SNAPSHOTS
             }
+            Self::Damaged { .. } => Format::ACCESS,
             Self::Command(command) => command.format(),
         }
     }

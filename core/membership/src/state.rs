@@ -7,7 +7,9 @@ use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId}
 use serde::{Deserialize, Serialize};
 
 use crate::tables::{Disks, Members, Outcomes, Slots};
-use crate::{Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot};
+use crate::{
+    BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot,
+};
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub struct State {
     /// The serials of withdrawn tokens, as ranges from the key through the value.
     #[serde(skip)]
     pub(crate) withdrawn: OrdMap<u64, u64>,
+    #[serde(skip)]
+    pub(crate) damage: OrdMap<NodeId, Vec<BlockId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +87,7 @@ impl State {
             outcomes: Outcomes::default(),
             seats: OrdSet::new(),
             withdrawn: OrdMap::new(),
+            damage: OrdMap::new(),
         }
     }
 

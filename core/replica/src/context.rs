@@ -1,4 +1,4 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,9 @@ use crate::{Counters, Output, Tuning};
 /// Roughly what a job takes beside its data.
 const JOB_BYTES: usize = 1024;
 
+/// The scrub finds again whatever does not fit.
+const MOST_SUSPECTS: usize = 256;
+
 /// A node counts as serving guests for this long after the last one.
 const GUEST_MEMORY: Duration = Duration::from_secs(1);
 
@@ -30,18 +33,27 @@ pub(crate) struct Context {
     pub out: VecDeque<Output>,
     /// When a guest last read or wrote.
     pub guest_seen: Option<Time>,
-    /// What the store is working on, each with the memory that it takes.
-    jobs: Slab<(Job, usize)>,
+    /// Objects in which a damaged block may have been read or stored since the last review.
+    pub suspects: BTreeSet<ObjectId>,
+    jobs: Slab<Submitted>,
     jobs_bytes: usize,
     heard_of: Position,
     requests: u64,
+}
+
+/// What the store is working on.
+struct Submitted {
+    job: Job,
+    bytes: usize,
+    /// For a read, the object in the highest of its layers.
+    reads: Option<ObjectId>,
 }
 
 pub(crate) type StoreResult = Result<Done, OpError>;
 
 impl Context {
     pub(crate) fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
-        let (counters, out, jobs) = Default::default();
+        let (counters, out, suspects, jobs) = Default::default();
         Self {
             me,
             now,
@@ -51,6 +63,7 @@ impl Context {
             counters,
             out,
             guest_seen: None,
+            suspects,
             jobs,
             jobs_bytes: 0,
             heard_of: Position(0),
@@ -66,7 +79,17 @@ impl Context {
                 _ => 0,
             };
         self.jobs_bytes += bytes;
-        self.store.submit(self.jobs.insert((job, bytes)) as u64, op);
+        let reads = match op {
+            Op::Read { slot, ref layers, index, .. } => {
+                layers.first().map(|&layer| ObjectId { slot, layer, index })
+            }
+            Op::Write { object, ref blocks, .. } if blocks.has_damage() => {
+                self.suspect(object);
+                None
+            }
+            _ => None,
+        };
+        self.store.submit(self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
     }
 
     /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
@@ -76,9 +99,22 @@ impl Context {
 
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
         let (token, result) = self.store.poll_done()?;
-        let (job, bytes) = self.jobs.remove(token.try_into().expect("tokens are our own"));
+        let Submitted { job, bytes, reads } = self.jobs.remove(token.try_into().expect("tokens are our own"));
         self.jobs_bytes -= bytes;
+        if let (Some(object), Ok(Done::Blocks(blocks))) = (reads, &result)
+            && blocks.has_damage()
+            && !matches!(job, Job::Review(_))
+        {
+            self.suspect(object);
+        }
         Some((job, result))
+    }
+
+    /// With those below it, because a read does not say which layer a block came from.
+    fn suspect(&mut self, object: ObjectId) {
+        let chain = self.view.chain(object.layer).map(|layer| ObjectId { layer, ..object });
+        let stored = chain.filter(|&it| it == object || self.store.objects(it..=it).next().is_some());
+        self.suspects.extend(stored.take(MOST_SUSPECTS - self.suspects.len()));
     }
 
     /// This node's tenure of the slot, as an old or new holder.

@@ -9,6 +9,8 @@ pub(crate) enum Job {
     Answer(Admitted),
     Merge(Local),
     Scrub(ObjectId),
+    /// A look at whether the object is still damaged.
+    Review(ObjectId),
     Standing,
     Nobody,
 }

@@ -9,6 +9,7 @@
 
 mod context;
 mod counters;
+mod damage;
 mod fence;
 mod job;
 mod merge;

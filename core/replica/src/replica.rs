@@ -6,6 +6,7 @@ use paddock_types::{Epoch, Losses, Mark, NodeId, Position, Time};
 use paddock_wire::{Reply, Request};
 
 use crate::context::Context;
+use crate::damage::Damage;
 use crate::job::Job;
 use crate::merge::Merge;
 use crate::reclaim::Reclaim;
@@ -23,6 +24,7 @@ pub struct Replica {
     /// Present exactly while the node's return holds.
     merge: Option<Merge>,
     scrub: Scrub,
+    damage: Damage,
     reclaim: Reclaim,
 }
 
@@ -50,7 +52,8 @@ impl Replica {
     pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let mut cx = Context::new(me, store, view, now, tuning);
         let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
-        Self { cx, standing, service: Service::default(), merge: None, scrub, reclaim: Reclaim::default() }
+        let (service, damage, reclaim) = Default::default();
+        Self { cx, standing, service, merge: None, scrub, damage, reclaim }
     }
 
     pub fn install(&mut self, now: Time, view: Arc<View>) {
@@ -110,8 +113,8 @@ impl Replica {
     }
 
     pub fn deadline(&self) -> Time {
-        let background =
-            |merge: &Merge| merge.deadline(&self.cx).min(self.scrub.deadline()).min(self.reclaim.deadline());
+        let chores = self.scrub.deadline().min(self.damage.deadline()).min(self.reclaim.deadline());
+        let background = |merge: &Merge| merge.deadline(&self.cx).min(chores);
         self.merge.as_ref().map_or(Time::NEVER, background).min(self.service.deadline())
     }
 
@@ -149,7 +152,8 @@ impl Replica {
     }
 
     pub fn scrub_progress(&self) -> ScrubProgress {
-        ScrubProgress { slots_repairing: self.slots_behind(), ..self.scrub.progress }
+        let blocks_left = self.damage.blocks_left(&self.cx).map(|count| count as u64);
+        ScrubProgress { blocks_left, ..self.scrub.progress }
     }
 
     /// A node that is between returns does not know what it lacks, and must not say that it lacks nothing.
@@ -173,6 +177,7 @@ impl Replica {
                 }
                 (Job::Merge(local), Some(merge)) => merge.store_done(&mut self.cx, local, result),
                 (Job::Scrub(object), merge) => self.scrub.store_done(&mut self.cx, merge, object, result),
+                (Job::Review(object), _) => self.damage.store_done(&mut self.cx, object, result),
                 (Job::Merge(_) | Job::Standing | Job::Nobody, _) => {}
             }
         }
@@ -186,6 +191,8 @@ impl Replica {
             self.serve(Service::release);
         }
         self.scrub.tick(&mut self.cx);
+        let is_repairing = self.slots_behind() > 0;
+        self.damage.tick(&mut self.cx, is_repairing);
         self.reclaim.tick(&mut self.cx);
     }
 

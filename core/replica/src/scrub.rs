@@ -29,8 +29,8 @@ pub struct ScrubProgress {
     /// Of the current pass, or else the last.
     pub scrubbed_bytes: u64,
     pub damaged_blocks: u64,
-    /// Slots that are being repaired, for whatever reason.
-    pub slots_repairing: u32,
+    /// Damaged blocks for which no good copy was found. `None` until their repairs have been tried.
+    pub blocks_left: Option<u64>,
 }
 
 impl Scrub {

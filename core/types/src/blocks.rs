@@ -89,6 +89,10 @@ impl Blocks {
         self.data.len() == with_data.map(|span| usize::from(span.count) * BLOCK_BYTES).sum()
     }
 
+    pub fn has_damage(&self) -> bool {
+        self.spans.iter().any(|span| span.version.content == Content::Damaged)
+    }
+
     /// Whether the other methods may be called. Blocks from the network must pass this first.
     pub fn is_valid(&self) -> bool {
         let count: usize = self.spans.iter().map(|span| usize::from(span.count)).sum();

@@ -147,6 +147,31 @@ fn damaged_bytes_are_never_returned_as_data() {
 }
 
 #[test]
+fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_fold_until_it_is_overwritten() {
+    let rig = Rig::new();
+    let before = rig.write_noise("probe");
+    rig.run("disk snapshot probe daily");
+    let lost = Vec::from_iter(before[..4096].iter().map(|byte| !byte));
+    rig.client("probe").write(8192, &lost).unwrap();
+    rig.settle();
+    rig.holders("probe", 0).iter().for_each(|holder| rig.damage(holder, &[&lost]));
+    let complaint = String::from_utf8(rig.attempt("scrub").stderr).unwrap();
+    assert!(complaint.contains("not repaired: 3"), "{complaint}");
+
+    let is_named = || rig.run("status").contains("no good copy is left of 1 block: probe at byte 8192");
+    until("status names the block", is_named);
+    rig.run("disk remove probe@daily --yes");
+    until("the snapshot is folded away", || rig.run("epochs --node n1").contains("folded a layer"));
+    until("status names the block again", is_named);
+    let mut probe = rig.client("probe");
+    let answer = probe.read(8192, 4096).map(|_| "data");
+    assert!(matches!(answer, Err(nbd::Error::Failed(Errno::IO))), "{answer:?}");
+
+    probe.write(8192, &NEW).unwrap();
+    until("status is rid of it", || !rig.run("status").contains("BLOCKS_LOST"));
+}
+
+#[test]
 fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_removed() {
     const CAPACITY: u64 = 128 << 20;
 

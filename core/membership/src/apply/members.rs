@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, GatewayId, Losses, Mark, NodeId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Absence, Arrival, Departure, Intent, Member, MemberState, Refusal, Used};
+use crate::{Absence, Arrival, BlockId, Departure, Intent, Member, MemberState, Refusal, Used};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
@@ -101,6 +101,16 @@ impl Change<'_> {
         Ok(())
     }
 
+    /// A list that is ordered late does no harm: the node sees that it is wrong, and sends another.
+    pub(super) fn damaged(&mut self, node: NodeId, blocks: &[BlockId]) -> Outcome {
+        require(self.member(node)?.state.is_present() && blocks.len() <= BlockId::MOST_LISTED)?;
+        match blocks {
+            [] => self.state.damage.remove(&node),
+            _ => self.state.damage.insert(node, blocks.to_vec()),
+        };
+        Ok(())
+    }
+
     pub(super) fn grace_used(&mut self, Used { node, since, used }: Used<Epoch>) -> Outcome {
         let member = self.member(node)?;
         let absence = member.absence.filter(|absence| absence.since == since).ok_or(Refusal::Stale)?;
@@ -161,6 +171,7 @@ impl Change<'_> {
         self.state
             .members
             .update(node, |member| (member.state, member.reservation) = (MemberState::Out, None));
+        self.state.damage.remove(&node);
         self.depart(node, deed);
     }
 

@@ -114,6 +114,7 @@ impl Change<'_> {
             Event::Drained { disk, generation } => self.drained(disk, generation),
             Event::Transferred { disk, generation, transfer } => self.transferred(disk, generation, transfer),
             Event::Claim { disk, by, since } => self.claim(disk, by, since),
+            Event::Damaged { node, ref blocks } => self.damaged(node, blocks),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {
                 require(format > self.state.format()).map(|()| self.state.settings.format = format)

@@ -9,7 +9,7 @@ use super::{Findings, Health, Level};
 use crate::report::store_of;
 use crate::space::Space;
 use crate::words::{count, list, span};
-use crate::{Intent, Member, MemberState, Reports, State};
+use crate::{BlockId, Disk, Intent, Member, MemberState, Reports, State};
 
 const NEAR_FULL_PERCENT: u64 = 80;
 
@@ -58,6 +58,7 @@ codes! {
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
+    BlocksLost = "BLOCKS_LOST", Warning, "start any absent holder; otherwise restore the files there from a backup";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
@@ -83,6 +84,7 @@ pub(super) fn find(
 ) -> Vec<Exception> {
     let mut found = Found { state, list: Vec::new() };
     found.in_slots(health, findings);
+    found.in_blocks();
     found.in_members();
     found.in_space(reports, space, findings);
     found.in_formats(reports);
@@ -115,6 +117,18 @@ impl Found<'_> {
             "recovery is paused".into()
         });
         self.note(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
+    }
+
+    fn in_blocks(&mut self) {
+        let place = |(disk, block): (&Disk, BlockId)| {
+            let snapshot = disk.history.snapshots.iter().find(|it| it.layer == block.object.layer);
+            let snapshot = snapshot.map(|it| format!("@{}", it.name)).unwrap_or_default();
+            format!("{}{snapshot} at byte {}", disk.name, block.offset())
+        };
+        let places = Vec::from_iter(self.state.lost_blocks().map(place));
+        self.note(Code::BlocksLost, !places.is_empty(), || {
+            format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
+        });
     }
 
     fn in_members(&mut self) {

@@ -48,6 +48,8 @@ async fn scrub_progress(Cluster { handle }: &Cluster, start: bool) -> Answer<Scr
         running: progress.running,
         scrubbed_bytes: progress.scrubbed_bytes,
         damaged_blocks: progress.damaged_blocks,
+        repairing: progress.blocks_left.is_none(),
+        unrepaired_blocks: progress.blocks_left.unwrap_or_default(),
     }))
 }
 

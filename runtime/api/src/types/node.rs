@@ -93,6 +93,12 @@ super::json! {
         pub running: bool,
         pub scrubbed_bytes: u64,
         pub damaged_blocks: u64,
+        /// Whether damage is still being repaired, or looked at again.
+        #[serde(default)]
+        pub repairing: bool,
+        /// Damaged blocks for which no good copy was found, up to 64.
+        #[serde(default)]
+        pub unrepaired_blocks: u64,
     }
 
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, Disk, Intent, MemberState, State};
+use paddock_membership::{BlockId, Command, Disk, Intent, MemberState, State};
 use paddock_types::Time;
 
 use super::archive::Archive;
@@ -33,6 +33,7 @@ impl Run {
         self.read_archive()?;
         self.workload.pace = Pace::Closed;
         self.settle(|run| run.attached().or_else(|| unrest(&run.world)))?;
+        self.settle(Self::misreported_damage)?;
         self.world.check_records()?;
         self.check_seats()?;
         self.world.audit_everything()
@@ -277,7 +278,7 @@ impl Run {
         let needs_sweep = |disk: &&Disk| {
             is_undrained(disk)
                 && head.live_holder(disk).is_none()
-                && damaged.iter().any(|it| it.layer == disk.top)
+                && damaged.iter().any(|it| it.object.layer == disk.top)
         };
         let visits =
             Vec::from_iter(head.disks().filter(needs_sweep).filter_map(|it| archive.visit(world, it)));
@@ -292,7 +293,8 @@ impl Run {
     fn scrub_rot(&mut self) {
         self.world.review_rot();
         for host in self.world.all() {
-            if self.world.is_hurt(host) && self.world.totals.has(Fault::BitRot) {
+            let is_hurt = self.world.is_hurt(host) || self.world.has_lasting_rot();
+            if is_hurt && self.world.totals.has(Fault::BitRot) {
                 self.world.hand(host, Input::Data(ToData::Scrub));
             }
         }
@@ -339,6 +341,19 @@ impl Run {
             .disks()
             .find(|disk| (disk.unswept || disk.history.needs_seal()) && is_open(disk.id))
             .map(|disk| format!("{} is not swept", disk.name))
+    }
+
+    /// After a scrub, each node lists just the blocks that it cannot read back.
+    fn misreported_damage(&self) -> Option<String> {
+        let world = &self.world;
+        let may_be_damaged =
+            |&(_, node): &_| world.totals.has(Fault::BitRot) && world.head().is_present(node);
+        world.nodes().filter(may_be_damaged).find_map(|(host, node)| {
+            let (mut bad, listed) = (world.bad_blocks(host)?, world.head().damage_on(node));
+            bad.truncate(BlockId::MOST_LISTED);
+            (bad != listed)
+                .then(|| format!("{} lists {listed:?} as damaged, and not {bad:?}", world.host(host).name))
+        })
     }
 
     fn attached(&self) -> Option<String> {

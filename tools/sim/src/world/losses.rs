@@ -6,11 +6,9 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use bytes::Bytes;
-use paddock_membership::{Disk, Member, MemberState, State, View};
+use paddock_membership::{BlockId, Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
-use paddock_types::{
-    BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time,
-};
+use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
 
 use super::{Ending, World};
 use crate::check::Violation;
@@ -322,14 +320,14 @@ impl World {
         }
     }
 
-    /// The objects in which a node has a block that does not read back, in any layer that still exists.
+    /// The node's blocks that do not read back, in any layer that still exists.
     /// `None` if it has stamps that do not.
-    pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<ObjectId>> {
+    pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<BlockId>> {
         let blocks = self.host(host).media.blocks()?.into_iter();
         let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);
         Some(
-            bad.map(|(object, _)| object)
-                .filter(|object| self.head().layer(object.layer).is_some())
+            bad.map(|(object, it)| BlockId { object, block: it.block })
+                .filter(|it| self.head().layer(it.object.layer).is_some())
                 .collect(),
         )
     }

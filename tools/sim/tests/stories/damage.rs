@@ -18,9 +18,11 @@ fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
     cluster.wait_until(|cluster| is_kempt(cluster, block));
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
     assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
+    cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
 
     cluster.write(guest, block, "wednesday");
     assert_eq!(cluster.read(guest, block), "wednesday");
+    cluster.wait_until(|cluster| lost_blocks(cluster).is_empty());
     cluster.settle();
 }
 
@@ -48,6 +50,7 @@ fn a_flattening_carries_a_lost_block_along() {
     cluster
         .wait_until(|cluster| cluster.state().base(cluster.state().disk(block.disk).unwrap().top).is_none());
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
+    cluster.wait_until(|cluster| lost_blocks(cluster).contains(&("web-2", 0)));
 }
 
 #[test]
@@ -111,6 +114,11 @@ fn remove_snapshot(cluster: &mut Cluster, block: Block) {
 
 fn is_kempt(cluster: &Cluster, block: Block) -> bool {
     !cluster.state().disk(block.disk).unwrap().history.needs_upkeep()
+}
+
+/// As status names them.
+fn lost_blocks(cluster: &Cluster) -> Vec<(&str, u64)> {
+    cluster.state().lost_blocks().map(|(disk, block)| (disk.name.as_str(), block.offset())).collect()
 }
 
 fn try_read(cluster: &mut Cluster, guest: Guest, block: Block) -> Result<&'static str, IoError> {

@@ -1,0 +1,46 @@
+//! Blocks of which no good copy is left. They are only shown to the operator; nothing is decided by them.
+
+use std::collections::BTreeMap;
+
+use paddock_types::{BLOCK_BYTES, NodeId, ObjectId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, State};
+
+/// One block of one layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockId {
+    pub object: ObjectId,
+    pub block: u16,
+}
+
+impl BlockId {
+    /// The most that one node lists. It keeps the state small, however badly a device fails.
+    pub const MOST_LISTED: usize = 64;
+
+    pub fn offset(self) -> u64 {
+        self.object.index.offset() + u64::from(self.block) * BLOCK_BYTES as u64
+    }
+}
+
+impl State {
+    /// The blocks that the node last said were damaged, in order.
+    pub fn damage_on(&self, node: NodeId) -> &[BlockId] {
+        self.damage.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// The blocks that are damaged on every running holder. It takes two, because a damaged stamp that only
+    /// one holder has was never acknowledged.
+    pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
+        let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
+        for (&node, blocks) in &self.damage {
+            blocks.iter().for_each(|&block| listed_by.entry(block).or_default().push(node));
+        }
+        listed_by.into_iter().filter_map(|(block, nodes)| {
+            let holders = self.slot(block.object.slot)?.old_holders();
+            let is_lost = holders.iter().filter(|node| nodes.contains(node)).count() >= 2
+                && holders.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
+            Some((self.disk_of(self.layer(block.object.layer)?.lineage)?, block)).filter(|_| is_lost)
+        })
+    }
+}
