@@ -61,6 +61,7 @@ impl Scrub {
             (Some(object), None) => after(object),
             (None, _) => {
                 self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
+                cx.store.hasten_checkpoint();
                 Some(ObjectId::default())
             }
         };

@@ -127,13 +127,22 @@ impl Store {
 
     fn consider_checkpoint(&mut self) {
         let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, (self.label.backlog_pages / 2).into());
-        let is_due = self.backlog_pages() >= enough || self.contents.has_space_to_give_back();
+        self.is_hastened &= self.backlog_pages() > 0;
+        let is_due =
+            self.is_hastened || self.backlog_pages() >= enough || self.contents.has_space_to_give_back();
         if is_due && self.checkpoint.is_none() && !self.journal.is_gathering() {
             self.begin_checkpoint();
         }
     }
 
+    /// Has the journal's writes put in their places soon. Until then they are read from memory, so nothing
+    /// would notice if they rotted on the device.
+    pub fn hasten_checkpoint(&mut self) {
+        self.is_hastened = true;
+    }
+
     pub(super) fn begin_checkpoint(&mut self) {
+        self.is_hastened = false;
         let seal = self.journal.end_round();
         self.checkpoint = Some(Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space));
         self.queue.stirred = true;

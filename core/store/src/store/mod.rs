@@ -43,6 +43,8 @@ pub struct Store {
     unsettled: Unsettled,
     journal: Journal,
     checkpoint: Option<Checkpoint>,
+    /// The next one is not to wait for more writes.
+    is_hastened: bool,
     space: Space,
     /// As of the operations submitted, which may still be in the queue.
     tenures: BTreeMap<SlotId, Epoch>,

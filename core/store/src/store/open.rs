@@ -47,6 +47,7 @@ impl Store {
             contents,
             unsettled: Unsettled::default(),
             checkpoint: None,
+            is_hastened: false,
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             deliveries: Slab::new(),

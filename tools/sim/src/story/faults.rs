@@ -112,6 +112,12 @@ impl Cluster {
     #[track_caller]
     pub fn rot_block(&mut self, node: HostId, block: Block) {
         self.stop(node, Ending::PowerLoss);
+        self.rot_block_unnoticed(node, block);
+        self.start(node);
+    }
+
+    #[track_caller]
+    pub fn rot_block_unnoticed(&mut self, node: HostId, block: Block) {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
         let mut device = self.world.host(node).media.device.clone();
         let mut copies = self.world.host(node).media.blocks().expect("the stamps can be read");
@@ -121,7 +127,6 @@ impl Cluster {
         let page = newest.and_then(|copy| copy.offset).expect("the node has data for the block");
         device.damage(page, &[0xff; BLOCK_BYTES]);
         self.world.put_rotten(node, device, page);
-        self.start(node);
     }
 
     /// Garbles the page that has the block's stamp, behind the running node's back.

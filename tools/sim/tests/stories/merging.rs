@@ -59,6 +59,20 @@ fn a_damaged_block_is_never_returned_and_is_repaired() {
 }
 
 #[test]
+fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, ..] = cluster.holders(block);
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.rot_block_unnoticed(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+}
+
+#[test]
 fn a_patrol_that_never_rests_does_not_hold_up_a_rebuild() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
         tunings.replica.passes = 1;
