@@ -24,6 +24,7 @@ import doors  # noqa: F401
 import growth
 import interface  # noqa: F401
 import layers  # noqa: F401
+import mix_ups  # noqa: F401
 import operations  # noqa: F401
 import security  # noqa: F401
 import soak

@@ -6,10 +6,11 @@ from collections import Counter
 from contextlib import contextmanager
 
 import nbd
-from cluster import meanwhile, require
-from estate import Estate
+from cluster import meanwhile, require, until
+from estate import BLOCK, Estate
 from interface import first_block
 from layers import zone_absent
+from record import MIB
 from scenarios import scenario, storm
 
 
@@ -47,6 +48,48 @@ def backups_in_a_random_mix(t):
             time.sleep(3)
             storm(t)
             check()
+
+
+@scenario("--gateways 2 --nodes 12 --zones 4")
+def snapshots_are_removed_under_their_readers(t):
+    """The readers' gateway limps, so it hears late of each fold. Only what was removed may fail, and nothing may lie."""
+    size, removed, readers = 64 * BLOCK, set(), []
+
+    def read(name, expected):
+        connection = nbd.Connection(t["g2"]["socket"], name)
+
+        def again():
+            try:
+                error, data = connection.request(nbd.READ, 4 * MIB - size // 2, size)
+            except OSError:
+                error = "hangup"
+            require(name in removed if error else data == expected, f"{name} gave {error or 'wrong data'}")
+            time.sleep(0.2 if error else 0)
+
+        return again
+
+    for disk in (f"family{number}" for number in range(4)):
+        t.run("disk", "create", disk, "8M")
+        guest, held, names = nbd.Connection(t["g1"]["socket"], disk), bytearray(size), []
+        for number in range(5):
+            for at in random.sample(range(0, size, BLOCK), 20):
+                held[at : at + BLOCK] = data = random.choice((random.randbytes(BLOCK),) * 3 + (bytes(BLOCK),))
+                request = (nbd.WRITE, data) if any(data) else (nbd.TRIM, b"")
+                require(guest.request(request[0], 4 * MIB - size // 2 + at, BLOCK, request[1])[0] == 0, "a write failed")
+            t.run("disk", "snapshot", disk, f"s{number}")
+            names.append(f"{disk}@s{number}")
+            readers.append(read(names[-1], bytes(held)))
+            if number == 3:
+                t.run("disk", "clone", names.pop(), f"of-{disk}")
+                readers.append(read(f"of-{disk}", bytes(held)))
+        guest.close()
+        with meanwhile(*readers), t.limping(["g2"]):
+            for name in random.sample(names, len(names)):
+                removed.add(name)
+                t.run("disk", "remove", name, "--yes")
+                time.sleep(random.uniform(0, 1))
+            until("the folds end", lambda: not t.ask("disk", "info", disk)["folding"])
+        readers.clear()
 
 
 @scenario()

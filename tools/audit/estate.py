@@ -8,6 +8,7 @@ import itertools
 import json
 import os
 import random
+import time
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -63,7 +64,7 @@ class Estate:
     def __init__(self, cluster, prefix, gateways):
         self.cluster, self.sockets = cluster, [cluster[gateway]["socket"] for gateway in gateways]
         self.names = (f"{prefix}{number}" for number in itertools.count())
-        self.file = cluster.dir / f"{prefix}.backup"
+        self.file, self.log = cluster.dir / f"{prefix}backup", open(cluster.dir / f"{prefix}log", "w", buffering=1)
         self.images, self.origins, self.connections, self.done = {}, {}, {}, Counter()
 
     def step(self):
@@ -214,7 +215,7 @@ class Estate:
             image.require(name, start, self.request(name, nbd.READ, start, end - start))
         require(self.connections[name].size == image.size, f"{name} is not of {image.size} bytes")
         self.done["verify"] += 1
-        if "@" in name:
+        if "@" in name and random.random() < 0.3:
             self.close(name)
 
     def snapshots(self, disk):
@@ -263,7 +264,7 @@ class Estate:
         def command():
             socket = ("--socket", random.choice(self.sockets)) if gateway else ()
             answer = self.cluster.attempt("disk", *words, *socket)
-            self.cluster.say("disk", *words, "->", answer.returncode, " ".join(answer.stderr.split()))
+            print(time.strftime("%T", time.gmtime()), *words, "->", answer.returncode, *answer.stderr.split(), file=self.log)
             if answer.returncode and not persist("the cluster answers", lambda: [done()])[0]:
                 undo()
                 raise ConnectionError(answer.stderr)

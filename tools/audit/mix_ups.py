@@ -1,0 +1,113 @@
+"""Files that are half lost or in the wrong place, and hosts that were cloned. A node may refuse to start, but never lie."""
+
+import os
+import random
+import shutil
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import nbd
+from layers import await_failure_of, forbid_reconnecting
+from scenarios import scenario
+
+
+def replace(source, target):
+    subprocess.run(["cp", "--sparse=always", source, target], check=True)
+
+
+def cut_short(path):
+    os.truncate(path, random.randrange(path.stat().st_size))
+
+
+# Each gets the node's folder, an old copy of it, and the folder of a node that has missed writes.
+MIX_UPS = {
+    "no store": lambda own, old, other: (own / "store").unlink(),
+    "no events": lambda own, old, other: (own / "events").unlink(),
+    "old store": lambda own, old, other: replace(old / "store", own),
+    "old events": lambda own, old, other: replace(old / "events", own),
+    "short store": lambda own, old, other: cut_short(own / "store"),
+    "short events": lambda own, old, other: cut_short(own / "events"),
+    "another's store": lambda own, old, other: replace(other / "store", own),
+    "another's folder": lambda own, old, other: [replace(path, own) for path in other.iterdir()],
+}
+
+
+def mixed_up(words):
+    """As in `forgetful_node_is_no_second_copy`: the only node that could set it right is silent."""
+
+    def run(t):
+        for word in words:
+            absent, victim, last = random.sample(t.nodes(), 3)
+            t.back_up(victim)
+            t.dev("kill", absent)
+            t.serves(3)
+            t.dev("kill", victim)
+            with t.down("pause", [last]):
+                t.say(word, victim)
+                MIX_UPS[word](Path(t[victim]["data"]), t.dir / f"{victim}.old", Path(t[absent]["data"]))
+                t.dev("start", absent, victim)
+                time.sleep(5)
+            if not os.path.exists(f"/proc/{t[victim]['pid']}/fd/2"):
+                t.say(victim, "refused:", (t.dir / victim / "log").read_text().splitlines()[-2:])
+                t.dev("wipe", victim)
+                t.dev("start", victim)
+            t.read_everything()
+            t.settle()
+
+    return run
+
+
+scenario("--nodes 3 --lease 2s", "mixed_up_stores")(mixed_up([word for word in MIX_UPS if "store" in word]))
+scenario("--nodes 3 --lease 2s", "mixed_up_events")(mixed_up([word for word in MIX_UPS if "store" not in word]))
+
+
+@contextmanager
+def twin_of(t, name):
+    """Runs a copy of a process, with the same credential, at an address of its own. Yields its folder."""
+    original, folder = t[name], t.dir / "twin"
+    subprocess.run(["cp", "-a", "--sparse=always", t.dir / name, folder], check=True)
+    configuration = folder / Path(original["command"][-1]).name
+    text = configuration.read_text().replace(f"{t.dir / name}/", f"{folder}/")
+    address = original["address"].rsplit(".", 1)[0] + ".200"
+    configuration.write_text(text.replace(f'= "{original["address"]}', f'= "{address}'))
+    t.say("twin of", name)
+    with open(t.dir / "twin.log", "a") as log:
+        twin = subprocess.Popen([*original["command"][:-1], configuration], stderr=log)
+    try:
+        yield folder
+    finally:
+        twin.kill()
+        twin.wait()
+        shutil.rmtree(folder)
+
+
+@scenario("--lease 2s")
+def cloned_gateway(t):
+    """It passes for a restart, and takes the disks. The original, still running, must never write them again."""
+    t.allowed_errors |= {"hangup", nbd.EIO}
+    for _ in range(3):
+        forbid_reconnecting(t)
+        original = t.guests
+        with twin_of(t, "g1") as folder:
+            t.load("g1", door=folder / "nbd.sock")
+            t.serves(4)
+            await_failure_of(original)
+            forbid_reconnecting(t)
+        with t.down("kill", ["g1"]):
+            t.load("g1")
+        t.serves(1)
+
+
+@scenario("--lease 2s")
+def cloned_node(t):
+    for name in (t.seats()[0], random.choice(t.nodes())):
+        with twin_of(t, name):
+            t.serves(5)
+            with t.down("kill", t.nodes(next(zone for zone in ("z1", "z2") if zone != t[name]["zone"]))):
+                time.sleep(3)
+        with t.down("kill", [name]):
+            pass
+        t.settle()
+        t.read_everything()
