@@ -14,9 +14,10 @@ import nbd
 from cluster import meanwhile, require, until
 from doors import certify, showing
 from history import History
-from layers import await_failure_of, forbid_reconnecting
-from record import now
-from scenarios import scenario
+from layers import await_failure_of, forbid_reconnecting, switch_over, visit, zone_absent
+from record import OBJECT_BYTES, now
+from scenarios import scenario, storm
+from trial import DISKS
 
 PORT = 7400
 ORDERS = (("GET", "/v1/status", None), ("POST", "/v1/disks", '{"name": "stolen", "size": 4096}'))
@@ -103,6 +104,12 @@ def tokens_allow_only_what_they_say(t):
     attempts += [(for_nodes, "node", "g1"), (for_alice, "admin", "bob")]
     for secret, role, name in attempts:
         require(not joins(t, secret, role, name), f"a token that does not allow it admitted {role} {name}")
+    t.run("token", "withdraw", "--all")
+    with t.down("kill", ["n1"]):
+        pass
+    t.settle()
+    require(not joins(t, for_gateways, "gateway", "hv2"), "a withdrawn token admitted a host")
+    for_alice = token(t, "--role", "admin", "--name", "alice")
     require(joins(t, for_alice, "admin", "alice"), "a sound token is refused")
     t.run("credential", "revoke", "admin", "alice", "--yes")
     require(not joins(t, for_alice, "admin", "alice") or not admitting(t, credential(t, "joined")), "a token undid a revocation")
@@ -175,3 +182,58 @@ def keys_change_without_downtime(t):
             t.serves(2.5)
             t.run("credential", "revoke", role, name, "--through", serial, "--yes")
             t.settle()
+
+
+def can_read(t, gateway, name):
+    with suppress(OSError):
+        connection = nbd.Connection(t[gateway]["socket"], name)
+        try:
+            return connection.request(nbd.READ, OBJECT_BYTES, 4096)[0] == 0
+        finally:
+            connection.close()
+    return False
+
+
+@scenario("--gateways 3 --lease 1s --grace 5s")
+def attached_disks_stay_private(t):
+    """The disks go from g1 to g2 and back, while g3 keeps trying to read them, a snapshot or a clone."""
+    t.allowed_errors.add("hangup")
+    require(can_read(t, "g3", t.ask("disk", "create", "public", "8M")["name"]), "g3 reads nothing, so this shows nothing")
+    for disk in DISKS:
+        t.run("disk", "attach", disk, "--to", "g1")
+    t.run("disk", "snapshot", "hot-1", "kept")
+    t.run("disk", "clone", "hot-1@kept", "copy")
+    private = [*DISKS, "hot-1@kept", "copy"]
+
+    def intrude(gateway="g3"):
+        for name in private:
+            require(not can_read(t, gateway, name), f"{gateway} has read {name}")
+        time.sleep(0.05)
+
+    with meanwhile(intrude):
+        storm(t)
+        with t.down("kill", ["g1"]):
+            time.sleep(3)
+            intrude("g2")
+        t.serves()
+        with zone_absent(t, "kill"):
+            t.unload()
+            for disk in DISKS:
+                until(f"{disk} is detached", lambda: t.attempt("disk", "detach", disk).returncode == 0)
+                t.run("disk", "attach", disk, "--to", "g2")
+        intrude("g1")
+        t.load("g2")
+        storm(t)
+        visitors = visit(t, "g1")
+        with zone_absent(t, "kill"):
+            t.unload()
+            switch_over(t, visitors, "g1")
+        intrude("g2")
+        t.settle()
+        t.allowed_errors.add(nbd.EIO)
+        for disk in DISKS:
+            t.run("disk", "take-over", disk, "--yes")
+        time.sleep(1)
+        intrude("g1")
+        for disk in DISKS:
+            t.run("disk", "attach", disk, "--to", "g1")
