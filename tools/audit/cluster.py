@@ -111,6 +111,10 @@ class Cluster:
         names = self.nodes() + [gateway["name"] for gateway in self.manifest()["gateways"]]
         return [name for name in names if name not in but]
 
+    def is_running(self, name):
+        """A process that has ended has no descriptors, even before anybody has waited for it."""
+        return os.path.exists(f"/proc/{self[name]['pid']}/fd/2")
+
     def members(self):
         return [node["name"] for node in self.ask("node", "list") if node["state"] != "out"]
 

@@ -49,7 +49,7 @@ def mixed_up(words):
                 MIX_UPS[word](Path(t[victim]["data"]), t.dir / f"{victim}.old", Path(t[absent]["data"]))
                 t.dev("start", absent, victim)
                 time.sleep(5)
-            if not os.path.exists(f"/proc/{t[victim]['pid']}/fd/2"):
+            if not t.is_running(victim):
                 t.say(victim, "refused:", (t.dir / victim / "log").read_text().splitlines()[-2:])
                 t.dev("wipe", victim)
                 t.dev("start", victim)

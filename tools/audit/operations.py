@@ -1,6 +1,5 @@
 """What an operator does to a cluster in use: limits, full file systems, draining, replacing and rolling."""
 
-import os
 import random
 import shutil
 import subprocess
@@ -64,9 +63,9 @@ def give_own_file_system(t, name):
     t.settle()
 
 
-def fill(path, leaving=0):
+def fill(path):
     with open(path, "ab", buffering=0) as file, suppress(OSError):
-        while shutil.disk_usage(path).free >= leaving:
+        while True:
             file.write(bytes(MIB))
 
 
@@ -94,15 +93,15 @@ def file_systems_fill_up(t):
         t.settle()
     # The guests themselves fill all three. No node may stop.
     t.allowed_errors.add(nbd.ENOSPC)
-    pids, fillers = [t[name]["pid"] for name in t.nodes()], []
-    while not fillers or nbd.ENOSPC not in errors:
+    fillers, errors = [], set()
+    while nbd.ENOSPC not in errors:
         require(len(fillers) < 5, "more was stored than the file systems hold")
         t.run("disk", "create", f"wide-filler{len(fillers)}", DISK_BYTES)
         fillers.append(Client(t.record, t["g1"]["socket"], f"wide-filler{len(fillers)}"))
         errors = {fillers[-1].ask("write", cell, 1024) for cell in range(0, DISK_BYTES // 4096, 1024)}
     until("status warns", lambda: warns(t))
     t.serves(4)
-    require(all(os.path.exists(f"/proc/{pid}/fd/2") for pid in pids), "a node stopped for lack of space")
+    require(all(map(t.is_running, t.nodes())), "a node stopped for lack of space")
     for filler in fillers:
         filler.read_everything()
         filler.close()
@@ -137,7 +136,7 @@ def drains_and_changes_of_mind(t):
     require(all(len({zones[name] for name in names}) == 3 for names in t.holders.values()), "copies share a zone")
     for name in ("n1", "n4", "n7"):
         t.run("node", "zone", name, t[name]["zone"])
-    # What a drained node had is no longer needed: it and a whole other zone can go at once.
+    # What a drained node had is no longer needed: it and a whole other zone can be gone at once.
     t.run("node", "drain", "n2", "--wait")
     require(slots_of(t, "n2") == 0, "a drained node holds slots")
     t.run("node", "remove", "n2", "--yes", "--wait")

@@ -80,7 +80,8 @@ def strangers_get_nothing(t):
     def make_noise():
         with suppress(OSError):
             held.append(socket.create_connection(random.choice(addresses), timeout=1))
-            held[-1].sendall(random.choice((b"", b"\x16\x03\x01\x3f\xff", b"GET /")) + random.randbytes(random.choice((0, 9, 900))))
+            opening = random.choice((b"", b"\x16\x03\x01\x3f\xff", b"GET /"))
+            held[-1].sendall(opening + random.randbytes(random.choice((0, 9, 900))))
         if len(held) > 600:
             held.pop(0).close()
         time.sleep(0.002)
@@ -112,7 +113,8 @@ def tokens_allow_only_what_they_say(t):
     for_alice = token(t, "--role", "admin", "--name", "alice")
     require(joins(t, for_alice, "admin", "alice"), "a sound token is refused")
     t.run("credential", "revoke", "admin", "alice", "--yes")
-    require(not joins(t, for_alice, "admin", "alice") or not admitting(t, credential(t, "joined")), "a token undid a revocation")
+    is_back = joins(t, for_alice, "admin", "alice") and admitting(t, credential(t, "joined"))
+    require(not is_back, "a token undid a revocation")
     keys = [path for path in t.dir.rglob("*.pem") if "PRIVATE KEY" in path.read_text()]
     require(keys and all(path.stat().st_mode & 0o077 == 0 for path in keys), "others may read a key")
     secrets = [re.search("PRIVATE KEY-----\n.*\n(.*)", path.read_text())[1] for path in keys] + [a[0] for a in attempts]

@@ -1,0 +1,31 @@
+# The soak
+
+An hour of random faults should show what a one-minute scenario cannot: something that grows. Three things stood in the way.
+
+## A restart hides a leak
+
+The audit's random mix ends every process within minutes. So four nodes, in all three zones, and one gateway are spared
+kills and stops. They still get every pause and partition, and see their peers die and return, which is where a
+connection or a buffer would be forgotten. Only they are judged. The price is that the soak never kills a whole zone; the
+scenarios do.
+
+## The checker must not grow either
+
+It keeps every request of a record in memory. A checker that forgets as it goes would have been a second checker to trust.
+Instead the record is cut into chapters: after each storm the clients hold still on their open connections, everything is
+read, and what was read is where the next chapter begins. The same checker judges each. The recorder is watched by the same
+rule as the servers, and stayed at 232 to 239 MiB after the first third of a 14-minute run.
+
+## What counts as growth
+
+In a first run of four minutes every node's memory rose steadily, by about 2.7 MiB in each third. That looked like a leak
+of 120 MiB an hour. It was not: in a run of 14 minutes one node's medians, minute by minute, were 22.8, 25.5, 27.3, 28.1, 28.4,
+30.9, 33.5, 33.5, 34.3, 34.4, 34.5 and 34.5 MiB. A line fitted to the whole run would have failed it, and a bound on the
+highest sample would have failed the gateway, which touched 89 MiB beside a median of 36. So the first third is left out,
+and the medians of the other two are compared.
+
+Disk use is the weakest of these measures. With snapshots coming and going, its medians were 782, 753 and 870 MiB in that run, close to what the
+rule allows. So there is an exact check too: at the end all disks are removed, and every store must report no data.
+
+To see that it finds a real leak, the servers were run with a `free` that did nothing one time in a hundred. In three
+minutes the nodes went from about 30 to about 90 MiB, the gateway from 42 to 185, and the soak named all five.
