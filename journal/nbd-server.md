@@ -43,6 +43,15 @@ writes newer data, and then the old write gets its turn. Waiting for the old con
 race, so each new client makes the worker ask the kernel about the disk's other connections, and drop the dead
 ones. With that check taken out, its test reads "old" where it wrote "new".
 
+We took that to hold on loopback TCP too, and wrote down only a network's delay as the limit. An audit then got a wrong
+answer in 2 of 728 closes that had unsent data behind them, and in none of 823 resets. TCP's close queues behind the data,
+so our own back-pressure hid it. We saw three ways out, and built the last:
+
+- Hold the new client until the old connection has drained. A live neighbour that stalls would then block it for ever.
+- Make the old client's kernel answer, by sending the first byte of the next reply early. That would work between hosts
+  too, but adds a timer and a half-sent reply to every connection, for clients that we advise against.
+- Ask the kernel for the state of the *client's* socket, through `sock_diag`. It is exact, on one host.
+
 ## What we got wrong
 - **Waiting 500 ms for an unknown name** was meant to cover a disk created a moment ago. It did nothing for a
   listing, which came back empty in a loaded test run. A client's first such question now waits for an empty

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
@@ -97,6 +97,34 @@ fn a_write_left_over_from_a_dead_connection_never_lands_on_newer_data() {
     )
     .unwrap();
     until("the write is held back", || rig.metric("g1", HELD_BYTES) >= 16 << 20);
+    old.shutdown(Shutdown::Write).unwrap();
+
+    let mut new = rig.client("vm");
+    new.write(0, b"new").unwrap();
+    raw::await_hang_up(&mut old);
+    assert_eq!(new.read(0, 3).unwrap(), b"new");
+}
+
+#[test]
+fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_behind_it() {
+    let rig = small_cluster(1);
+    let address = format!("{}:10809", rig.process("g1").address);
+    reconfigure(&rig, &format!("listen = '{address}'"));
+    rig.run("disk create vm 64M");
+    let mut old = TcpStream::connect(address).unwrap();
+    old.set_read_timeout(Some(PATIENCE)).unwrap();
+    old.write_all(&raw::export_name("vm")).unwrap();
+    raw::await_export(&mut old);
+    old.write_all(
+        &[request(READ, MIB.into(), MIB).repeat(40), request(WRITE, 0, 3), b"old".to_vec()].concat(),
+    )
+    .unwrap();
+    until("the write is held back", || rig.metric("g1", HELD_BYTES) >= 16 << 20);
+    // Once the sockets are full, the close has to queue.
+    old.set_nonblocking(true).unwrap();
+    let flushes = request(FLUSH, 0, 0).repeat(1000);
+    while old.write(&flushes).is_ok_and(|sent| sent == flushes.len()) {}
+    old.set_nonblocking(false).unwrap();
     old.shutdown(Shutdown::Write).unwrap();
 
     let mut new = rig.client("vm");

@@ -18,12 +18,16 @@ pub(super) fn connect(rig: &Rig) -> UnixStream {
 /// Asks for a disk in the old way, and does not wait for the answer.
 pub(super) fn ask_for(rig: &Rig, disk: &str) -> UnixStream {
     let mut stream = connect(rig);
-    let length = u32::try_from(disk.len()).unwrap().to_be_bytes();
-    stream.write_all(&[b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &length[..], disk.as_bytes()].concat()).unwrap();
+    stream.write_all(&export_name(disk)).unwrap();
     stream
 }
 
-pub(super) fn await_export(stream: &mut UnixStream) {
+pub(super) fn export_name(disk: &str) -> Vec<u8> {
+    let length = u32::try_from(disk.len()).unwrap().to_be_bytes();
+    [b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &length[..], disk.as_bytes()].concat()
+}
+
+pub(super) fn await_export(stream: &mut impl Read) {
     stream.read_exact(&mut [0; 18 + 10]).unwrap();
 }
 
@@ -40,7 +44,7 @@ pub(super) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
 
 /// Reads and discards until the gateway hangs up.
 #[track_caller]
-pub(super) fn await_hang_up(stream: &mut UnixStream) {
+pub(super) fn await_hang_up(stream: &mut impl Read) {
     if let Err(error) = std::io::copy(stream, &mut std::io::sink()) {
         assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
     }

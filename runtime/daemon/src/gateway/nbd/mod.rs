@@ -2,6 +2,7 @@
 
 mod barrier;
 mod connection;
+mod far_end;
 mod lobby;
 mod socket;
 mod visitor;

@@ -12,6 +12,7 @@ use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
 
+use super::far_end;
 use crate::gateway::front::is_now;
 
 /// The kernel caps this. Its default would cut a large read's reply into many wake-ups.
@@ -20,9 +21,20 @@ const SEND_BUFFER_BYTES: usize = 2 << 20;
 const PROBE_AFTER: Duration = Duration::from_secs(30);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 
-trait Stream: Read + Write + Source + AsFd + Send {}
+trait Stream: Read + Write + Source + AsFd + Send {
+    /// Whether the client has closed, though this end has not been told yet.
+    fn is_closing_unseen(&self) -> bool {
+        false
+    }
+}
+
 impl Stream for UnixStream {}
-impl Stream for TcpStream {}
+
+impl Stream for TcpStream {
+    fn is_closing_unseen(&self) -> bool {
+        matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if far_end::is_closing(client, us))
+    }
+}
 
 pub(super) struct Socket {
     stream: Box<dyn Stream>,
@@ -103,8 +115,9 @@ impl Socket {
         self.congested
     }
 
+    /// The far end is asked first, so that a close which arrives meanwhile is not missed at both.
     pub(super) fn has_hung_up(&self) -> bool {
-        is_now(&self.stream, PollFlags::RDHUP)
+        self.stream.is_closing_unseen() || is_now(&self.stream, PollFlags::RDHUP)
     }
 
     /// Zero if nothing has arrived. The end of the input is an error.

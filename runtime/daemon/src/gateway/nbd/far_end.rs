@@ -1,0 +1,53 @@
+//! Asks the kernel about the client's end of a TCP connection.
+//!
+//! A close travels behind the data that was sent before it. While a gateway holds requests back, it
+//! therefore holds the close back too, and only the client's own socket shows that it has gone.
+
+use std::net::SocketAddr;
+
+use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_sock_diag::SockDiagMessage;
+use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP, TCP_FIN_WAIT1};
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
+
+const ANY_COOKIE: [u8; 8] = [0xff; 8];
+const ANSWER_BYTES: usize = 1024;
+
+/// Whether the client has closed, and its close is still on the way. False if it is on another host.
+pub(super) fn is_closing(client: SocketAddr, gateway: SocketAddr) -> bool {
+    state(client, gateway) == Some(TCP_FIN_WAIT1)
+}
+
+fn state(local: SocketAddr, remote: SocketAddr) -> Option<u8> {
+    let mut question = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
+        family: if local.is_ipv4() { AF_INET } else { AF_INET6 },
+        protocol: IPPROTO_TCP,
+        extensions: ExtensionFlags::empty(),
+        states: StateFlags::all(),
+        socket_id: SocketId {
+            source_address: local.ip(),
+            source_port: local.port(),
+            destination_address: remote.ip(),
+            destination_port: remote.port(),
+            interface_id: 0,
+            cookie: ANY_COOKIE,
+        },
+    }));
+    question.header.flags = NLM_F_REQUEST;
+    question.finalize();
+    let mut buffer = [0; ANSWER_BYTES];
+    question.serialize(&mut buffer);
+
+    // The kernel has answered by the time that `send` returns, so nothing here waits.
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let kernel =
+        rustix::net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG))
+            .ok()?;
+    rustix::net::send(&kernel, &buffer[..question.buffer_len()], SendFlags::empty()).ok()?;
+    let (received, _) = rustix::net::recv(&kernel, &mut buffer, RecvFlags::empty()).ok()?;
+    match NetlinkMessage::deserialize(&buffer[..received]).ok()?.payload {
+        NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(socket)) => Some(socket.header.state),
+        _ => None,
+    }
+}
