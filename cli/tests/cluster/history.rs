@@ -227,6 +227,38 @@ fn an_image_keeps_its_holes_and_a_diff_carries_only_what_changed() {
 }
 
 #[test]
+fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
+    let rig = Rig::with(&options());
+    for (disk, first, second) in [("vm", 1, 1), ("copy", 1, 1), ("cousin", 1, 2), ("stranger", 2, 2)] {
+        rig.run(&format!("disk create {disk} 8M"));
+        rig.client(disk).write(0, &[[first; 4096], [second; 4096]].concat()).unwrap();
+        rig.run(&format!("disk snapshot {disk} monday"));
+    }
+    rig.client("vm").write(0, b"new").unwrap();
+    rig.run("disk snapshot vm tuesday");
+    let [diff, quick] = ["diff", "quick"].map(|name| rig.dir().join(name).display().to_string());
+    rig.run(&format!("disk export vm@tuesday {diff} --since monday"));
+    rig.run(&format!("disk export vm@tuesday {quick} --since monday --quick"));
+    let refuses = |file: &str, disk: &str, reason: &str| {
+        let said = refusal(&rig, &format!("disk apply {file} {disk}"));
+        assert!(said.contains(reason), "{said}");
+        assert_ne!(rig.client(disk).read(0, 3).unwrap(), b"new");
+    };
+
+    refuses(&diff, "cousin", "is not what the diff was made from");
+    refuses(&quick, "stranger", "is not what the diff was made from");
+    let guest = rig.client("copy");
+    refuses(&diff, "copy", "is in use");
+    drop(guest);
+    rig.run("disk snapshot copy tuesday");
+    refuses(&diff, "copy", "already exists");
+
+    rig.run("disk remove copy@tuesday --yes");
+    rig.run(&format!("disk apply {quick} copy"));
+    assert_eq!(rig.client("copy@tuesday").read(0, 3).unwrap(), b"new");
+}
+
+#[test]
 fn a_migrating_disk_is_read_on_both_sides_and_moves_with_the_first_write() {
     let rig = Rig::with(&Options { gateways: 2, ..options() });
     rig.run("disk create vm 16M");

@@ -4,13 +4,14 @@
 //! first is a header and the last says so, so that a file that is damaged or cut short is never applied.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PIECE_BYTES;
 
-const MAGIC: &[u8] = b"paddock diff 1\n";
+const MAGIC: &[u8] = b"paddock diff 2\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Record<'a> {
@@ -22,9 +23,32 @@ pub(super) enum Record<'a> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Header {
+    /// The disk that the snapshots were of.
+    pub source: String,
     pub from: String,
     pub to: String,
     pub size: u64,
+    pub check: Check,
+    pub digest: u128,
+}
+
+/// How much of the snapshot `from` the header's digest covers. A name proves nothing: every disk has a monday.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Check {
+    Whole,
+    /// Only the blocks that the diff replaces.
+    Replaced,
+}
+
+impl Record<'_> {
+    /// The bytes that it changes.
+    pub(super) fn range(&self) -> Range<u64> {
+        match *self {
+            Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
+            Self::Zeroes { offset, length } => offset..offset.saturating_add(length.into()),
+            Self::Header(_) | Self::End { .. } => 0..0,
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,9 +1,10 @@
 //! The `disk` commands that move images in and out. The data goes through this host's gateway.
 
+mod backup;
 mod diff;
 
 use std::fs::File;
-use std::io::{BufReader, BufWriter, Seek, SeekFrom};
+use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -15,8 +16,7 @@ use paddock_load::Uri;
 use paddock_load::nbd::{self, Map, Mapper};
 use serde_json::json;
 
-use self::diff::{DiffError, Header, Record};
-use super::history::{SnapshotName, take_snapshot};
+use self::diff::{Check, DiffError};
 use crate::context::{Context, Outcome, failed, progress_bar};
 use crate::words::size;
 
@@ -48,6 +48,9 @@ Examples:
         /// An earlier snapshot of the same disk
         #[arg(long, value_name = "SNAPSHOT")]
         since: Option<String>,
+        /// Read only what changed. `apply` then checks only the blocks that the diff replaces
+        #[arg(long, requires = "since")]
+        quick: bool,
         #[command(flatten)]
         gateway: Gateway,
     },
@@ -83,8 +86,9 @@ impl Command {
         let (verb, bytes) = match &self {
             Self::Import { .. } => ("imported", copier.import(file, name)?),
             Self::Export { since: None, .. } => ("exported", copier.export(name, file)?),
-            Self::Export { since: Some(since), .. } => {
-                ("exported the changes of", copier.export_diff(name, since, file)?)
+            Self::Export { since: Some(since), quick, .. } => {
+                let check = if *quick { Check::Replaced } else { Check::Whole };
+                ("exported the changes of", copier.export_diff(name, since, check, file)?)
             }
             Self::Apply { .. } => ("applied the changes to", copier.apply(file, name)?),
         };
@@ -129,60 +133,6 @@ impl Copier<'_> {
             };
             copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)
         })
-    }
-
-    fn export_diff(&self, name: &str, since: &str, path: &Path) -> Outcome<u64> {
-        let to = name
-            .parse::<SnapshotName>()
-            .map_err(|error| Problem::from_error(Kind::Invalid, "bad_name", &error))?;
-        let mut disk = self.open(name)?;
-        let header = Header { from: since.to_owned(), to: to.snapshot, size: disk.export().size };
-        let ranges = self.map(name, Map::ChangedSince(since), header.size)?;
-        create(path, |file| {
-            let mut diff = diff::Writer::new(BufWriter::new(file), header).map_err(about(path))?;
-            let write = |offset, data: &[u8], zero| {
-                let length = data.len().try_into().expect("at most a piece");
-                diff.push(&if zero {
-                    Record::Zeroes { offset, length }
-                } else {
-                    Record::Data { offset, data }
-                })
-                .map_err(about(path))
-            };
-            let bytes = copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)?;
-            diff.finish().map(|()| bytes).map_err(about(path))
-        })
-    }
-
-    fn apply(&self, path: &Path, name: &str) -> Outcome<u64> {
-        let open = || File::open(path).map(BufReader::new).map_err(about(path));
-        let mut changes = 0;
-        let Header { from, to, size } = diff::read::<DiffError>(open()?, |_| {
-            changes += 1;
-            Ok(())
-        })?;
-        let current = self.admin.disk(name)?.size;
-        if !self.map(name, Map::ChangedSince(&from), current)?.is_empty() {
-            let problem =
-                Problem::new(Kind::Conflict, "changed", format!("{name} has been written since {from}"));
-            return Err(problem.next(format!("paddock disk roll-back {name}@{from}")));
-        }
-        if size > current {
-            self.admin.grow_disk(name, size)?;
-        }
-        let (mut disk, bar, mut bytes) = (self.open(name)?, progress_bar(changes), 0);
-        diff::read(open()?, |change| {
-            bar.inc(1);
-            match change {
-                Record::Data { offset, data } => {
-                    disk.write(offset, data).inspect(|()| bytes += data.len() as u64)
-                }
-                Record::Zeroes { offset, length } => disk.zero(offset, length),
-                Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
-            }
-            .map_err(gateway)
-        })?;
-        take_snapshot(self.admin, &SnapshotName { disk: name.to_owned(), snapshot: to }).map(|()| bytes)
     }
 
     fn open(&self, name: &str) -> Outcome<nbd::Client> {

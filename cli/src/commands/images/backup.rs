@@ -1,0 +1,126 @@
+//! Making a diff, and applying it. A diff changes only a disk that holds the bytes that it was made from.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::ops::Range;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use paddock_api::types::{Disk, Kind, Problem};
+use paddock_load::nbd::Map;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::diff::{self, Check, DiffError, Header, Record};
+use super::{Copier, HOLE_BYTES, about, copy, create, gateway};
+use crate::commands::history::{SnapshotName, take_snapshot};
+use crate::context::{Outcome, progress_bar};
+
+/// The command before this one may have had the disk open a moment ago.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Like the other copies, the first two return the bytes of data that they copied.
+impl Copier<'_> {
+    pub(super) fn export_diff(&self, name: &str, since: &str, check: Check, path: &Path) -> Outcome<u64> {
+        let to = name
+            .parse::<SnapshotName>()
+            .map_err(|error| Problem::from_error(Kind::Invalid, "bad_name", &error))?;
+        let mut disk = self.open(name)?;
+        let size = disk.export().size;
+        let ranges = self.map(name, Map::ChangedSince(since), size)?;
+        let digest = self.digest(&format!("{}@{since}", to.disk), check, &ranges)?;
+        let header = Header { source: to.disk, from: since.to_owned(), to: to.snapshot, size, check, digest };
+        create(path, |file| {
+            let mut diff = diff::Writer::new(BufWriter::new(file), header).map_err(about(path))?;
+            let write = |offset, data: &[u8], zero| {
+                let length = data.len().try_into().expect("at most a piece");
+                diff.push(&if zero {
+                    Record::Zeroes { offset, length }
+                } else {
+                    Record::Data { offset, data }
+                })
+                .map_err(about(path))
+            };
+            let bytes = copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)?;
+            diff.finish().map(|()| bytes).map_err(about(path))
+        })
+    }
+
+    pub(super) fn apply(&self, path: &Path, name: &str) -> Outcome<u64> {
+        let open = || File::open(path).map(BufReader::new).map_err(about(path));
+        let mut changes = Vec::<Range<u64>>::new();
+        let header = diff::read::<DiffError>(open()?, |change| {
+            changes.push(change.range());
+            Ok(())
+        })?;
+        if header.size > self.check_fit(name, &header, &changes)?.size {
+            self.admin.grow_disk(name, header.size)?;
+        }
+        let (mut disk, bar, mut bytes) = (self.open(name)?, progress_bar(changes.len() as u64), 0);
+        diff::read(open()?, |change| {
+            bar.inc(1);
+            match change {
+                Record::Data { offset, data } => {
+                    disk.write(offset, data).inspect(|()| bytes += data.len() as u64)
+                }
+                Record::Zeroes { offset, length } => disk.zero(offset, length),
+                Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
+            }
+            .map_err(gateway)
+        })?;
+        take_snapshot(self.admin, &SnapshotName { disk: name.to_owned(), snapshot: header.to })
+            .map(|()| bytes)
+    }
+
+    fn check_fit(&self, name: &str, header: &Header, changes: &[Range<u64>]) -> Outcome<Disk> {
+        let (disk, Header { source, from, to, .. }) = (self.unused(name)?, header);
+        let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
+        if !self.map(name, Map::ChangedSince(from), disk.size)?.is_empty() {
+            return Err(conflict("changed", format!("{name} has been written since {from}"))
+                .next(format!("paddock disk roll-back {name}@{from}")));
+        }
+        if disk.snapshots.iter().any(|snapshot| snapshot.name == *to) {
+            return Err(conflict("snapshot_exists", format!("{name}@{to} already exists"))
+                .next(format!("paddock disk remove {name}@{to}")));
+        }
+        if self.digest(&format!("{name}@{from}"), header.check, changes)? != header.digest {
+            return Err(conflict("other_base", format!("{name}@{from} is not what the diff was made from"))
+                .next(format!("apply it to a copy of {source}@{from}")));
+        }
+        Ok(disk)
+    }
+
+    fn unused(&self, name: &str) -> Outcome<Disk> {
+        let began = Instant::now();
+        while began.elapsed() < RELEASE_PATIENCE {
+            match self.admin.disk(name)? {
+                Disk { in_use: true, .. } => thread::sleep(RELEASE_PATIENCE / 30),
+                disk => return Ok(disk),
+            }
+        }
+        Err(Problem::new(Kind::Conflict, "in_use", format!("{name} is in use")).next("stop its VM first"))
+    }
+
+    /// A sum over blocks, so it is the same however the ranges are cut, and whether zeroes are holes or not.
+    fn digest(&self, snapshot: &str, check: Check, changes: &[Range<u64>]) -> Outcome<u128> {
+        let mut disk = self.open(snapshot)?;
+        let size = disk.export().size;
+        let ranges = match check {
+            Check::Whole => self.map(snapshot, Map::Data, size)?,
+            Check::Replaced => {
+                changes.iter().map(|range| range.start.min(size)..range.end.min(size)).collect()
+            }
+        };
+        let mut sum = 0_u128;
+        let add = |start, data: &[u8], zero: bool| {
+            for (block, offset) in
+                data.chunks(HOLE_BYTES).zip((start..).step_by(HOLE_BYTES)).filter(|_| !zero)
+            {
+                sum = sum.wrapping_add(xxh3_128_with_seed(block, offset));
+            }
+            Ok(())
+        };
+        copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), add)?;
+        Ok(sum)
+    }
+}
