@@ -25,7 +25,7 @@ pub(crate) enum Command {
     Status(status::Show),
     /// Wait until every node is up and every slot has three good copies in place
     Wait(status::Wait),
-    /// Print a link to the cluster's web page
+    /// Show the cluster in a browser: print a link to its web page
     Web(web::Web),
     /// Create, attach, snapshot, clone and remove disks
     #[command(subcommand)]

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::net::SocketAddr;
+use std::process::{Child, Command};
 
 use paddock_api::types::Exception;
+use paddock_dev::Process;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 
 use crate::documents::GUIDE;
@@ -12,6 +15,7 @@ use crate::rig::{Rig, keeps_writing, steady, succeed, until};
 
 const ALERTS: &str = include_str!("../../../monitoring/alerts.yml");
 const STORIES: &str = include_str!("../../../monitoring/alerts.test.yml");
+const SCRAPING: &str = include_str!("../../../monitoring/prometheus.yml");
 const DASHBOARD: &str = include_str!("../../../monitoring/dashboard.json");
 
 #[test]
@@ -42,6 +46,34 @@ fn every_query_of_the_dashboard_is_valid() {
     fs::write(&file, rules.to_string()).unwrap();
 
     promtool(&["check", "rules", file.path().to_str().unwrap()]);
+}
+
+#[test]
+fn a_real_prometheus_has_data_for_every_query_of_the_dashboard_while_a_node_is_away_under_load() {
+    let rig = Rig::new();
+    let mut disks = rig.filled_disks(2);
+    let load = disks.start(&steady()).unwrap();
+    let prometheus = Prometheus::scraping(&rig);
+    rig.stop(&["n9"]).unwrap();
+
+    let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        for target in panel["targets"].as_array().unwrap() {
+            // A fallback would answer for a series that is missing, and this cluster has no damaged block.
+            let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "10s");
+            let query = query.replace(" or vector(4)", "").replace("[1h]) > 0", "[1h]) >= 0");
+            let mut series = Vec::new();
+            until(&format!("{query} has an answer"), || {
+                series = prometheus.ask(&query);
+                !series.is_empty() && series.iter().all(|each| each["value"][1] != "NaN")
+            });
+            if let Some(label) = target["legendFormat"].as_str().unwrap().strip_prefix("{{") {
+                let label = label.trim_end_matches('}');
+                assert!(series.iter().all(|each| each["metric"][label].is_string()), "{query}: {series:?}");
+            }
+        }
+    }
+    load.stop().assert_clean();
 }
 
 #[test]
@@ -100,6 +132,52 @@ fn a_node_that_is_well_logs_nothing_under_load_and_can_log_as_json() {
         lines.iter().any(|line| line["message"] == "this node is up" && line["epoch"].is_u64()),
         "{lines:?}"
     );
+}
+
+/// A server with the configuration that the package ships, but for its addresses and its pace.
+struct Prometheus {
+    server: Child,
+    address: SocketAddr,
+}
+
+impl Prometheus {
+    fn scraping(rig: &Rig) -> Self {
+        let manifest = rig.manifest().unwrap();
+        let targets = |processes: &mut dyn Iterator<Item = &Process>| {
+            json!(Vec::from_iter(processes.map(|process| process.metrics.split('/').nth(2)))).to_string()
+        };
+        let examples = r#"["10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"]"#;
+        let config = SCRAPING
+            .replacen(examples, &targets(&mut manifest.processes()), 1)
+            .replacen(examples, &targets(&mut manifest.processes().take(3)), 1)
+            .replace("15s", "1s");
+        fs::write(rig.dir().join("prometheus.yml"), config).unwrap();
+        fs::write(rig.dir().join("alerts.yml"), ALERTS).unwrap();
+        let address = SocketAddr::from((rig.process("g1").address, 9090));
+        let mut command = Command::new("setpriv");
+        command.args([
+            "--pdeathsig",
+            "KILL",
+            "prometheus",
+            "--config.file=prometheus.yml",
+            "--log.level=error",
+        ]);
+        command.args(["--storage.tsdb.path=series", &format!("--web.listen-address={address}")]);
+        Self { server: command.current_dir(rig.dir()).spawn().unwrap(), address }
+    }
+
+    fn ask(&self, query: &str) -> Vec<Value> {
+        let query = utf8_percent_encode(query, NON_ALPHANUMERIC);
+        let answer = minreq::get(format!("http://{}/api/v1/query?query={query}", self.address)).send().ok();
+        let answer = answer.and_then(|answer| serde_json::from_slice::<Value>(answer.as_bytes()).ok());
+        answer.and_then(|answer| answer["data"]["result"].as_array().cloned()).unwrap_or_default()
+    }
+}
+
+impl Drop for Prometheus {
+    fn drop(&mut self) {
+        _ = self.server.kill().and_then(|()| self.server.wait());
+    }
 }
 
 /// The rest of each line that begins so, apart from its indentation.

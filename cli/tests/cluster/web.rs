@@ -1,6 +1,7 @@
 //! The web page, as a real browser shows it.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -63,6 +64,34 @@ fn without_a_good_pass_the_page_names_nothing_and_with_one_it_changes_nothing() 
     revoking.kill().and_then(|()| revoking.wait()).unwrap();
 }
 
+#[test]
+fn a_relay_shows_the_page_to_the_bearer_of_its_link_and_outlives_the_node_that_it_asks() {
+    let rig = Rig::new();
+    let mut relay = rig.command("web --port 0 --expires 5m").stdout(Stdio::piped()).spawn().unwrap();
+    let link = BufReader::new(relay.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let (site, _) = link.split_once('#').unwrap();
+
+    let (stranger, first) = (overview(&format!("{site}#1234")).0, overview(&link).1["from"].clone());
+    rig.pause(&[first.as_str().unwrap()]).unwrap();
+    until("the relay hears of it from another", || overview(&link).1["status"]["nodes"]["away"] == 1);
+    let page = in_a_browser(&rig, &link);
+    relay.kill().and_then(|()| relay.wait()).unwrap();
+
+    assert_eq!(stranger, 401);
+    assert!(page.contains("NODES_AWAY"), "{page}");
+}
+
+#[test]
+fn the_page_does_not_send_its_pass_to_what_may_be_another_machine() {
+    let rig = Rig::new();
+    let address = rig.process("n1").address.to_string();
+    let link = rig.run("web --node n1").replace(&address, "elsewhere.test");
+
+    let page = browse(&rig, &link, &format!("MAP elsewhere.test {address}"));
+
+    assert!(page.contains("without encryption") && !page.contains("n1"), "{page}");
+}
+
 /// What the page's script would be answered.
 fn overview(link: &str) -> (i32, Value) {
     let (site, pass) = link.trim().split_once('#').unwrap();
@@ -72,8 +101,12 @@ fn overview(link: &str) -> (i32, Value) {
     (response.status_code, serde_json::from_slice(response.as_bytes()).unwrap())
 }
 
-/// The document, once the script has run. The browser's clock stands still while it awaits an answer.
 fn in_a_browser(rig: &Rig, link: &str) -> String {
+    browse(rig, link, "EXCLUDE 127.*")
+}
+
+/// The document, once the script has run. The browser's clock stands still while it awaits an answer.
+fn browse(rig: &Rig, link: &str, host_rule: &str) -> String {
     let mut chromium = Command::new("chromium");
     chromium.args([
         "--headless",
@@ -82,7 +115,9 @@ fn in_a_browser(rig: &Rig, link: &str) -> String {
         "--virtual-time-budget=1500",
         "--dump-dom",
     ]);
-    chromium
-        .args(["--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]);
+    chromium.args([
+        "--disable-background-networking",
+        &format!("--host-resolver-rules={host_rule}, MAP * ~NOTFOUND"),
+    ]);
     succeed(chromium.env("HOME", rig.dir()).arg(link.trim()))
 }

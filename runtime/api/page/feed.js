@@ -1,5 +1,6 @@
 // Asks for the overview once a second. The node that served the page may be among those that are
-// rebooting, so when it has no answer, or no quorum, the others are tried on the same port.
+// rebooting, so when it has no answer, or no quorum, the others are tried on the same port. A relay
+// does that by itself.
 
 const PAUSE_MS = 1000;
 const PATIENCE_MS = 3000;
@@ -14,6 +15,7 @@ function takePass() {
 }
 
 async function ask(base) {
+  if (!isSecureContext) return { refusal: "this page is not shown over a network without encryption" };
   const headers = { authorization: `Bearer ${takePass()}` };
   try {
     const response = await fetch(new URL("overview", base), { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
@@ -26,7 +28,8 @@ async function ask(base) {
 
 const hostOf = (node) => node.address.replace(/:\d+$/, "");
 
-/** Behind a tunnel or a proxy the page stays there, so that the pass never travels outside it. */
+/** Behind a tunnel or a proxy the page stays there, so that the pass never travels outside it.
+    Without one, the nodes that it can turn to are all on this machine. */
 function another({ nodes }) {
   const running = nodes.filter((node) => node.state === "up");
   const isDirect = location.protocol === "http:" && nodes.some((node) => hostOf(node) === location.hostname);

@@ -5,12 +5,15 @@
 //! the same node or another, it takes effect once and has the same outcome.
 
 mod client;
+mod node;
 mod server;
 pub mod types;
 mod web;
 
 pub use client::{AdminConfig, Client};
-pub use server::{description, serve};
+pub use node::serve;
+pub use server::description;
+pub use web::Relay;
 
 /// Where a gateway serves NBD unless it is told otherwise.
 pub const USUAL_SOCKET: &str = "/run/paddock/nbd.sock";

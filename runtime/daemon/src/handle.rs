@@ -19,7 +19,7 @@ use paddock_types::{Epoch, GatewayId, NodeId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::data::{self, Data};
-use crate::metrics::{PageFuture, Pages};
+use crate::metrics::{Origin, PageFuture, Pages};
 use crate::turns::Thread;
 use crate::views::{Subscription, Views};
 use crate::{Clock, control, pulse};
@@ -178,7 +178,7 @@ impl Handle {
     }
 
     /// Has `answer` serve every path of the metrics port but `/metrics`. Only the first call counts.
-    pub fn serve_pages(&self, answer: impl Fn(Parts) -> PageFuture + Send + Sync + 'static) {
+    pub fn serve_pages(&self, answer: impl Fn(Parts, Origin) -> PageFuture + Send + Sync + 'static) {
         self.0.pages.get_or_init(|| Box::new(answer));
     }
 

@@ -39,7 +39,7 @@ pub use folder::{data_files, init, is_running, recorded_view, store_in, store_pa
 pub use gateway::{GatewayConfig, GatewayError, NbdTls};
 pub use handle::{Handle, Unavailable};
 pub use logging::{LogFormat, log_to_stderr};
-pub use metrics::PageFuture;
+pub use metrics::{Origin, PageFuture};
 pub use paddock_replica::ScrubProgress;
 pub use process::{run_gateway, run_node};
 pub use views::Subscription;

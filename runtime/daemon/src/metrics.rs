@@ -24,7 +24,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -35,8 +35,23 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const MAX_SCRAPES: usize = 64;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) type Pages = Box<dyn Fn(Parts) -> PageFuture + Send + Sync>;
+pub(crate) type Pages = Box<dyn Fn(Parts, Origin) -> PageFuture + Send + Sync>;
 pub type PageFuture = Pin<Box<dyn Future<Output = Response<Bytes>> + Send>>;
+
+/// Where a connection to the metrics port comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// A program on this host, which may be the end of an SSH tunnel or a proxy that speaks TLS.
+    ThisHost,
+    Network,
+}
+
+impl Origin {
+    fn of(stream: &TcpStream, peer: SocketAddr) -> Self {
+        let is_own = stream.local_addr().is_ok_and(|own| own.ip() == peer.ip());
+        if is_own || peer.ip().to_canonical().is_loopback() { Self::ThisHost } else { Self::Network }
+    }
+}
 
 pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     let mut registry = Registry::with_prefix("paddock");
@@ -57,13 +72,14 @@ pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, DaemonErr
 pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     let scrapes = Arc::new(Semaphore::new(MAX_SCRAPES));
     while let Ok(permit) = Arc::clone(&scrapes).acquire_owned().await {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        let shared = Arc::clone(&shared);
+        let (shared, origin) = (Arc::clone(&shared), Origin::of(&stream, peer));
         tokio::spawn(async move {
-            let service = service_fn(|request| answer(&shared, hyper::Request::into_parts(request).0));
+            let service =
+                service_fn(|request| answer(&shared, hyper::Request::into_parts(request).0, origin));
             let connection = http1::Builder::new()
                 .keep_alive(false)
                 .max_buf_size(16 << 10)
@@ -74,10 +90,14 @@ pub(crate) async fn serve(listener: TcpListener, shared: Arc<Shared>) {
     }
 }
 
-async fn answer(shared: &Shared, request: Parts) -> Result<Response<Full<Bytes>>, Infallible> {
+async fn answer(
+    shared: &Shared,
+    request: Parts,
+    origin: Origin,
+) -> Result<Response<Full<Bytes>>, Infallible> {
     let response = match shared.pages.get() {
         _ if request.uri.path() == "/metrics" => scrape(shared),
-        Some(pages) => pages(request).await,
+        Some(pages) => pages(request, origin).await,
         None => {
             let mut response = Response::new("only /metrics is served here\n".into());
             *response.status_mut() = hyper::StatusCode::NOT_FOUND;

@@ -32,6 +32,7 @@ fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_disk
 
     follow_the_quick_start(&hosts);
     check_what_is_installed(host2);
+    check_that_the_page_stays_off_the_network(host1, host2);
     host1.run(&format!("qemu-io -f raw -c 'write -P 7 1M 64M' {DISK}"));
 
     host2.run("systemctl kill --signal KILL paddock-node");
@@ -85,7 +86,7 @@ fn follow_the_quick_start(hosts: &Hosts) {
             }
         }
     }
-    for shown in [GREETING, "3 up", "http://10.0.0."] {
+    for shown in [GREETING, "3 up", "http://localhost:7401/#"] {
         assert!(screen.contains(shown), "no {shown:?} in {screen}");
     }
 }
@@ -103,6 +104,15 @@ fn install_a_system(host: &Host) {
     sector.extend([0x55, 0xaa]);
     fs::write(host.path("/srv/sector"), sector).unwrap();
     host.run(&format!("truncate -s 1M installer.iso && qemu-io -f raw -c 'write -s sector 0 512' {DISK}"));
+}
+
+fn check_that_the_page_stays_off_the_network(host1: &Host, host2: &Host) {
+    let link = host1.run("paddock web --node host1 2>/dev/null");
+    let (_, pass) = link.trim().split_once('#').unwrap();
+    let ask = format!("curl -s --noproxy '*' --oauth2-bearer {pass} http://10.0.0.1:7401/overview");
+    assert!(host1.run(&ask).contains("host3"));
+    assert!(host2.run(&ask).contains("without encryption"));
+    assert!(host1.run("paddock web --expires 0s").contains("http://127.0.0.1:"));
 }
 
 fn check_what_is_installed(host: &Host) {

@@ -25,6 +25,10 @@ impl Contacts {
         self.addresses().clone()
     }
 
+    pub(super) fn pass_over_first(&self) {
+        self.addresses().rotate_left(1);
+    }
+
     /// `named` is a list of addresses with spaces between.
     pub(super) fn answered(&self, address: &str, named: &str) {
         let mut addresses = self.addresses();

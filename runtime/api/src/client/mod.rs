@@ -5,11 +5,12 @@ mod attachments;
 mod config;
 mod contacts;
 mod history;
+mod page;
 mod transport;
 
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 pub use config::AdminConfig;
 use contacts::Contacts;
@@ -23,8 +24,7 @@ use transport::{Request, Transport};
 use crate::DISK_BATCH;
 use crate::types::{
     Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewNode, NewToken, Node, NodeChange,
-    Page, Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token,
-    Wave,
+    Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
 /// Long enough for an election, and for seats to find each other after a restart.
@@ -181,22 +181,6 @@ impl Client {
 
     pub fn scrub(&self, node: &Node) -> Result<Scrub> {
         self.ask_node(node, &Request::get("/self/scrub"))
-    }
-
-    /// Where this node, or else any, serves the web page. It needs no quorum.
-    pub fn page(&self, node: Option<&str>) -> Result<Page> {
-        let request = Request::get("/self/page");
-        match node {
-            Some(node) => self.ask_node(&self.node_as_last_known(node)?, &request),
-            None => self.send(&request),
-        }
-    }
-
-    /// Lets its bearer look at the web page of any node, until then.
-    pub fn pass(&self, expires: SystemTime) -> Result<String> {
-        self.credential
-            .pass(expires)
-            .map_err(|error| Problem::from_error(Kind::Failed, "bad_credential", &error))
     }
 
     pub fn settings(&self) -> Result<Settings> {

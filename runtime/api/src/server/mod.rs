@@ -40,10 +40,10 @@ type Answer<T> = Result<Json<T>, Problem>;
 #[openapi(info(title = "Paddock", version = "1"), components(schemas(Problem)))]
 struct Description;
 
-/// Serves until it is dropped.
-pub async fn serve(handle: Handle, mut listener: AdminListener) {
-    crate::web::open(&handle);
+/// Serves until it is dropped. The `unlisted` routes are for admins too, but are no part of the API.
+pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted: Router<Cluster>) {
     let router = Router::from(routes())
+        .merge(unlisted)
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
         .layer(middleware::map_response(problem::explain_rejection))
         .layer(middleware::map_response_with_state(handle.clone(), name_nodes))
