@@ -158,7 +158,8 @@ impl Command {
                 let line = |Revocation { role, name, through }: &Revocation| {
                     format!("{} {name}, through serial {}\n", Role::from(*role), through.unwrap_or_default())
                 };
-                context.show(&revocations, revocations.iter().map(line).collect::<String>());
+                let lines: String = revocations.iter().map(line).collect();
+                context.show(&revocations, if lines.is_empty() { "nobody has been revoked" } else { &lines });
             }
             Self::Issue { role, name, file, authority } => {
                 let credential =

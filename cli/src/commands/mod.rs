@@ -33,7 +33,7 @@ pub(crate) enum Command {
     /// Run, list, add, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
-    /// Run a gateway, which serves disks to the VMs on its host
+    /// Run and list gateways, which serve disks to the VMs on their hosts
     #[command(subcommand)]
     Gateway(host::GatewayCommand),
     /// Stop and reboot nodes safely, in waves

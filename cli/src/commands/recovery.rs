@@ -87,7 +87,11 @@ fn set_grace(context: &Context, client: &Client, time: Duration, only_preview: b
 }
 
 pub(super) fn amount(preview: &Preview) -> String {
-    format!("about {} (slot copies: {})", size(preview.bytes), preview.copies)
+    match preview.copies {
+        0 => "no data".to_owned(),
+        1 => format!("about {}, in 1 copy of a slot", size(preview.bytes)),
+        copies => format!("about {}, in {copies} copies of slots", size(preview.bytes)),
+    }
 }
 
 /// Shows a progress bar until no slot is moving, and no node is being refilled.

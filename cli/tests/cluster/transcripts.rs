@@ -52,6 +52,8 @@ fn a_disk_from_creation_to_removal() {
     let client = rig.client("db");
     session.run(&["disk list", "disk remove db --yes", "disk remove db --yes --force", "disk list"]);
     drop(client);
+    session.run(&["disk attach web-1 --to hv-9", "disk attach web-1 --to g1", "disk attach web-1 --to n1"]);
+    session.run(&["gateway list", "disk detach web-1", "disk list"]);
     session.assert_matches("disks");
 }
 

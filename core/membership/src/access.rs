@@ -34,6 +34,14 @@ impl Access {
 }
 
 impl Disk {
+    /// The gateway that an operator gave the disk to, or else the one that has it for a guest.
+    pub fn attached_to(&self) -> Option<GatewayId> {
+        match self.access {
+            Access::Only(gateway) => Some(gateway),
+            _ => self.attachment.filter(|_| !self.caretaken).map(|holder| holder.gateway),
+        }
+    }
+
     pub fn is_open_to(&self, gateway: GatewayId) -> bool {
         self.access.allows(gateway) || self.migration.is_some_and(|migration| migration.to == gateway)
     }

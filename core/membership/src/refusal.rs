@@ -17,7 +17,9 @@ pub enum Refusal {
          next:  use 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit"
     )]
     BadName { name: String },
-    #[error("a disk cannot have {size} bytes\n  next:  give a multiple of 512 bytes, up to 64 TiB")]
+    #[error(
+        "a disk cannot have {size} bytes\n  next:  give a size such as 50G: a multiple of 512 bytes, up to 64 TiB"
+    )]
     BadSize { size: u64 },
     #[error("a weight must be at least 1\n  next:  to empty a node, drain it")]
     BadWeight,
@@ -35,9 +37,7 @@ pub enum Refusal {
         "3 copies need nodes in 3 zones, and there would be {zones}\n  next:  add a node in another zone"
     )]
     TooFewZones { zones: usize },
-    #[error(
-        "none of those slots has lost its data\n  next:  wait for absent nodes, or remove those that will never return"
-    )]
+    #[error("no data has been lost\n  next:  wait for absent nodes, or remove those that will never return")]
     NothingLost,
     #[error(transparent)]
     Unsafe(#[from] Unsafe),
@@ -61,7 +61,7 @@ pub enum Refusal {
     HasClones { name: String, clone: String },
     #[error("{name} has snapshots\n  next:  paddock disk remove {name}@{snapshot}")]
     HasSnapshots { name: String, snapshot: String },
-    #[error("no such gateway is running\n  next:  start it, and check its name")]
+    #[error("no such gateway is running\n  next:  paddock gateway list")]
     NoSuchGateway,
     #[error(
         "{name} is attached to {gateway}\n  \

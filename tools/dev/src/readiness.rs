@@ -21,7 +21,7 @@ type Readiness = Result<(), String>;
 
 impl Cluster {
     /// Waits until I/O works: every node that was launched has joined or returned, the seats vote,
-    /// and every gateway listens. Data may still be catching up or moving.
+    /// and every gateway is known and listens. Data may still be catching up or moving.
     pub fn await_service(&self) -> Result<(), Error> {
         let began = Instant::now();
         let (manifest, client) = (self.manifest()?, self.client()?);
@@ -38,6 +38,7 @@ impl Cluster {
                 check_alive(&needed)?;
             }
             Ok(members.include(&manifest, &needed).and_then(|()| listen(&needed)).and_then(|()| {
+                are_known(&client, &needed)?;
                 let status = client.status().map_err(|problem| problem.message)?;
                 is_serving(&status, waited).then_some(()).ok_or_else(|| status.obstacle().to_owned())
             }))
@@ -98,6 +99,13 @@ fn is_serving(status: &Status, waited: Duration) -> bool {
 fn listen(processes: &[&Process]) -> Readiness {
     let deaf = processes.iter().find(|process| UnixStream::connect(&process.socket).is_err());
     deaf.map_or(Ok(()), |process| Err(format!("{} does not serve NBD", process.name)))
+}
+
+/// Until a gateway's first hello is ordered, no command can name it.
+fn are_known(client: &Client, processes: &[&Process]) -> Readiness {
+    let known = client.gateways().map_err(|problem| problem.message)?;
+    let unknown = processes.iter().find(|process| known.iter().all(|gateway| gateway.name != process.name));
+    unknown.map_or(Ok(()), |process| Err(format!("{} has not been heard", process.name)))
 }
 
 fn check_alive(processes: &[&Process]) -> Result<(), Error> {

@@ -3,10 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use paddock_api::types::Gateway;
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
 use super::{USUAL_NODE, service};
 use crate::context::{Context, Outcome, failed};
+use crate::words::table;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -33,6 +35,9 @@ pub(crate) enum GatewayCommand {
         #[arg(default_value = "/etc/paddock/gateway.toml")]
         file: PathBuf,
     },
+    /// List the gateways, and how many disks are attached to each
+    #[command(after_help = "Example:\n  paddock gateway list --json")]
+    List,
 }
 
 /// The units run this as root before each start, so that a new disk or credential needs no further step.
@@ -50,8 +55,17 @@ impl RunNode {
 
 impl GatewayCommand {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let Self::Run { file } = self;
-        serve(context, &file, paddock_daemon::run_gateway)
+        if let Self::Run { file } = self {
+            return serve(context, &file, paddock_daemon::run_gateway);
+        }
+        let gateways = context.client()?.gateways()?;
+        let row = |gateway: &Gateway| {
+            let state = if gateway.running { "running" } else { "stopped" };
+            let runs = if gateway.is_node { "in a node" } else { "alone" };
+            [gateway.name.clone(), state.into(), runs.into(), gateway.disks.to_string()]
+        };
+        context.show(&gateways, table(["NAME", "STATE", "RUNS", "DISKS"], gateways.iter().map(row)));
+        Ok(())
     }
 }
 

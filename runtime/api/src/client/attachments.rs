@@ -2,9 +2,13 @@ use http::Method;
 
 use super::transport::Request;
 use super::{Client, Result, escaped};
-use crate::types::{Attachment, Connection, Disk};
+use crate::types::{Attachment, Connection, Disk, Gateway};
 
 impl Client {
+    pub fn gateways(&self) -> Result<Vec<Gateway>> {
+        self.send(&Request::get("/gateways"))
+    }
+
     /// Until it is detached, no other gateway can open the disk.
     pub fn attach_disk(&self, name: &str, to: &Attachment) -> Result<Connection> {
         self.send(&Request::new(Method::POST, format!("/disks/{}/attach", escaped(name))).with(to))

@@ -196,10 +196,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
     Disk {
         name: disk.name.clone(),
         size: disk.size,
-        attached_to: match disk.access {
-            Access::Only(gateway) => name_of(gateway),
-            _ => disk.attachment.filter(|_| !disk.caretaken).and_then(|holder| name_of(holder.gateway)),
-        },
+        attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access != Access::Anyone,
         in_use: view.live_holder(disk).is_some(),
         snapshots: history

@@ -78,6 +78,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))
         .routes(routes!(disks::limit))
+        .routes(routes!(attachments::gateways))
         .routes(routes!(attachments::attach))
         .routes(routes!(attachments::detach))
         .routes(routes!(attachments::take_over))

@@ -1,6 +1,15 @@
 use super::Disk;
 
 super::json! {
+    /// A process through which the VMs of one host reach their disks. Every node is one too.
+    pub struct Gateway {
+        pub name: String,
+        pub running: bool,
+        pub is_node: bool,
+        /// How many disks are attached to it.
+        pub disks: usize,
+    }
+
     pub struct Attachment {
         /// A gateway's name, or a node's.
         pub gateway: String,
