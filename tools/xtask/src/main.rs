@@ -1,7 +1,9 @@
 //! The project's own chores. `cargo xtask ci` is all that continuous integration runs.
 
 mod tools;
+mod upgrade;
 
+use std::error::Error;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -20,6 +22,8 @@ enum Task {
     Test,
     /// Build the Debian package, into target/debian
     Deb,
+    /// Roll a loaded cluster from an earlier commit's program to this tree's
+    UpgradeFrom(upgrade::Upgrade),
 }
 
 fn main() -> ExitCode {
@@ -32,7 +36,7 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(task: &Task) -> xshell::Result<()> {
+fn run(task: &Task) -> Result<(), Box<dyn Error>> {
     let shell = Shell::new()?;
     shell.change_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."));
     match task {
@@ -46,7 +50,9 @@ fn run(task: &Task) -> xshell::Result<()> {
         Task::Deb => deb(&shell),
         Task::Lint => lint(&shell),
         Task::Test => test(&shell),
-    }
+        Task::UpgradeFrom(upgrade) => return upgrade.run(&shell),
+    }?;
+    Ok(())
 }
 
 fn deb(shell: &Shell) -> xshell::Result<()> {
