@@ -137,7 +137,7 @@ impl Stats {
         for (kind, name) in Kind::ALL {
             let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
             let end = |bucket| {
-                if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::MAX }
+                if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::INFINITY }
             };
             let buckets: Vec<_> =
                 (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it]))).collect();
