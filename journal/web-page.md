@@ -54,3 +54,20 @@ scrapes would each have asked the leader for 600 reports.
 A guest's traffic reaches the page three to four seconds late. The charts begin when the page is opened,
 because recording history on 600 idle nodes would cost what they must not spend. A request shows in the
 latency chart only once it is answered, which is why waiting disks have a list of their own.
+
+## Later: the pass no longer crosses a network
+
+A pass in plain HTTP was the one secret in Paddock that anybody on the path could take, and advice to use a tunnel is not
+a default. The objection to HTTPS on the node stands. The objection to a relay was that no node would serve the page, and
+that falls away if there are both. So `paddock web` now relays the page to loopback, over the admin's mutual TLS, and a
+node shows its own page only to its own host, which is where a tunnel or a proxy ends. Refusing at the node comes too late
+to protect the pass, so the script does not send it at all unless the browser calls the page a secure context.
+
+The price is a command that keeps running. A page behind a tunnel no longer turns to another node; the relay does.
+
+## Later: the latency panel had never worked
+
+The dashboard's queries were checked for their grammar, and for naming series that exist. When a real Prometheus scraped
+a loaded cluster and was asked each of them, the percentiles never had a value. We had ended the histogram at the largest
+finite number, believing that the library would print that as `+Inf`, and without that bucket Prometheus computes nothing.
+The alert on slow requests could not have fired either. Its test passed, because we had written its input by hand.
