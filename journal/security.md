@@ -18,7 +18,9 @@ would be harmless on the day, and stop every disk months later.
 ## Tokens are not stored
 
 A token is its terms and an HMAC under a key derived from the authority's. So making one needs no quorum, and no secret
-enters the event log, which every gateway reads. The price is that a token cannot be withdrawn or limited to one use.
+enters the event log, which every gateway reads. The price is that a token cannot be limited to one use.
+At first it could not be withdrawn either. That needs no list of tokens, though: each has a serial that follows the clock,
+so the state keeps the ranges that were withdrawn, and "all until now" is one range.
 
 ## Revoking by serial was wrong
 

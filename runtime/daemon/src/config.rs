@@ -9,7 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use toml_edit::{Array, DocumentMut, value};
 
-use crate::{DaemonError, GatewayConfig};
+use crate::{DaemonError, GatewayConfig, durable};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +59,7 @@ impl Config {
     /// Each key is written under its explanation.
     pub fn save(&self, path: &Path) -> Result<(), DaemonError> {
         let text = toml::to_string(self).map_err(io::Error::other);
-        text.and_then(|text| fs::write(path, explained(&text))).map_err(DaemonError::file(path))
+        text.and_then(|text| durable::replace(path, explained(&text))).map_err(DaemonError::file(path))
     }
 
     /// Points the node at another store, and keeps the rest of the file as the operator wrote it.
@@ -80,10 +80,7 @@ impl Config {
             if file.get("contacts").and_then(|listed| listed.as_array()).is_none_or(Array::is_empty) {
                 file["contacts"] = value(Array::from_iter(contacts));
             }
-            let draft = path.with_extension("toml.new");
-            fs::write(&draft, file.to_string())?;
-            fs::File::open(&draft)?.sync_all()?;
-            fs::rename(draft, path)
+            durable::replace(path, file.to_string())
         };
         edit().map_err(DaemonError::file(path))
     }

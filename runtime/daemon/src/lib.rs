@@ -15,6 +15,7 @@ mod config;
 mod control;
 mod data;
 mod doors;
+pub mod durable;
 mod ending;
 mod error;
 mod folder;

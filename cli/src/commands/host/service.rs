@@ -1,5 +1,6 @@
 //! The package's systemd units, on a host that has them.
 
+use std::fs::File;
 use std::path::Path;
 use std::process::Command;
 
@@ -8,6 +9,8 @@ use paddock_credentials::Role;
 
 use super::USUAL_FOLDER;
 use crate::context::{Outcome, failed};
+
+const WANTED_AT_BOOT: &str = "/etc/systemd/system/multi-user.target.wants";
 
 pub(super) struct Service(String);
 
@@ -23,7 +26,9 @@ impl Service {
 
     /// Returns once the process serves. It starts at every boot from then on.
     pub(super) fn start(&self) -> Outcome {
-        self.tell(&["enable", "--now"])
+        self.tell(&["enable", "--now"])?;
+        // Enabling is a link in this folder, which systemd does not sync.
+        File::open(WANTED_AT_BOOT).and_then(|folder| folder.sync_all()).map_err(failed("system"))
     }
 
     pub(super) fn stop(&self) -> Outcome {

@@ -183,11 +183,13 @@ impl Home {
                 Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()));
             return Err(problem.next("choose another folder with --dir"));
         }
-        fs::create_dir_all(&self.dir).map_err(|error| {
-            let problem =
-                Problem::new(Kind::Failed, "cannot_write", format!("cannot make {}", self.dir.display()));
-            problem.because(error).next("run this as root, or choose another folder with --dir")
-        })?;
+        fs::create_dir_all(&self.dir).and_then(|()| paddock_daemon::durable::sync_name(&self.dir)).map_err(
+            |error| {
+                let problem =
+                    Problem::new(Kind::Failed, "cannot_write", format!("cannot make {}", self.dir.display()));
+                problem.because(error).next("run this as root, or choose another folder with --dir")
+            },
+        )?;
         Ok(file)
     }
 

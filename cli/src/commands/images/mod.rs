@@ -197,7 +197,8 @@ fn create(path: &Path, fill: impl FnOnce(&File) -> Outcome<u64>) -> Outcome<u64>
     let file = tempfile::NamedTempFile::new_in(folder).map_err(about(path))?;
     let bytes = fill(file.as_file())?;
     file.as_file().sync_all().map_err(about(path))?;
-    file.persist_noclobber(path).map(|_| bytes).map_err(|failure| about(path)(failure.error))
+    file.persist_noclobber(path).map_err(|failure| about(path)(failure.error))?;
+    paddock_daemon::durable::sync_name(path).map(|()| bytes).map_err(about(path))
 }
 
 fn about(path: &Path) -> impl Fn(std::io::Error) -> Problem {

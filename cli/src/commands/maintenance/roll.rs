@@ -180,11 +180,8 @@ impl Progress {
     }
 
     fn save(&self, path: &Path) -> Outcome {
-        let draft = path.with_extension("new");
         let json = serde_json::to_vec_pretty(self).expect("progress is plain data");
-        fs::write(&draft, json)
-            .and_then(|()| fs::rename(&draft, path))
-            .map_err(|error| unusable(path, &error))
+        paddock_daemon::durable::replace(path, json).map_err(|error| unusable(path, &error))
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use paddock_credentials::{Authority, Role};
+use paddock_daemon::durable;
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Kind, Problem};
@@ -64,9 +65,7 @@ impl AdminConfig {
 
     /// Replaces the file in one step, so that a command never reads half of it.
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        let draft = path.with_extension("toml.new");
-        fs::write(&draft, toml::to_string_pretty(self).map_err(io::Error::other)?)?;
-        fs::rename(draft, path)
+        durable::replace(path, toml::to_string_pretty(self).map_err(io::Error::other)?)
     }
 }
 

@@ -1,0 +1,20 @@
+//! Small files that must outlast a power cut: a host whose configuration is empty never starts again.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+/// In one step, so that the file is the old or the new whenever it is read or the power goes.
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(contents.as_ref())?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    sync_name(path)
+}
+
+/// Makes a new file's or folder's entry in its parent durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    File::open(path.parent().filter(|folder| *folder != "").unwrap_or(Path::new(".")))?.sync_all()
+}
