@@ -51,3 +51,21 @@ tests the gate and not the encodings. Messages, the log and the store each have 
 at 1, and there is no code yet that reads two of them. The first change of an encoding has to bring that,
 and a test against the released program. An old program that was absent at the rise, and is sent a newer
 event together with it, will report a message that it cannot decode rather than ask to be upgraded.
+
+## Later: the first real change of an encoding
+
+Format 3 put new things in the state, which travels in snapshots and lies in every node's log. A new version of
+the log's file would not have done, since old and new nodes send each other snapshots all through an upgrade. Instead
+the state is encoded as before, and a tail follows it once the format is 3. Before that no event can have put
+anything there, so nothing is lost by leaving it out.
+
+We first put the tail right after the state. But a snapshot has more fields behind that, so an old program
+would have misread them, and could have taken its own sound log for a rotten one. At the very end it never looks: it reads what it
+knows, finds the format, and asks to be upgraded.
+
+`cargo xtask upgrade-from 0ac3705` builds that commit, which knows formats 1 and 2, and rolls nine nodes and two
+gateways to the present tree with `maintenance roll`. One gateway goes before the nodes and one after. Under 2,000
+operations a second for 90 s, on a plain disk and a clone, there were 108,542 reads and 71,716 writes, no error and no
+wrong answer. The longest stall was 94 ms, on a busy shared machine with development builds. The cluster stayed at
+format 2 while the second gateway was old, and after a cold start a snapshot from before was intact. It is not part of
+`cargo xtask ci`, since it builds everything twice. Going back to the old program in mid-upgrade has not been tried.
