@@ -56,6 +56,8 @@ pub enum Work {
     /// Folds and flattenings.
     Transfers,
     Migrations,
+    /// An operator attached a disk to one gateway, detached it, or freed it.
+    AccessChanges,
     ArchiveReads,
 }
 

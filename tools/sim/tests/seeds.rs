@@ -30,7 +30,14 @@ fn run_all(seeds: Range<u64>) -> Totals {
 #[test]
 fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fault() {
     let totals = run_all(ARCHIVE_SEEDS..ARCHIVE_SEEDS + SEEDS);
-    for work in [Work::Snapshots, Work::SnapshotsRestored, Work::Clones, Work::Transfers, Work::Migrations] {
+    for work in [
+        Work::Snapshots,
+        Work::SnapshotsRestored,
+        Work::Clones,
+        Work::Transfers,
+        Work::Migrations,
+        Work::AccessChanges,
+    ] {
         assert!(totals.work[&work] > SEEDS / 8, "too few {work:?}");
     }
 }

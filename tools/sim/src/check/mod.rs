@@ -64,6 +64,8 @@ pub enum Violation {
     Stalled { waiting: String },
     #[error("operation {tag} read {found:?} from {export}, which can only hold one of {possible:?}")]
     WrongHistory { export: String, tag: u64, found: Option<u64>, possible: Vec<u64> },
+    #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
+    Stranger { disk: DiskId },
     #[error("a panic: {0}")]
     Panic(String),
 }

@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Command, Event, Intent, MemberState, State, View};
+use paddock_membership::{Command, Disk, Event, Intent, MemberState, State, View};
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
@@ -72,6 +72,7 @@ impl Order {
         self.began.entry(view.epoch()).or_insert(now);
         self.check_grace(now, &earlier)?;
         self.check_moves(&earlier)?;
+        check_access(view)?;
         count(&earlier, view, totals);
         Ok(Some(earlier))
     }
@@ -134,6 +135,14 @@ impl World {
         }
         Ok(())
     }
+}
+
+fn check_access(state: &State) -> Result<(), Violation> {
+    let has_stranger = |disk: &&Disk| {
+        let guest = disk.attachment.filter(|_| !disk.caretaken).or(disk.displaced);
+        guest.is_some_and(|guest| !disk.access.allows(guest.gateway))
+    };
+    state.disks().find(has_stranger).map_or(Ok(()), |disk| Err(Violation::Stranger { disk: disk.id }))
 }
 
 fn reshapes(event: &Event) -> bool {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_group::SeatState;
-use paddock_membership::{BlockId, Command, Disk, Intent, MemberState, State};
+use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, State};
 use paddock_types::Time;
 
 use super::archive::Archive;
@@ -179,6 +179,11 @@ impl Run {
                 .map(|disk| format!("{} needs upkeep: {disk:?}", disk.name))
         };
         self.settle(|run| busy(run).or_else(|| unkempt(run)))?;
+        self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
+        self.settle(|run| {
+            let restricted = run.world.head().disks().find(|disk| disk.access != Access::Anyone);
+            restricted.map(|disk| format!("{} is not freed", disk.name))
+        })?;
         for (export, place) in everything {
             for _ in 0..VISIT {
                 let begun = self
@@ -224,6 +229,7 @@ impl Run {
     /// Takes a last resort that is called for, once. Says whether there was one.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
+        self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
         self.open_damaged_disks()?;
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;

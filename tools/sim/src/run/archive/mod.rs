@@ -148,7 +148,11 @@ impl Archive {
             .any(of_export().map(|(&id, _)| id))
             .filter(|_| unopened.is_none() || self.due == Time::NEVER)
         else {
-            let host = unopened.or(self.dice.any(world.running()));
+            let disk = self.followed.disk_named(export.split('@').next().unwrap_or(export));
+            // Now and then a stranger tries too.
+            let only = disk.map(|disk| disk.access).filter(|_| !self.dice.one_in(4)).unwrap_or_default();
+            let welcome = world.running().filter(|&host| only.allows(GatewayId::of(&world.host(host).name)));
+            let host = unopened.or(self.dice.any(welcome));
             if let Some(host) = host.filter(|&host| world.takes_guests(host)) {
                 self.open(world, export, host);
             }

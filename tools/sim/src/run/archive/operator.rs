@@ -1,6 +1,6 @@
 //! The operator of the archive: gives commands at random, and follows what the cluster makes of them.
 
-use paddock_membership::{Command, Disk, Event, State};
+use paddock_membership::{Access, Command, Disk, Event, State};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::Archive;
@@ -33,7 +33,7 @@ impl Archive {
         let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
         // The other guests' disks get snapshots too, under their overlapping I/O, but are not rewound or copied.
         let is_ours = self.contents.contains_key(&disk.name);
-        Some(match self.dice.below(if is_ours { 16 } else { 8 }) {
+        Some(match self.dice.below(if is_ours { 18 } else { 8 }) {
             0..5 if disk.history.snapshots.len() < MOST_SNAPSHOTS => {
                 if let Some(contents) = self.contents.get(&disk.name) {
                     self.pending.insert(format!("{}@{name}", disk.name), contents.clone());
@@ -46,11 +46,28 @@ impl Archive {
             10 | 11 => Command::Flatten { disk: id },
             12 | 13 => Command::RollBack { disk: id, snapshot: snapshot? },
             14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
+            15 => Command::Migrate { disk: id, to: self.any_gateway(world) },
             _ => {
-                let to = self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name));
-                Command::Migrate { disk: id, to }
+                let only = Access::Only(self.any_gateway(world)?);
+                Command::SetAccess {
+                    disk: id,
+                    access: self.dice.pick(&[only, only, Access::Anyone, Access::Nobody]),
+                }
             }
         })
+    }
+
+    fn any_gateway(&mut self, world: &World) -> Option<GatewayId> {
+        self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
+    }
+
+    /// Lets any gateway have any disk again.
+    pub(in crate::run) fn free_disks(&mut self, world: &mut World) {
+        let nodes = world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host));
+        let (Some(through), head) = (self.dice.any(nodes), world.head().clone()) else { return };
+        for disk in head.disks().filter(|disk| disk.access != Access::Anyone) {
+            world.command(through, Command::SetAccess { disk: disk.id, access: Access::Anyone });
+        }
     }
 
     /// Brings the model up to the newest state. Commands may be ordered late, so only the order says what happened.
@@ -108,6 +125,7 @@ impl Archive {
                 self.destinations.extend(earlier.disk(disk).map(|disk| (disk.name.clone(), to)));
             }
             Event::Command(Command::AcceptLoss { .. }) => self.give_up(world),
+            Event::Command(Command::SetAccess { .. }) => world.totals.did(Work::AccessChanges, 1),
             Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
             Event::Claim { .. } => world.totals.did(Work::Migrations, 1),
             _ => {}
