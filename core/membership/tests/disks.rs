@@ -147,6 +147,21 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
 }
 
 #[test]
+fn a_caretaker_that_replaces_its_attachment_gets_no_disk_that_was_detached_meanwhile() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (disk, guest) = (cluster.disk("d1").id, hello(&mut cluster, "g1", 1));
+    attach(&mut cluster, guest).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    cluster.command(Command::Snapshot { disk, name: "daily".into() }).unwrap();
+    let caretaker = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
+    cluster.order(Event::Adopt { disk, to: caretaker, replaces: cluster.disk("d1").generation }).unwrap();
+
+    set_access(&mut cluster, Access::Nobody).unwrap();
+    attach(&mut cluster, caretaker).unwrap();
+    assert!(cluster.disk("d1").caretaken);
+}
+
+#[test]
 fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     let mut cluster = Cluster::new(3, 3).with_disks(2);
     set_access(&mut cluster, Access::Nobody).unwrap();

@@ -12,7 +12,9 @@ impl Change<'_> {
             self.check_free(disk)?;
             return Err(Refusal::Stale);
         }
-        self.begin_generation(id, to, replaces, false)
+        // A caretaker may replace its own attachment like anyone else, but gains no right by it.
+        let caretaken = disk.caretaken && !disk.is_open_to(to.gateway);
+        self.begin_generation(id, to, replaces, caretaken)
     }
 
     pub(super) fn adopt(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
