@@ -55,6 +55,9 @@ pub struct Tuning {
     pub epoch_gap: Duration,
     /// The same before an epoch in which nodes only join, so that a join storm is a few epochs.
     pub join_gap: Duration,
+    /// How soon a seat must see another stop to vouch for it (R3), and so how long ordering waits for a seat
+    /// that has fallen silent. It must be the same on every node.
+    pub pledge: Duration,
     pub steward: paddock_membership::Tuning,
 }
 
@@ -67,6 +70,7 @@ impl Default for Tuning {
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
             join_gap: Duration::from_millis(400),
+            pledge: Duration::from_millis(900),
             steward: paddock_membership::Tuning::default(),
         }
     }

@@ -1,4 +1,5 @@
-//! Decides when the file is written, and holds back every message that speaks for the disk until it is.
+//! Decides when the file is written, and holds back every message that speaks for the disk until it is,
+//! and until the seat's witnesses know (R3).
 //!
 //! Entries are installed before they are written. A seat writes at once whatever it must acknowledge;
 //! everything else can be fetched again, so it waits a little and shares a sync.
@@ -28,6 +29,7 @@ pub(crate) struct Keeper {
     /// `None` if the next write must replace the file.
     appended_bytes: Option<usize>,
     compact_at_bytes: usize,
+    /// Lasts until what it promises has been released.
     in_flight: Option<InFlight>,
     /// For a write that has not begun.
     held: Vec<(NodeId, Statement)>,
@@ -43,6 +45,7 @@ struct Written {
 
 struct InFlight {
     mark: SeatMark,
+    is_durable: bool,
     held: Vec<(NodeId, Statement)>,
 }
 
@@ -96,7 +99,7 @@ impl Keeper {
         let promises =
             order.log().has_unwritten() || current.ballot != self.written.ballot || self.due == Time::ZERO;
         if !promises {
-            self.release(outbox);
+            self.pass_held(wish.is_witnessed, outbox);
         }
         if ledger.is_blank() || !(promises || current != self.written) {
             return;
@@ -107,20 +110,28 @@ impl Keeper {
             return;
         }
         (self.written, self.due) = (current, Time::NEVER);
-        self.in_flight = Some(InFlight { mark: order.mark(), held: mem::take(&mut self.held) });
+        self.in_flight =
+            Some(InFlight { mark: order.mark(), is_durable: false, held: mem::take(&mut self.held) });
         if self.has_file {
             outbox.push(Output::Persist(self.write(order, ledger)));
         } else {
             order.log_mut().take_unwritten();
-            self.persisted(order, outbox);
+            self.persisted();
+            self.release(order, outbox);
         }
     }
 
-    pub(crate) fn persisted(&mut self, order: &mut Order, outbox: &mut Outbox) {
-        let InFlight { mark, held } = self.in_flight.take().expect("a write is outstanding");
-        self.durable = mark;
-        order.persisted(mark.tip);
-        held.into_iter().for_each(|(to, statement)| outbox.tell(to, statement));
+    pub(crate) fn persisted(&mut self) {
+        let write = self.in_flight.as_mut().expect("a write is outstanding");
+        (write.is_durable, self.durable) = (true, write.mark);
+    }
+
+    /// The witnesses know of the durable mark, so the seat may act on it.
+    pub(crate) fn release(&mut self, order: &mut Order, outbox: &mut Outbox) {
+        if let Some(InFlight { mark, held, .. }) = self.in_flight.take_if(|write| write.is_durable) {
+            order.persisted(mark.tip);
+            held.into_iter().for_each(|(to, statement)| outbox.tell(to, statement));
+        }
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -128,12 +139,15 @@ impl Keeper {
     }
 
     /// The held messages need no write beyond the one in flight, if there is one.
-    fn release(&mut self, outbox: &mut Outbox) {
+    fn pass_held(&mut self, is_witnessed: bool, outbox: &mut Outbox) {
         match &mut self.in_flight {
             Some(write) => {
                 write.held.extend(self.held.drain(..).take(MOST_HELD.saturating_sub(write.held.len())))
             }
-            None => self.held.drain(..).for_each(|(to, statement)| outbox.tell(to, statement)),
+            None if is_witnessed => {
+                self.held.drain(..).for_each(|(to, statement)| outbox.tell(to, statement))
+            }
+            None => {}
         }
     }
 
@@ -159,4 +173,6 @@ pub(crate) struct Wish {
     pub(crate) whole: bool,
     /// The process is about to exit.
     pub(crate) at_once: bool,
+    /// The witnesses know of the durable mark.
+    pub(crate) is_witnessed: bool,
 }

@@ -40,6 +40,7 @@ mod proposer;
 mod pulse;
 mod restart;
 mod seats;
+mod witness;
 
 pub use census::{Census, Heard, SeatState};
 pub use codec::{FormatError, MAX_MESSAGE_BYTES};

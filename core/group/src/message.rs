@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::Count;
 use crate::codec::{self, FormatError};
 use crate::order::{RaftMessage, SeatMark};
-use crate::pulse::Sighting;
+use crate::witness::{LastWords, Note, Sighting};
 
 /// From one [`Control`](crate::Control) to another.
 #[derive(Clone, Debug)]
@@ -81,6 +81,13 @@ pub(crate) enum Statement {
     TestimonyAmidChange {
         testimony: Testimony,
         seats: Vec<NodeId>,
+    },
+    Note(Note),
+    /// From a seat that can also speak for others, which it saw stop.
+    TestimonyByProxy {
+        testimony: Testimony,
+        coming_seats: Option<Vec<NodeId>>,
+        last_words: LastWords,
     },
 }
 

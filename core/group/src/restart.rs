@@ -9,22 +9,25 @@
 //!    forgotten acknowledgement can add to their logs. It then votes only above the fence, and only for
 //!    a log as new as their newest, the **floor**. A change of seats at the end of any of these logs
 //!    may have been committed, so it must also have met every majority of the seats that would follow.
-//! 3. A seat saw it stop, and its disk covers the mark that the seat heard last.
-//! 4. An operator vouches for it, or it is the only seat and its file is sound.
+//!    A seat that has stopped counts as heard if a witness has its **last words**, and this disk seems sound.
+//! 3. A witness saw it stop, and its disk covers the mark that it had then (see `witness`).
+//! 4. An operator vouches for it. Or it is the only seat, its file is sound, and all its contacts have answered:
+//!    a founder's old file does not know that there are other seats by now, but they do.
 //!
 //! The last two can be wrong about the disk, so the newest log that it has heard of gets a **head start**.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_membership::{Session, State};
+use paddock_membership::{Intent, Session, State};
 use paddock_types::{NodeId, Time};
 
 use crate::message::{Inquiry, Statement, Testimony};
 use crate::order::{Order, SeatMark, Tip};
 use crate::output::Outbox;
-use crate::pulse::Sighting;
 use crate::seats::majority;
+use crate::witness::{LastWords, Sighting};
+use crate::{Config, Output, Role};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// A testimony stays true, but the seat that gave it may be gone, and its log with it.
@@ -37,6 +40,8 @@ const HEAD_START: Duration = Duration::from_secs(3);
 pub(crate) struct Restart {
     me: NodeId,
     session: Session,
+    /// Those of other nodes.
+    contacts: BTreeSet<String>,
     /// The mark on the disk at the start.
     found: SeatMark,
     whole: bool,
@@ -56,25 +61,31 @@ pub(crate) struct Restart {
     head_start_until: Option<Time>,
 }
 
-struct Heard {
-    at: Time,
-    testimony: Testimony,
-    coming_seats: Option<Vec<NodeId>>,
+pub(crate) struct Heard {
+    pub(crate) at: Time,
+    pub(crate) testimony: Testimony,
+    pub(crate) coming_seats: Option<Vec<NodeId>>,
+    pub(crate) last_words: LastWords,
 }
 
 impl Restart {
-    /// `alone` means that there is nobody who could object.
     pub(crate) fn new(
         me: NodeId,
-        session: Session,
+        config: &Config,
         found: SeatMark,
         whole: bool,
-        alone: bool,
+        state: &State,
         now: Time,
     ) -> Self {
+        let is_own =
+            |contact: &String| matches!(&config.role, Role::Node { address, .. } if address == contact);
+        let contacts: BTreeSet<_> =
+            config.contacts.iter().filter(|contact| !is_own(contact)).cloned().collect();
+        let alone = contacts.is_empty() && state.members().nth(1).is_none();
         Self {
             me,
-            session,
+            session: config.session,
+            contacts,
             found,
             whole,
             objections_until: if alone { now } else { now + OBJECTIONS },
@@ -113,16 +124,11 @@ impl Restart {
         Testimony { session: inquiry.session, position: order.committed(), mark, has_leader, sighting }
     }
 
-    pub(crate) fn hear(
-        &mut self,
-        now: Time,
-        from: NodeId,
-        testimony: Testimony,
-        coming_seats: Option<Vec<NodeId>>,
-    ) {
-        if testimony.session == self.session && self.asked.contains(&from) {
-            self.refuted |= testimony.sighting.is_some_and(|sighting| !self.found.covers(sighting.mark));
-            self.testimonies.insert(from, Heard { at: now, testimony, coming_seats });
+    pub(crate) fn hear(&mut self, from: NodeId, heard: Heard) {
+        let Testimony { session, sighting, .. } = heard.testimony;
+        if session == self.session && (self.asked.contains(&from) || self.is_sole()) {
+            self.refuted |= sighting.is_some_and(|sighting| !self.found.covers(sighting.mark));
+            self.testimonies.insert(from, heard);
         }
     }
 
@@ -143,6 +149,9 @@ impl Restart {
             if !state.seats().eq(self.seats.iter().copied()) {
                 (self.seats, self.fence, self.ask_at) = (state.seats().collect(), None, now);
                 self.testimonies.clear();
+            }
+            for (_, removed) in state.members().filter(|(_, member)| member.intent == Intent::Remove) {
+                self.contacts.remove(&removed.address);
             }
             self.testimonies.retain(|_, heard| now - heard.at < FRESH_FOR);
             let seatings = self.seatings(order);
@@ -168,6 +177,12 @@ impl Restart {
             for &seat in &self.asked {
                 outbox.tell(seat, Statement::Inquiry(inquiry));
             }
+            for address in self.contacts.iter().filter(|_| self.is_sole()) {
+                outbox.push(Output::Contact {
+                    address: address.clone(),
+                    message: Statement::Inquiry(inquiry).into(),
+                });
+            }
         }
     }
 
@@ -181,17 +196,27 @@ impl Restart {
             .collect()
     }
 
-    /// Whether the others that have reached `term` meet every majority of each seating.
-    fn has_met(&self, seatings: &[Vec<NodeId>], term: u64) -> bool {
+    /// What the witnesses say for the seats that cannot speak. It rests on clocks, so it is only a second choice.
+    fn last_words(&self, order: &Order) -> LastWords {
+        let are_needed = !order.is_cleared() && self.whole && !self.refuted && !self.is_witnessed();
+        let all = self.testimonies.values().filter(|_| are_needed).flat_map(|heard| &heard.last_words);
+        all.filter(|(seat, _)| !self.testimonies.contains_key(seat))
+            .map(|(&seat, &mark)| (seat, mark))
+            .collect()
+    }
+
+    /// Whether the others that have reached `term`, or stopped, meet every majority of each seating.
+    fn has_met(&self, seatings: &[Vec<NodeId>], last_words: &LastWords, term: u64) -> bool {
         let mark_of = |seat| self.testimonies.get(seat).map(|heard| heard.testimony.mark);
         seatings.iter().all(|seats| {
             let marks: Vec<_> = seats.iter().filter_map(mark_of).collect();
+            let stopped = seats.iter().filter(|seat| last_words.contains_key(seat)).count();
             let reached = marks.iter().flatten().filter(|mark| mark.term >= term).count();
             // A node with a lost disk that does not know of its seat will never have more to say.
             let is_all_said = *seats != self.seats
                 && marks.len() + 1 == seats.len()
                 && reached == marks.iter().flatten().count();
-            reached > seats.len() - majority(seats.len()) || is_all_said
+            reached + stopped > seats.len() - majority(seats.len()) || is_all_said
         })
     }
 
@@ -201,12 +226,14 @@ impl Restart {
         {
             return;
         }
-        let fence = self.marks().map(|mark| mark.term).fold(order.mark().term, u64::max) + 1;
-        if self.fence.is_none() && !order.is_cleared() && self.has_met(seatings, 0) {
+        let last_words = self.last_words(order);
+        let terms = self.marks().chain(last_words.values().copied()).map(|mark| mark.term);
+        let fence = terms.fold(order.mark().term, u64::max) + 1;
+        if self.fence.is_none() && !order.is_cleared() && self.has_met(seatings, &last_words, 0) {
             (self.fence, self.ask_at) = (Some(fence), now);
         }
-        if let Some(fence) = self.fence.filter(|&fence| self.has_met(seatings, fence)) {
-            let fenced = self.marks().filter(|mark| mark.term >= fence);
+        if let Some(fence) = self.fence.filter(|&fence| self.has_met(seatings, &last_words, fence)) {
+            let fenced = self.marks().filter(|mark| mark.term >= fence).chain(last_words.into_values());
             let floor = fenced.map(|mark| mark.tip).max().expect("at least one is needed");
             self.head_start_until = None;
             if order.is_cleared() {
@@ -222,10 +249,18 @@ impl Restart {
     }
 
     fn is_vouched_for(&self, now: Time) -> bool {
-        let saw_stop = |testimony: &Testimony| testimony.sighting.is_some_and(|sighting| sighting.stopped);
-        let witnessed = !self.refuted && self.testimonies().any(saw_stop);
+        let is_unopposed = self.is_sole() && self.testimonies.len() >= self.contacts.len();
         // Rot can cut a founder's file back to when it was the only seat, so that too needs a whole disk.
-        self.whole && now >= self.objections_until && (witnessed || self.seats.len() == 1)
+        self.whole && now >= self.objections_until && (self.is_witnessed() || is_unopposed)
+    }
+
+    fn is_witnessed(&self) -> bool {
+        let saw_stop = |testimony: &Testimony| testimony.sighting.is_some_and(|sighting| sighting.stopped);
+        !self.refuted && self.testimonies().any(saw_stop)
+    }
+
+    fn is_sole(&self) -> bool {
+        self.seats.len() == 1
     }
 
     fn testimonies(&self) -> impl Iterator<Item = &Testimony> {

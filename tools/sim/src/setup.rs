@@ -155,6 +155,7 @@ impl Tunings {
             history_epochs: dice.pick(&[4, 4096]),
             epoch_gap: lease / dice.pick(&[10, 100]),
             join_gap: lease / 10,
+            pledge: lease / 4,
             steward,
         };
         Self { group, replica, gateway }

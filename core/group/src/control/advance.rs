@@ -11,7 +11,7 @@ use crate::feed::Shelf;
 use crate::follower::Needs;
 use crate::keeper::Wish;
 use crate::message::{Request, Statement};
-use crate::order::Tip;
+use crate::order::{SeatMark, Tip};
 use crate::proposer::Batch;
 use crate::pulse::Standing;
 use crate::seats::Seating;
@@ -20,7 +20,7 @@ use crate::{Notice, Output};
 impl Control {
     pub(super) fn advance(&mut self, now: Time) {
         self.order.tick(now);
-        self.install(now);
+        self.release(now);
         if let Some(seat) = &mut self.seat {
             if self.presence.is_rolled_back(self.ledger.state()) {
                 seat.restart.refute();
@@ -40,13 +40,31 @@ impl Control {
         }
         self.send_raft_messages();
         let whole = self.seat.as_ref().is_some_and(|seat| seat.restart.is_whole());
-        let wish = Wish { whole, at_once: self.presence.is_leaving() };
+        let wish = Wish { whole, at_once: self.presence.is_leaving(), is_witnessed: self.announce(now) };
         self.keeper.poll(now, &mut self.order, &self.ledger, wish, &mut self.outbox);
         self.order.trim(self.feed.snapshot_position());
         self.feed.poll(now, Shelf { log: self.order.log(), head: self.position() }, &mut self.outbox);
         self.censuses.poll(now, self.ledger.state(), &mut self.outbox);
         self.notify_pulse();
         self.consider_exit(now);
+    }
+
+    /// Acts on the last write, if it is durable and the witnesses know.
+    pub(super) fn release(&mut self, now: Time) {
+        if self.announce(now) {
+            self.keeper.release(&mut self.order, &mut self.outbox);
+        }
+        self.install(now);
+    }
+
+    /// Returns whether the witnesses know of the durable mark.
+    fn announce(&mut self, now: Time) -> bool {
+        // An unmet floor stands for what an earlier disk may have acknowledged.
+        let floor = SeatMark { term: 0, tip: self.order.unmet_floor().unwrap_or_default() };
+        let mark = self.order.votes().then(|| self.keeper.durable().join(floor));
+        self.seat
+            .as_mut()
+            .is_none_or(|seat| seat.witness.announce(now, mark, self.ledger.state(), &mut self.outbox))
     }
 
     /// Installs what is committed. Others are told first, since this process may be paused at any moment,

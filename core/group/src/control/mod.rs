@@ -23,6 +23,7 @@ use crate::presence::Presence;
 use crate::proposer::{Ids, Proposer};
 use crate::pulse::{Grant, Roll, Standing, Tidings};
 use crate::restart::Restart;
+use crate::witness::Witness;
 use crate::{Config, FormatError, News, Output};
 
 /// Follows the order and proposes events; on a seat, it takes part in ordering them too.
@@ -54,6 +55,7 @@ pub struct Control {
 
 struct Seat {
     restart: Restart,
+    witness: Witness,
     chair: Chair,
     /// Proposed only to be seen ordered, which clears a restarted seat (R3).
     barrier: Option<ProposalId>,
@@ -66,9 +68,9 @@ impl Control {
         let Recovered { snapshot, log, last, appended_bytes } = file::recover(file)?;
         let ledger = Ledger::replaying(snapshot, &log, last.committed, config.tuning.history_epochs);
         let order = Order::new(&config, log, last.ballot, ledger.state());
-        let alone = config.contacts.is_empty() && ledger.state().members().nth(1).is_none();
         let seat = config.node().map(|me| Seat {
-            restart: Restart::new(me, config.session, order.mark(), last.whole, alone, now),
+            restart: Restart::new(me, &config, order.mark(), last.whole, ledger.state(), now),
+            witness: Witness::new(me, config.session, config.tuning.pledge, now),
             chair: Chair::new(me, config.tuning),
             barrier: None,
         });
@@ -104,8 +106,8 @@ impl Control {
 
     /// The outstanding [`Write`](crate::Write) is durable.
     pub fn persisted(&mut self, now: Time) {
-        self.keeper.persisted(&mut self.order, &mut self.outbox);
-        self.install(now);
+        self.keeper.persisted();
+        self.release(now);
     }
 
     pub fn news(&mut self, now: Time, News(tidings): News) {
@@ -115,6 +117,9 @@ impl Control {
                 self.follower.lags(now, self.position(), position, seat);
             }
             Tidings::Ahead { seat, position } => self.behind(now, position, Some(seat)),
+            Tidings::Closed { node, at } => {
+                self.seat.iter_mut().for_each(|seat| seat.witness.closed(at, node, self.ledger.state()));
+            }
             Tidings::Roll(roll) => {
                 self.seat.iter_mut().for_each(|seat| seat.chair.roll_changed(now, &roll));
                 self.roll = roll;
@@ -177,7 +182,10 @@ impl Control {
     }
 
     pub fn deadline(&self) -> Time {
-        let seat = self.seat.iter().flat_map(|seat| [seat.restart.deadline(), seat.chair.deadline()]);
+        let seat = self
+            .seat
+            .iter()
+            .flat_map(|seat| [seat.restart.deadline(), seat.witness.deadline(), seat.chair.deadline()]);
         let deadlines = [
             self.order.deadline(),
             self.keeper.deadline(),

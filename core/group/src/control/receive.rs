@@ -11,7 +11,9 @@ use crate::census::Count;
 use crate::codec::{MAX_MESSAGE_BYTES, size_of};
 use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
-use crate::message::{Body, Request, Statement, Testimony};
+use crate::message::{Body, Inquiry, Request, Statement, Testimony};
+use crate::restart::Heard;
+use crate::witness::LastWords;
 
 impl Control {
     /// `from` is whom the link has authenticated.
@@ -103,21 +105,18 @@ impl Control {
                 self.install(now);
                 self.behind(now, message.committed(), Some(from));
             }
-            Statement::Inquiry(inquiry) => {
-                if let Some(seat) = &self.seat {
-                    let testimony =
-                        seat.restart.testify(now, inquiry, &mut self.order, self.roll.sighting(from));
-                    let statement = match self.order.coming_seats() {
-                        Some(seats) => Statement::TestimonyAmidChange { testimony, seats },
-                        None => Statement::Testimony(testimony),
-                    };
-                    self.keeper.hold(from, statement);
+            Statement::Note(note) => {
+                if let Some(seat) = &mut self.seat {
+                    seat.witness.hear(now, from, &note, self.ledger.state(), &mut self.outbox);
                 }
-                self.behind(now, inquiry.position, Some(from));
             }
-            Statement::Testimony(testimony) => self.hear(now, from, testimony, None),
+            Statement::Inquiry(inquiry) => self.testify(now, from, inquiry),
+            Statement::Testimony(testimony) => self.hear(now, from, testimony, None, LastWords::new()),
             Statement::TestimonyAmidChange { testimony, seats } => {
-                self.hear(now, from, testimony, Some(seats));
+                self.hear(now, from, testimony, Some(seats), LastWords::new());
+            }
+            Statement::TestimonyByProxy { testimony, coming_seats, last_words } => {
+                self.hear(now, from, testimony, coming_seats, last_words);
             }
             Statement::Vouch => self.seat.iter_mut().for_each(|seat| seat.restart.vouch(now)),
             Statement::Census { asked, count } => {
@@ -127,9 +126,33 @@ impl Control {
         }
     }
 
-    fn hear(&mut self, now: Time, from: NodeId, testimony: Testimony, coming_seats: Option<Vec<NodeId>>) {
+    fn testify(&mut self, now: Time, asker: NodeId, inquiry: Inquiry) {
         if let Some(seat) = &mut self.seat {
-            seat.restart.hear(now, from, testimony, coming_seats);
+            let (sighting, last_words) = seat.witness.testify(now, asker);
+            let testimony = seat.restart.testify(now, inquiry, &mut self.order, sighting);
+            // The oldest form that will do, since the asker may be an earlier program.
+            let statement = match self.order.coming_seats() {
+                coming_seats if !last_words.is_empty() => {
+                    Statement::TestimonyByProxy { testimony, coming_seats, last_words }
+                }
+                Some(seats) => Statement::TestimonyAmidChange { testimony, seats },
+                None => Statement::Testimony(testimony),
+            };
+            self.keeper.hold(asker, statement);
+        }
+        self.behind(now, inquiry.position, Some(asker));
+    }
+
+    fn hear(
+        &mut self,
+        now: Time,
+        from: NodeId,
+        testimony: Testimony,
+        coming_seats: Option<Vec<NodeId>>,
+        last_words: LastWords,
+    ) {
+        if let Some(seat) = &mut self.seat {
+            seat.restart.hear(from, Heard { at: now, testimony, coming_seats, last_words });
         }
         self.behind(now, testimony.position, Some(from));
     }

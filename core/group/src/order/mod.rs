@@ -70,6 +70,11 @@ impl SeatMark {
     pub(crate) fn covers(self, earlier: Self) -> bool {
         self.term >= earlier.term && self.tip >= earlier.tip
     }
+
+    /// The least mark that covers both.
+    pub(crate) fn join(self, other: Self) -> Self {
+        Self { term: self.term.max(other.term), tip: self.tip.max(other.tip) }
+    }
 }
 
 impl Order {

@@ -10,12 +10,10 @@ use paddock_membership::State;
 use paddock_types::{NodeId, Peer, Time};
 
 use super::beat::{Answer, Heartbeat, Stay};
-use super::roll::{Record, Roll, Sighting};
-use super::{BEATS_A_LEASE, beat_gap};
+use super::roll::{Record, Roll};
+use super::{BEATS_A_LEASE, beat_gap, with_margin};
 use crate::seats::majority;
 
-/// Allows for clocks that run at different rates: silence must outlast the lease by this part of it.
-const MARGIN: u32 = 16;
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
 
@@ -29,7 +27,6 @@ pub(super) struct Listener {
     verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
     /// When there last were so many seats. A lease that they granted may outlast them.
     seat_counts: BTreeMap<usize, Time>,
-    resumed_at: Option<Time>,
 }
 
 impl Listener {
@@ -38,20 +35,8 @@ impl Listener {
         self.verdicts.clear();
     }
 
-    pub(super) fn resumed(&mut self, now: Time) {
-        self.resumed_at = Some(now);
-        self.start_over();
-    }
-
     /// Returns whether control should hear of it soon.
-    pub(super) fn hear(
-        &mut self,
-        now: Time,
-        from: Peer,
-        heartbeat: Heartbeat,
-        state: &State,
-        leased: bool,
-    ) -> bool {
+    pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State) -> bool {
         let Heartbeat { session, sent, standing, report, silent } = heartbeat;
         let last = self.records.get(&from).copied();
         if last.is_some_and(|last| last.session == session && last.sent > sent) {
@@ -64,41 +49,25 @@ impl Listener {
             *since = now;
         }
         let restarted = last.is_some_and(|last| last.session != session);
-        if restarted {
-            self.closed(now, from, state, leased);
-        }
-        let last = self.records.get(&from).copied();
         // It may have been on its way over one link when another closed.
         let closed_at =
             last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
-        let voting = standing.mark.filter(|_| standing.cleared);
-        let known = last.and_then(|last| last.sighting);
-        let stopped = closed_at.is_some() && known.is_some_and(|sighting| sighting.stopped);
-        let sighting = if standing.cleared { voting.map(|mark| Sighting { mark, stopped }) } else { known };
         let earlier_mark = last.and_then(|last| last.earlier_mark.max(last.mark().filter(|_| restarted)));
-        self.records.insert(
-            from,
-            Record { at: now, session, sent, standing, report, earlier_mark, sighting, closed_at },
-        );
+        self.records
+            .insert(from, Record { at: now, session, sent, standing, report, earlier_mark, closed_at });
         let accuses = !silent.is_empty();
-        if let (Peer::Node(seat), Some(_)) = (from, voting) {
+        if let Peer::Node(seat) = from
+            && standing.votes()
+        {
             self.verdicts.insert(seat, (now, silent));
         }
         accuses || restarted || last.is_none_or(|last| last.standing.differs_from(standing))
     }
 
     /// The peer's process has ended. Returns whether control should hear of it soon.
-    pub(super) fn closed(&mut self, now: Time, peer: Peer, state: &State, leased: bool) -> bool {
-        // After a pause, what was heard a moment ago may have been sent long before.
-        let awake = self.resumed_at.is_none_or(|at| now - at > beat_gap(state) * 2);
-        let Some(record) = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none()) else {
-            return false;
-        };
-        record.closed_at = Some(now);
-        if let Some(sighting) = record.sighting.as_mut().filter(|_| record.standing.votes()) {
-            sighting.stopped |= leased && awake && now - record.at < state.settings().lease;
-        }
-        true
+    pub(super) fn closed(&mut self, now: Time, peer: Peer) -> bool {
+        let open = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none());
+        open.map(|record| record.closed_at = Some(now)).is_some()
     }
 
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
@@ -111,25 +80,17 @@ impl Listener {
     }
 
     /// Those that this seat has not heard for longer than the lease. Call it once a beat.
-    pub(super) fn silent(&mut self, now: Time, state: &State, leased: bool) -> Vec<Stay> {
+    pub(super) fn silent(&mut self, now: Time, state: &State) -> Vec<Stay> {
         let lease = state.settings().lease;
         self.watched =
             Stay::all(state).map(|stay| (stay, self.watched.get(&stay).copied().unwrap_or(now))).collect();
-        // A seat that a majority has reported gone, and that stays silent, has stopped.
-        for seat in state.seats().filter(|&seat| leased && !state.is_present(seat)) {
-            let record = self.records.get_mut(&Peer::Node(seat)).filter(|record| now - record.at > lease);
-            record
-                .into_iter()
-                .flat_map(|record| &mut record.sighting)
-                .for_each(|sighting| sighting.stopped = true);
-        }
         let heard = |stay: Stay, since: Time| match stay.peer() {
             // A dead gateway's hello can be ordered after its successor's, whose heartbeats must not keep it alive.
             Peer::Gateway(_) => since,
             node @ Peer::Node(_) => self.records.get(&node).map_or(since, |record| record.at.max(since)),
         };
         let silent =
-            self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > lease + lease / MARGIN);
+            self.watched.iter().filter(|&(&stay, &since)| now - heard(stay, since) > with_margin(lease));
         silent.map(|(&stay, _)| stay).collect()
     }
 

@@ -19,7 +19,7 @@ pub(crate) use self::beat::{Standing, Stay};
 pub(crate) use self::lease::Grant;
 use self::lease::Lease;
 use self::listener::Listener;
-pub(crate) use self::roll::{Roll, Sighting};
+pub(crate) use self::roll::Roll;
 use crate::Config;
 
 const BEATS_A_LEASE: u32 = 8;
@@ -28,8 +28,13 @@ const FIRST_GAP: Duration = Duration::from_millis(40);
 /// News for control is gathered for this long, since each costs a copy of the roll.
 const GATHER: Duration = Duration::from_millis(10);
 
-fn beat_gap(state: &State) -> Duration {
+pub(crate) fn beat_gap(state: &State) -> Duration {
     state.settings().lease / BEATS_A_LEASE
+}
+
+/// How long to wait for another process to have counted `span`, since clocks run at different rates.
+pub(crate) fn with_margin(span: Duration) -> Duration {
+    span + span / 16
 }
 
 /// Heartbeats the seats and yields the lease. On a seat it also listens to everybody else.
@@ -76,6 +81,7 @@ pub struct News(pub(crate) Tidings);
 pub(crate) enum Tidings {
     Grant(Grant),
     Ahead { seat: NodeId, position: Position },
+    Closed { node: NodeId, at: Time },
     Roll(Arc<Roll>),
 }
 
@@ -103,7 +109,7 @@ impl Pulse {
         let Some(view) = self.wake(now) else { return };
         match (body, from) {
             (Body::Heartbeat(heartbeat), _) => {
-                if self.listener.hear(now, from, *heartbeat, &view, self.is_leased(now)) {
+                if self.listener.hear(now, from, *heartbeat, &view) {
                     self.roll_soon(now);
                 }
                 self.answer(now, from, &view);
@@ -116,8 +122,14 @@ impl Pulse {
     /// The peer's host closed or refused a link, as it does when a process ends. Never call this for a
     /// timeout: it is how a seat knows when another stopped (R3).
     pub fn closed(&mut self, now: Time, peer: Peer) {
-        if self.wake(now).is_some_and(|view| self.listener.closed(now, peer, &view, self.is_leased(now))) {
+        self.wake(now);
+        if self.listener.closed(now, peer) {
             self.roll_soon(now);
+        }
+        if let Peer::Node(node) = peer
+            && self.standing.mark.is_some()
+        {
+            self.tell_control(Tidings::Closed { node, at: now });
         }
     }
 
@@ -182,7 +194,7 @@ impl Pulse {
         let gap = now - std::mem::replace(&mut self.last_awake, now);
         let view = self.view.clone()?;
         if gap > beat_gap(&view) * 2 {
-            self.listener.resumed(now);
+            self.listener.start_over();
         }
         Some(view)
     }
@@ -196,7 +208,7 @@ impl Pulse {
         self.listener.tidy(now, state);
         let mut silent = Vec::new();
         if self.standing.votes() {
-            silent = self.listener.silent(now, state, self.is_leased(now));
+            silent = self.listener.silent(now, state);
         }
         self.beat(now, &state.seats().collect::<Vec<_>>(), &silent);
         if self.standing.mark.is_some() {

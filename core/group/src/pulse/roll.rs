@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use paddock_membership::{Heard, Report, Reports, Session, State};
 use paddock_types::{Mark, NodeId, Peer, Time};
-use serde::{Deserialize, Serialize};
 
 use super::beat::{Standing, Stay};
-use crate::order::SeatMark;
 use crate::seats::Fitness;
 
 #[derive(Debug, Default)]
@@ -31,17 +29,7 @@ pub(super) struct Record {
     pub(super) report: Report,
     /// The highest from earlier sessions.
     pub(super) earlier_mark: Option<Mark>,
-    pub(super) sighting: Option<Sighting>,
     pub(super) closed_at: Option<Time>,
-}
-
-/// The last that one seat heard of another that voted (R3).
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Sighting {
-    pub(crate) mark: SeatMark,
-    /// This seat kept its lease until the other had stopped. Silence alone never shows that: it may be
-    /// this seat that is cut off, while the other goes on voting.
-    pub(crate) stopped: bool,
 }
 
 impl Record {
@@ -64,10 +52,6 @@ impl Roll {
 
     pub(crate) fn mark(&self, peer: Peer) -> Option<Mark> {
         self.records.get(&peer).and_then(|record| record.mark().max(record.earlier_mark))
-    }
-
-    pub(crate) fn sighting(&self, seat: NodeId) -> Option<Sighting> {
-        self.records.get(&Peer::Node(seat))?.sighting
     }
 
     pub(crate) fn fitness(&self, node: NodeId) -> Fitness {

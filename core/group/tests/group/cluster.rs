@@ -18,6 +18,8 @@ pub(crate) struct Cluster {
     pub(crate) random: fastrand::Rng,
     pub(crate) hosts: Vec<Host>,
     pub(crate) tuning: Tuning,
+    /// So many of the first nodes are everybody's contacts.
+    pub(crate) contacts: usize,
     /// Pairs of (from, to) between which everything is lost.
     pub(crate) cuts: BTreeSet<(usize, usize)>,
     pub(crate) loss: f64,
@@ -42,6 +44,8 @@ pub(crate) struct Host {
     pub(crate) sent_bytes: usize,
     /// What has happened to it since it was paused.
     paused: Option<Vec<Happening>>,
+    /// Its machine runs, and so refuses dials while the process does not.
+    powered: bool,
     starts: u64,
     wake_at: Time,
 }
@@ -61,6 +65,7 @@ impl Cluster {
             random: fastrand::Rng::with_seed(seed),
             hosts: Vec::new(),
             tuning,
+            contacts: nodes.min(3),
             cuts: BTreeSet::new(),
             loss: 0.0,
             latency: 50..300,
@@ -105,6 +110,7 @@ impl Cluster {
             exit,
             sent_bytes: 0,
             paused,
+            powered: false,
             starts: 0,
             wake_at: Time::NEVER,
         });
@@ -153,7 +159,7 @@ impl Cluster {
             let host = &mut self.hosts[index];
             assert!(host.process.is_none(), "it runs already");
             let (name, role, session) = (host.name.clone(), host.role.clone(), Session(self.random.u64(..)));
-            let contacts = (0..3).map(|node| format!("n{node}")).collect();
+            let contacts = (0..self.contacts).map(|node| format!("n{node}")).collect();
             let config = Config { name, role, session, contacts, tuning: self.tuning };
             (host.process, host.exit) = (Some(Process::start(config, &host.file, host.mark, self.now)), None);
             host.starts += 1;
@@ -166,6 +172,7 @@ impl Cluster {
         for host in hosts {
             let peer = self.process(host).peer;
             self.power_off([host]);
+            self.hosts[host].powered = true;
             for other in self.all().filter(|&other| other != host) {
                 self.transmit(host, other, Happening::Closed(peer));
             }
@@ -176,8 +183,8 @@ impl Cluster {
     pub(crate) fn power_off(&mut self, hosts: impl IntoIterator<Item = usize>) {
         for host in hosts {
             let host = &mut self.hosts[host];
-            host.paused = None;
-            let Some(write) = host.process.take().expect("it runs").writing else { continue };
+            (host.paused, host.powered) = (None, false);
+            let Some(write) = host.process.take().and_then(|process| process.writing) else { continue };
             let bytes = write.to_bytes();
             match write.replaces_file() {
                 true if self.random.bool() => host.file = bytes,
@@ -294,7 +301,14 @@ impl Cluster {
         let ((at, _), (index, happening)) = next.remove_entry();
         self.now = at;
         let host = &mut self.hosts[index];
-        let Some(process) = &mut host.process else { return true };
+        let Some(process) = &mut host.process else {
+            if let Happening::Frame(from, Lane::Pulse, _) = happening
+                && host.powered
+            {
+                self.transmit(index, self.by_peer[&from], Happening::Closed(Peer::Node(self.id(index))));
+            }
+            return true;
+        };
         if let Some(backlog) = &mut host.paused {
             backlog.push(happening);
             return true;

@@ -1,6 +1,9 @@
 //! R3: what heals by itself after restarts, and what must wait.
 
-use paddock_group::{SeatState, Tuning};
+use std::ops::Range;
+
+use paddock_group::{SeatState, Tuning, genesis};
+use paddock_membership::Settings;
 
 use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
@@ -172,6 +175,118 @@ fn nobody_vouches_for_a_disk_that_is_behind_its_mark() {
     cluster.hosts[1].file = old_disk;
     cluster.start([1]);
     assert_stalls(&mut cluster, 2);
+}
+
+#[test]
+fn a_seat_that_was_deaf_for_a_moment_vouches_for_no_disk_that_lacks_what_it_missed() {
+    for deaf_for in [20, 300, 1000, 1500, 3000].map(millis) {
+        let mut cluster = Cluster::of(3, 3);
+        cluster.run_for(seconds(3));
+        let old_disk = cluster.hosts[1].file.clone();
+        cluster.cut_off(&[2]);
+        cluster.tell(0, |process, now| process.control.propose(now, creation("perhaps-committed")));
+        cluster.run_for(deaf_for);
+        cluster.cuts.clear();
+        cluster.kill([0, 1]);
+        cluster.hosts[1].file = old_disk;
+        cluster.start([1]);
+        cluster.run_for(seconds(10));
+
+        cluster.start([0]);
+        cluster.settle(seconds(3));
+    }
+}
+
+#[test]
+fn a_seat_that_saw_another_stop_does_not_vouch_if_it_may_have_missed_its_next_life() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.run_for(seconds(1));
+    cluster.kill([1]);
+    cluster.run_for(seconds(1));
+    let old_disk = cluster.hosts[1].file.clone();
+    cluster.cut_off(&[2]);
+    cluster.start([1]);
+    cluster.order(0, creation("committed"), seconds(5)).unwrap();
+    cluster.kill([0, 1]);
+    cluster.hosts[1].file = old_disk;
+    cluster.cuts.clear();
+    cluster.start([1]);
+    assert_stalls(&mut cluster, 2);
+
+    cluster.start([0]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
+#[test]
+fn a_seat_that_saw_one_zone_stop_lets_either_of_two_resume_even_after_a_long_reboot() {
+    let ways: [fn(&mut Cluster, Range<usize>); 3] =
+        [Cluster::kill, Cluster::power_off, |cluster, zone| _ = cluster.stop(zone)];
+    for (nodes, first) in [(3, 0), (3, 1), (6, 0), (6, 1), (9, 0), (9, 1)] {
+        for (go_down, between) in ways.into_iter().flat_map(|way| [(way, seconds(2)), (way, LEASE * 2)]) {
+            let mut cluster = Cluster::of(nodes, 3);
+            let zone = |zone: usize| zone * nodes / 3..(zone + 1) * nodes / 3;
+            go_down(&mut cluster, zone(0));
+            cluster.power_off(zone(0));
+            cluster.run_for(between);
+            cluster.create_disk(nodes - 1, "later");
+            cluster.run_for(seconds(1));
+            cluster.kill(zone(1));
+            cluster.run_for(millis(100));
+            cluster.power_off(zone(1));
+            cluster.run_for(seconds(240));
+            cluster.start(zone(first));
+            cluster.order(nodes - 1, creation("resumed"), seconds(4)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_seat_that_is_restarted_beside_a_paused_one_needs_no_operator() {
+    for (pause_first, between) in [(true, 0), (true, 500), (true, 8000), (false, 0), (false, 8000)] {
+        let mut cluster = Cluster::of(3, 3);
+        let mut steps: [fn(&mut Cluster); 2] = [|cluster| cluster.kill([1]), |cluster| cluster.pause([0])];
+        steps.rotate_left(pause_first.into());
+        steps[0](&mut cluster);
+        cluster.run_for(millis(between));
+        steps[1](&mut cluster);
+        cluster.run_for(seconds(20));
+        cluster.start([1]);
+        cluster.order(2, creation("resumed"), seconds(4)).unwrap();
+    }
+}
+
+#[test]
+fn ordering_waits_for_a_silent_seat_only_if_no_other_can_be_spared_and_then_once() {
+    let mute: fn(&mut Cluster, usize) = |cluster, host| cluster.pause([host]);
+    let deaf: fn(&mut Cluster, usize) =
+        |cluster, host| cluster.cuts.extend(cluster.all().map(|all| (all, host)));
+    let dead: fn(&mut Cluster, usize) = |cluster, host| cluster.kill([host]);
+    for (nodes, fault, within) in
+        [(3, dead, 20), (3, mute, 1000), (3, deaf, 1300), (9, mute, 20), (9, deaf, 20)]
+    {
+        let mut cluster = Cluster::of(nodes, 3);
+        cluster.run_for(seconds(1));
+        let leader = cluster.leader();
+        let other = cluster.seats().into_iter().find(|&seat| seat != leader).expect("there are several");
+        fault(&mut cluster, other);
+        cluster.order(leader, creation("first"), millis(within)).unwrap();
+        cluster.order(leader, creation("second"), millis(20)).unwrap();
+    }
+}
+
+#[test]
+fn a_founder_with_its_first_file_waits_for_its_contacts_and_founds_nothing() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.create_disk(0, "kept");
+    cluster.kill(cluster.all());
+    cluster.hosts[0].file = genesis(Settings::default(), cluster.id(0));
+    cluster.start([0]);
+    assert_stalls(&mut cluster, 0);
+
+    cluster.start([1, 2]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("kept").is_some());
 }
 
 #[test]

@@ -226,11 +226,7 @@ impl Nemesis {
     }
 
     pub(super) fn roll_back(&mut self, world: &mut World, host: HostId, to: Box<Media>, tries: u32) {
-        // A sole seat votes at once (R3), so a file from when the node was one would found the cluster anew.
-        let was_alone =
-            matches!(paddock_group::recorded_view(&to.file), Ok(Some(view)) if view.seats().len() == 1);
-        let whole =
-            self.may_lose(world, host).map(|may_take_log| may_take_log && !was_alone && !self.dice.one_in(4));
+        let whole = self.may_lose(world, host).map(|may_take_log| may_take_log && !self.dice.one_in(4));
         if whole.is_some_and(|whole| world.replace_media(host, (*to).clone(), whole)) {
             world.totals.suffered(Fault::Rollback);
         } else if let Some(tries) = tries.checked_sub(1) {

@@ -1,0 +1,186 @@
+//! What lets one seat vouch for another's disk after a restart (R3).
+//!
+//! Seats pass each other **notes**. In them a seat **pledges** that, for a short while, it will neither
+//! vote nor acknowledge beyond a mark that the other has not confirmed. So a **witness** that sees it stop
+//! within that while knows its last mark exactly, whatever the network did. The price is that ordering
+//! waits once, for as long as a pledge lasts, when a seat falls silent and no other can be spared.
+
+mod pledge;
+mod sightings;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_membership::{Format, Session, State};
+use paddock_types::{NodeId, Position, Time};
+use serde::{Deserialize, Serialize};
+
+use self::pledge::Pledge;
+use self::sightings::Sightings;
+pub(crate) use self::sightings::{LastWords, Sighting};
+use crate::message::Statement;
+use crate::order::SeatMark;
+use crate::output::Outbox;
+use crate::pulse::{beat_gap, with_margin};
+use crate::seats::majority;
+
+const NOTES_A_PLEDGE: u32 = 8;
+
+pub(crate) struct Witness {
+    me: NodeId,
+    session: Session,
+    pledge_lasts: Duration,
+    started: Time,
+    /// What the notes say.
+    mark: Option<SeatMark>,
+    pledges: BTreeMap<NodeId, Pledge>,
+    sightings: Sightings,
+    note_at: Time,
+    wake_at: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Note {
+    session: Session,
+    /// By the sender's clock.
+    sent: Time,
+    /// `None` unless the sender votes.
+    mark: Option<SeatMark>,
+    committed: Position,
+    /// All to whom the sender is pledged.
+    witnesses: Vec<NodeId>,
+    /// The sender waits for the mark to be confirmed.
+    asks: bool,
+    echo: Option<Echo>,
+}
+
+/// What a seat has last heard from the one that it writes to, by the latter's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Echo {
+    session: Session,
+    sent: Time,
+    mark: Option<SeatMark>,
+    /// The pledge runs from then.
+    pledged: Option<Time>,
+}
+
+impl Witness {
+    pub(crate) fn new(me: NodeId, session: Session, pledge_lasts: Duration, now: Time) -> Self {
+        Self {
+            me,
+            session,
+            pledge_lasts,
+            started: now,
+            mark: None,
+            pledges: BTreeMap::new(),
+            sightings: Sightings::default(),
+            note_at: now,
+            wake_at: Time::NEVER,
+        }
+    }
+
+    pub(crate) fn hear(&mut self, now: Time, from: NodeId, note: &Note, state: &State, outbox: &mut Outbox) {
+        let echo = note.echo.filter(|echo| echo.session == self.session && echo.sent <= now);
+        let pledged_until = echo.and_then(|echo| echo.pledged).map(|from| from + self.pledge_lasts);
+        let (lasts, both_seated) = (self.pledge_lasts, state.is_seat(self.me) && state.is_seat(from));
+        let pledge = self.pledge(from, state);
+        let (was_binding, is_stranger) = (pledge.binds(now), !pledge.knows(note.session));
+        if !pledge.hear(note, echo) {
+            return;
+        }
+        // One that hears this seat late, or not at all, must not go on holding it up.
+        if both_seated && echo.is_some_and(|echo| now - echo.sent < lasts / 3) {
+            pledge.renew(now, with_margin(lasts));
+        }
+        if pledge.binds(now) && !was_binding {
+            self.note_at = now;
+        }
+        self.sightings.hear(now, self.me, from, note, echo.map(|echo| echo.sent), pledged_until);
+        if note.asks || is_stranger {
+            self.send(now, from, false, state, outbox);
+        }
+    }
+
+    /// No process of the node was running at that time.
+    pub(crate) fn closed(&mut self, at: Time, node: NodeId, state: &State) {
+        if state.is_seat(node) || self.pledges.contains_key(&node) {
+            self.pledge(node, state).release(at);
+            self.sightings.closed(at, node, at + self.quiet_start(state));
+        }
+    }
+
+    /// Tells the witnesses of this seat's durable mark, or that it does not vote. Returns whether it may act on that.
+    pub(crate) fn announce(
+        &mut self,
+        now: Time,
+        mark: Option<SeatMark>,
+        state: &State,
+        outbox: &mut Outbox,
+    ) -> bool {
+        // Earlier programs know no notes. Until all do, no seat is a witness.
+        let seated = state.is_seat(self.me) && state.format() >= Format::ACCESS;
+        self.pledges.retain(|&node, pledge| seated && (state.is_seat(node) || pledge.binds(now)));
+        self.sightings.keep(|node| seated && state.is_seat(node));
+        for seat in state.seats().filter(|_| seated) {
+            if seat != self.me && !self.pledges.contains_key(&seat) {
+                self.pledge(seat, state);
+                self.note_at = now;
+            }
+        }
+        if std::mem::replace(&mut self.mark, mark) != mark || now >= self.note_at {
+            self.note_at = now + self.pledge_lasts / NOTES_A_PLEDGE;
+            for (&node, pledge) in &self.pledges {
+                self.send(now, node, pledge.awaits(now, mark), state, outbox);
+            }
+        }
+        let awaited = self.pledges.values().filter(|pledge| pledge.awaits(now, mark));
+        let free_at = awaited.map(Pledge::until).max();
+        let note_at = if self.pledges.is_empty() { Time::NEVER } else { self.note_at };
+        self.wake_at = note_at.min(free_at.unwrap_or(Time::NEVER));
+        free_at.is_none() || self.is_redundant(state)
+    }
+
+    /// Whether a majority has the same entries without this seat, so that it would do no harm to forget them.
+    fn is_redundant(&self, state: &State) -> bool {
+        let has_them = |seat: &NodeId| {
+            let marks = self.mark.zip(self.pledges.get(seat).and_then(|pledge| pledge.echo()?.mark));
+            marks
+                .is_some_and(|(own, its)| [own.tip.term, its.tip.term] == [own.term; 2] && its.tip >= own.tip)
+        };
+        state.seats().filter(has_them).count() >= majority(state.seats().len())
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.wake_at
+    }
+
+    /// What this seat knows of one that has restarted, and of the others that have stopped.
+    pub(crate) fn testify(&mut self, now: Time, asker: NodeId) -> (Option<Sighting>, LastWords) {
+        self.sightings.testify(now, asker)
+    }
+
+    /// A witness takes a refused dial to mean that the node promises nothing for this long, which spans the gap
+    /// to the next dial. So a process begins pledged to every seat.
+    fn quiet_start(&self, state: &State) -> Duration {
+        self.pledge_lasts.max(beat_gap(state) * 3)
+    }
+
+    fn pledge(&mut self, to: NodeId, state: &State) -> &mut Pledge {
+        let until = self.started + with_margin(self.quiet_start(state));
+        self.pledges.entry(to).or_insert_with(|| Pledge::new(until))
+    }
+
+    fn send(&self, now: Time, to: NodeId, asks: bool, state: &State, outbox: &mut Outbox) {
+        let witnesses = self.pledges.iter().filter(|(_, pledge)| pledge.binds(now)).map(|(&node, _)| node);
+        let note = Note {
+            session: self.session,
+            sent: now,
+            mark: self.mark,
+            committed: state.position(),
+            witnesses: witnesses.collect(),
+            asks,
+            echo: self.pledges[&to].echo(),
+        };
+        outbox.tell(to, Statement::Note(note));
+    }
+}

@@ -1,0 +1,72 @@
+//! What a seat owes one witness.
+
+use std::time::Duration;
+
+use paddock_membership::Session;
+use paddock_types::Time;
+
+use super::{Echo, Note};
+use crate::order::SeatMark;
+
+pub(super) struct Pledge {
+    until: Time,
+    renewed_at: Time,
+    /// Of the witness's latest note.
+    echo: Option<Echo>,
+    /// This seat's mark, as the witness has heard it.
+    confirmed: Option<SeatMark>,
+}
+
+impl Pledge {
+    pub(super) fn new(until: Time) -> Self {
+        Self { until, renewed_at: Time::ZERO, echo: None, confirmed: None }
+    }
+
+    pub(super) fn until(&self) -> Time {
+        self.until
+    }
+
+    pub(super) fn echo(&self) -> Option<Echo> {
+        self.echo
+    }
+
+    pub(super) fn binds(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    /// Whether the witness must hear of the mark before this seat acts on it.
+    pub(super) fn awaits(&self, now: Time, mark: Option<SeatMark>) -> bool {
+        self.binds(now) && mark.is_some() && self.confirmed != mark
+    }
+
+    pub(super) fn knows(&self, session: Session) -> bool {
+        self.echo.is_some_and(|echo| echo.session == session)
+    }
+
+    /// `echo` is the note's, if it is of this process. Returns false if the note was overtaken.
+    pub(super) fn hear(&mut self, note: &Note, echo: Option<Echo>) -> bool {
+        let last = self.echo.filter(|last| last.session == note.session);
+        if last.is_some_and(|last| last.sent > note.sent) {
+            return false;
+        }
+        let pledged = last.and_then(|last| last.pledged);
+        self.echo = Some(Echo { session: note.session, sent: note.sent, mark: note.mark, pledged });
+        self.confirmed = echo.and_then(|echo| echo.mark);
+        true
+    }
+
+    /// The witness counts from when it sent its note, which was earlier.
+    pub(super) fn renew(&mut self, now: Time, lasts: Duration) {
+        // Until it has heard this process vote, it may also count on the pledge with which a process begins.
+        let owed = if self.confirmed.is_some() { now } else { self.until };
+        (self.until, self.renewed_at) = (owed.max(now + lasts), now);
+        self.echo.iter_mut().for_each(|echo| echo.pledged = Some(echo.sent));
+    }
+
+    /// The witness's process had ended by then, and all that it knew with it.
+    pub(super) fn release(&mut self, ended_by: Time) {
+        if ended_by >= self.renewed_at {
+            (self.until, self.echo) = (Time::ZERO, None);
+        }
+    }
+}
