@@ -144,7 +144,7 @@ impl Chair {
             self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event, members));
         let epoch_due = dues.min().unwrap_or(Time::NEVER);
         let mut proposals = self.take(|event| now >= epoch_due || !makes_epoch(event));
-        proposals.extend(seat_change.map(|event| Proposal { id: table.ids.draw(), event }));
+        proposals.extend(seat_change.into_iter().map(|event| Proposal { id: table.ids.draw(), event }));
         if proposals.is_empty() {
             self.wake_at = self.wake_at.min(epoch_due);
         } else {
@@ -207,9 +207,9 @@ impl Office {
     }
 
     /// Hands over the lead if this seat should not keep it. Otherwise yields the next change of seats.
-    fn review_seats(&mut self, now: Time, me: NodeId, table: &mut Table) -> Option<Event> {
+    fn review_seats(&mut self, now: Time, me: NodeId, table: &mut Table) -> Vec<Event> {
         if !self.review_due || now < self.review_not_before {
-            return None;
+            return Vec::new();
         }
         let Table { state, roll, order, .. } = table;
         let seating = Seating::plan(state, |node| roll.fitness(node));
@@ -221,7 +221,7 @@ impl Office {
         {
             self.review_due = true;
             order.hand_over(successor);
-            return None;
+            return Vec::new();
         }
         seating.next_step(state, me, |seat| order.hears(now, seat))
     }

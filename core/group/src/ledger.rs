@@ -84,6 +84,10 @@ impl Ledger {
         self.view.state()
     }
 
+    pub(crate) fn tip(&self) -> Tip {
+        Tip { term: self.term, position: self.state().position() }
+    }
+
     pub(crate) fn is_blank(&self) -> bool {
         self.view.seats().len() == 0
     }

@@ -9,20 +9,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::Count;
 use crate::codec::{self, FormatError};
-use crate::order::{RaftMessage, SeatMark};
+use crate::order::{RaftMessage, SeatMark, Tip};
 use crate::witness::{LastWords, Note, Sighting};
 
 /// From one [`Control`](crate::Control) to another.
 #[derive(Clone, Debug)]
-pub struct Message(pub(crate) Body);
+pub struct Message {
+    pub(crate) body: Body,
+    /// The sender's last entry. It follows the body, where earlier programs neither put it nor look for it.
+    pub(crate) installed: Option<Tip>,
+}
 
 impl Message {
     pub fn encode(&self, frame: &mut Vec<u8>) {
-        codec::encode(&self.0, frame);
+        codec::encode(&self.body, frame);
+        if let Some(installed) = &self.installed {
+            postcard::to_io(installed, frame).expect("writing to memory cannot fail");
+        }
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, FormatError> {
-        codec::decode(frame).map(Self)
+        codec::decode(frame).map(|(body, rest)| Self { body, installed: postcard::from_bytes(rest).ok() })
     }
 }
 
@@ -89,6 +96,8 @@ pub(crate) enum Statement {
         coming_seats: Option<Vec<NodeId>>,
         last_words: LastWords,
     },
+    /// The receiver has another history than the sender.
+    Forked,
 }
 
 /// Part of an encoded snapshot.
@@ -122,12 +131,12 @@ pub(crate) struct Testimony {
 
 impl From<Request> for Message {
     fn from(request: Request) -> Self {
-        Self(Body::Request(request))
+        Self { body: Body::Request(request), installed: None }
     }
 }
 
 impl From<Statement> for Message {
     fn from(statement: Statement) -> Self {
-        Self(Body::Statement(statement))
+        Self { body: Body::Statement(statement), installed: None }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position};
 
+use crate::order::Tip;
 use crate::{Census, Message, Notice, Write};
 
 #[derive(Clone, Debug)]
@@ -39,6 +40,12 @@ pub enum Exit {
     /// The node was removed, or may not join.
     #[error(transparent)]
     Refused(Refusal),
+    #[error(
+        "this process has followed another history of the cluster than its peers, so it stops\n  \
+         cause: a node was restored from a backup, or the disks were vouched for although one was old\n  \
+         next:  keep a copy of its data folder, and see \"Two histories\" in the operating guide"
+    )]
+    Forked,
 }
 
 #[derive(Debug, Default)]
@@ -57,7 +64,16 @@ impl Outbox {
         self.send(Peer::Node(to), message);
     }
 
-    pub(crate) fn pop(&mut self) -> Option<Output> {
-        self.0.pop_front()
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A message leaves with where its sender's history ends.
+    pub(crate) fn pop(&mut self, installed: Tip) -> Option<Output> {
+        let mut output = self.0.pop_front()?;
+        if let Output::Send { message, .. } | Output::Contact { message, .. } = &mut output {
+            message.installed = Some(installed);
+        }
+        Some(output)
     }
 }

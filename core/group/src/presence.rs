@@ -101,7 +101,7 @@ impl Presence {
             let is_due = !self.said_hello || Stay::of(self.config.peer(), state).is_none();
             return is_due.then(|| Event::GatewayHello { name: name(), session: self.config.session });
         };
-        let returning = self.returning.as_ref()?;
+        let returning = self.returning.as_ref().filter(|_| grant.has_all_marks)?;
         self.asked_from_seat = seated;
         Some(Event::Arrive(Box::new(Arrival {
             name: name(),

@@ -36,6 +36,8 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 const OBJECTIONS: Duration = Duration::from_millis(300);
 /// Enough for several elections. It must end, since the seat with the newest log may never stand.
 const HEAD_START: Duration = Duration::from_secs(3);
+/// A seat that is cleared on trust skips up to so many terms. If it begins a second history, they give that away.
+const LONGEST_LEAP: u64 = 1 << 16;
 
 pub(crate) struct Restart {
     me: NodeId,
@@ -244,7 +246,8 @@ impl Restart {
         } else if now < self.vouched_until || (!order.is_cleared() && self.is_vouched_for(now)) {
             self.vouched_until = Time::ZERO;
             self.head_start_until.get_or_insert(now + HEAD_START);
-            order.clear(now, fence, self.marks().map(|mark| mark.tip).max().unwrap_or_default());
+            let leap = if order.is_cleared() { 0 } else { self.session.0 % LONGEST_LEAP };
+            order.clear(now, fence + leap, self.marks().map(|mark| mark.tip).max().unwrap_or_default());
         }
     }
 

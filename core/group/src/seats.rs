@@ -3,6 +3,8 @@
 //!
 //! An absent node keeps its seat unless another can take it. So stopping nodes one after another
 //! never shrinks the seats, and the cluster cannot come to depend on the disk that stopped last.
+//! Nor are they ever two, when the loss of either would be the end: one becomes three in a single entry, and
+//! three stay three even if a removed node has to keep its seat for that.
 
 use std::collections::BTreeMap;
 
@@ -45,8 +47,9 @@ enum Prospect {
     /// Running, but reserved for maintenance or being drained.
     Stopping,
     Absent,
-    /// Out: its seat is kept only so that three do not become one.
+    /// Out: its seat is kept only so that there are three.
     Lost,
+    Removed,
 }
 
 impl Seating {
@@ -55,7 +58,7 @@ impl Seating {
         let mut candidates = Vec::new();
         for (node, member) in state.members() {
             let (seated, fitness) = (state.is_seat(node), fitness(node));
-            let Some(prospect) = prospect(member, fitness) else { continue };
+            let prospect = prospect(member, fitness);
             if seated || (prospect == Prospect::Staying && fitness == Fitness::Ready) {
                 let next = zones.len();
                 candidates.push(Candidate {
@@ -69,12 +72,8 @@ impl Seating {
         let hopeful: Vec<_> =
             candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
         let wanted = (3..=MOST_SEATS).rev().step_by(2).find_map(|seats| choose(&hopeful, seats));
-        Self {
-            wanted: wanted
-                .or_else(|| choose(&candidates, 3))
-                .or_else(|| choose(&candidates, 1))
-                .unwrap_or_default(),
-        }
+        let as_it_is = || candidates.iter().copied().filter(|each| each.seated).collect();
+        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).unwrap_or_else(as_it_is) }
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {
@@ -82,8 +81,7 @@ impl Seating {
     }
 
     pub(crate) fn is_reached(&self, state: &State) -> bool {
-        self.wanted.is_empty()
-            || (self.wanted.len() == state.seats().len() && self.wanted.iter().all(|each| each.seated))
+        self.wanted.iter().all(|each| each.seated) && state.seats().all(|seat| self.wants(seat))
     }
 
     /// Whether the node is a good one to lead.
@@ -97,8 +95,13 @@ impl Seating {
         state: &State,
         leader: NodeId,
         takes_part: impl Fn(NodeId) -> bool,
-    ) -> Option<Event> {
+    ) -> Vec<Event> {
         let seats = state.seats().len();
+        if seats == 1 {
+            // The two could outvote the one, but that never acts alone once it has written this entry.
+            let newcomers = self.wanted.iter().filter(|each| !each.seated).take(2);
+            return newcomers.map(|each| Event::Seat(each.node)).collect();
+        }
         let active = state.seats().filter(|&seat| takes_part(seat)).count();
         let newcomer =
             self.wanted.iter().find(|each| !each.seated).filter(|_| active + 1 >= majority(seats + 1));
@@ -110,25 +113,24 @@ impl Seating {
         // A seat that is of use stays until its successor has one, so that no zone has half of them meanwhile.
         let of_use = |seat| takes_part(seat) && state.is_present(seat);
         let leaves_first =
-            |seat| seats > self.wanted.len() || (seats == self.wanted.len() && seats > 3 && !of_use(seat));
+            |seat| seats > 3 && (seats > self.wanted.len() || (seats == self.wanted.len() && !of_use(seat)));
         match (leaver.filter(|&seat| leaves_first(seat)), newcomer) {
-            (Some(leaver), _) => Some(Event::Unseat(leaver)),
-            (None, Some(newcomer)) if seats <= self.wanted.len() => Some(Event::Seat(newcomer.node)),
-            (None, _) => None,
+            (Some(leaver), _) => vec![Event::Unseat(leaver)],
+            (None, Some(newcomer)) if seats <= self.wanted.len() => vec![Event::Seat(newcomer.node)],
+            (None, _) => Vec::new(),
         }
     }
 }
 
-/// `None` for a node that was removed.
-fn prospect(member: &Member, fitness: Fitness) -> Option<Prospect> {
-    Some(match member.state {
-        MemberState::Out if member.intent == Intent::Remove => return None,
+fn prospect(member: &Member, fitness: Fitness) -> Prospect {
+    match member.state {
+        MemberState::Out if member.intent == Intent::Remove => Prospect::Removed,
         MemberState::Out => Prospect::Lost,
         MemberState::Away => Prospect::Absent,
         _ if fitness == Fitness::Leaving => Prospect::Absent,
         _ if member.reservation.is_some() || member.intent != Intent::Serve => Prospect::Stopping,
         _ => Prospect::Staying,
-    })
+    }
 }
 
 /// Fills the seats one by one, each from the zone that has the fewest. `None` if they cannot all be filled.

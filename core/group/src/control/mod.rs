@@ -2,6 +2,7 @@
 //! process itself can ask; `receive` holds what peers can say, and `advance` what follows from either.
 
 mod advance;
+mod fork;
 mod receive;
 
 use std::sync::Arc;
@@ -175,10 +176,10 @@ impl Control {
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Output> {
-        self.outbox.pop().or_else(|| {
+        if self.outbox.is_empty() {
             self.advance(now);
-            self.outbox.pop()
-        })
+        }
+        self.outbox.pop(self.ledger.tip())
     }
 
     pub fn deadline(&self) -> Time {

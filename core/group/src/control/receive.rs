@@ -6,7 +6,6 @@ use paddock_membership::{Entry, Event, Proposal};
 use paddock_types::{NodeId, Peer, Time};
 
 use super::Control;
-use crate::Message;
 use crate::census::Count;
 use crate::codec::{MAX_MESSAGE_BYTES, size_of};
 use crate::feed::Shelf;
@@ -14,12 +13,15 @@ use crate::ledger::{Ledger, Snapshot};
 use crate::message::{Body, Inquiry, Request, Statement, Testimony};
 use crate::restart::Heard;
 use crate::witness::LastWords;
+use crate::{Exit, Message, Output};
 
 impl Control {
     /// `from` is whom the link has authenticated.
     pub fn receive(&mut self, now: Time, from: Peer, message: Message) {
         // A contact may be this node itself.
-        if from != self.config.peer() {
+        if from != self.config.peer()
+            && message.installed.is_none_or(|theirs| self.compare_histories(from, theirs, &message.body))
+        {
             self.heed(now, from, message);
         }
     }
@@ -34,7 +36,7 @@ impl Control {
         }
     }
 
-    fn heed(&mut self, now: Time, from: Peer, Message(body): Message) {
+    fn heed(&mut self, now: Time, from: Peer, Message { body, .. }: Message) {
         match (body, from, self.me) {
             (Body::Request(request), _, Some(me)) => self.serve(now, me, from, request),
             (Body::Statement(statement), Peer::Node(node), _) => self.believe(now, node, statement),
@@ -118,6 +120,7 @@ impl Control {
             Statement::TestimonyByProxy { testimony, coming_seats, last_words } => {
                 self.hear(now, from, testimony, coming_seats, last_words);
             }
+            Statement::Forked => {}
             Statement::Vouch => self.seat.iter_mut().for_each(|seat| seat.restart.vouch(now)),
             Statement::Census { asked, count } => {
                 self.censuses.add(from, asked, &count);
@@ -166,6 +169,12 @@ impl Control {
     }
 
     fn skip_to(&mut self, now: Time, snapshot: Snapshot) {
+        if snapshot.state.position() > self.position()
+            && !self.ledger.is_blank()
+            && self.is_contradicted_by(&snapshot)
+        {
+            return self.outbox.push(Output::Exit(Exit::Forked));
+        }
         if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state)
         {
             self.ledger = Ledger::new(snapshot, self.config.tuning.history_epochs);

@@ -43,6 +43,10 @@ impl Log {
         self.entries.get(self.offset(position)?).map(|(entry, _)| entry)
     }
 
+    pub(crate) fn term_at(&self, position: Position) -> Option<u64> {
+        self.get(position).map(|entry| entry.term).or((position == self.base()).then_some(self.base.term))
+    }
+
     /// The entries after `after` up to `last`, as many as fit in `bytes`.
     pub(crate) fn slice(
         &self,
@@ -124,9 +128,8 @@ impl Storage for RaftStore {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        match self.log.get(Position(index)) {
-            Some(entry) => Ok(entry.term),
-            None if index == self.log.base().0 => Ok(self.log.base.term),
+        match self.log.term_at(Position(index)) {
+            Some(term) => Ok(term),
             None if index < self.log.base().0 => Err(StorageError::Compacted.into()),
             None => Err(StorageError::Unavailable.into()),
         }

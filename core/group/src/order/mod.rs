@@ -2,7 +2,7 @@
 //!
 //! Every process has an [`Order`], and keeps its log there. On most it only ever learns committed
 //! entries from others. So taking a seat needs no learner phase and no transfer: the log is there already.
-//! The voters are whatever the installed state says that the seats are, and change one at a time.
+//! The voters are whatever the installed state says that the seats are, and change one at a time, but for the first two that join the founder.
 
 mod election;
 mod log;
@@ -175,7 +175,7 @@ impl Order {
         for (seat, change_type) in added.chain(removed) {
             let change = ConfChangeSingle { change_type, node_id: raft_id(seat), ..Default::default() };
             let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("seats change one at a time, and one always stays");
+            self.raft.apply_conf_change(&change).expect("one seat always stays");
         }
         // Votes gathered among the former seats must not be counted among these.
         let campaigns = matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate);

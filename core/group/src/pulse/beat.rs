@@ -17,7 +17,7 @@ impl Beat {
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, FormatError> {
-        codec::decode(frame).map(Self)
+        codec::decode(frame).map(|(body, _)| Self(body))
     }
 }
 

@@ -3,12 +3,13 @@
 //! An answer counts only once the process has installed all that any seat had named by then. Until it
 //! has, the lease stays as it was: a fresh epoch interrupts nothing unless it fails to arrive.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paddock_membership::State;
-use paddock_types::{Mark, NodeId, Position, Time};
+use paddock_types::{Mark, NodeId, Peer, Position, Time};
 
 use super::beat::Answer;
+use super::beat_gap;
 use crate::seats::majority;
 
 const MOST_WAITING: usize = 64;
@@ -20,7 +21,11 @@ pub(super) struct Lease {
     waiting: VecDeque<(Position, NodeId, Time)>,
     named: Position,
     earlier_mark: Option<Mark>,
+    /// Seats whose process has ended, and so has forgotten what it heard.
+    closed: BTreeSet<NodeId>,
+    first_granted: Option<Time>,
     until: Time,
+    has_all_marks: bool,
 }
 
 /// What a majority of seats have granted.
@@ -29,6 +34,8 @@ pub(crate) struct Grant {
     pub(crate) until: Time,
     /// The highest mark in their answers (R10).
     pub(crate) earlier_mark: Option<Mark>,
+    /// No further answer that is worth waiting for could show a higher one.
+    pub(crate) has_all_marks: bool,
 }
 
 impl Lease {
@@ -49,8 +56,12 @@ impl Lease {
         self.waiting.push_back((self.named, seat, answer.sent));
     }
 
-    /// Yields the lease if it has grown.
-    pub(super) fn renew(&mut self, state: &State) -> Option<Grant> {
+    pub(super) fn closed(&mut self, seat: NodeId) {
+        self.closed.insert(seat);
+    }
+
+    /// Yields the grant if it has grown.
+    pub(super) fn renew(&mut self, now: Time, me: Peer, state: &State) -> Option<Grant> {
         while let Some(&(_, seat, sent)) =
             self.waiting.front().filter(|(needs, ..)| *needs <= state.position())
         {
@@ -61,9 +72,21 @@ impl Lease {
         let mut times: Vec<_> = self.answered.values().copied().collect();
         times.sort_unstable();
         let until = *times.iter().rev().nth(majority(state.seats().len()) - 1)? + state.settings().lease;
-        (until > self.until).then(|| {
-            self.until = until;
-            Grant { until, earlier_mark: self.earlier_mark }
+        let waited = now - *self.first_granted.get_or_insert(now);
+        let has_all_marks =
+            self.has_all_marks || self.has_heard_enough(me, state) || waited > beat_gap(state) * 2;
+        (until > self.until || has_all_marks != self.has_all_marks).then(|| {
+            (self.until, self.has_all_marks) = (self.until.max(until), has_all_marks);
+            Grant { until: self.until, earlier_mark: self.earlier_mark, has_all_marks }
         })
+    }
+
+    /// A seat has forgotten its own mark, so the others alone must meet every majority that heard it, if they can.
+    fn has_heard_enough(&self, me: Peer, state: &State) -> bool {
+        let others = state.seats().filter(|&seat| Peer::Node(seat) != me);
+        let unheard: Vec<_> = others.filter(|seat| !self.answered.contains_key(seat)).collect();
+        let own = usize::from(matches!(me, Peer::Node(node) if state.is_seat(node)));
+        unheard.len() + own < majority(state.seats().len())
+            || unheard.iter().all(|&seat| self.closed.contains(&seat) || !state.is_present(seat))
     }
 }

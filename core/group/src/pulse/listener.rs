@@ -10,9 +10,9 @@ use paddock_membership::State;
 use paddock_types::{NodeId, Peer, Time};
 
 use super::beat::{Answer, Heartbeat, Stay};
+use super::grantors::Grantors;
 use super::roll::{Record, Roll};
 use super::{BEATS_A_LEASE, beat_gap, with_margin};
-use crate::seats::majority;
 
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
@@ -25,8 +25,7 @@ pub(super) struct Listener {
     watched: BTreeMap<Stay, Time>,
     /// Each seat's latest word on who is silent.
     verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
-    /// When there last were so many seats. A lease that they granted may outlast them.
-    seat_counts: BTreeMap<usize, Time>,
+    grantors: Grantors,
 }
 
 impl Listener {
@@ -101,25 +100,19 @@ impl Listener {
         });
     }
 
-    pub(super) fn count_seats(&mut self, now: Time, state: &State) {
-        self.seat_counts.insert(state.seats().len(), now);
+    pub(super) fn follow_seats(&mut self, now: Time, state: &State) {
+        self.grantors.follow(now, state);
     }
 
     pub(super) fn roll(&mut self, now: Time, state: &State) -> Roll {
         let recent: Duration = beat_gap(state) * (BEATS_A_LEASE / 4);
         self.verdicts.retain(|&seat, (at, _)| state.is_seat(seat) && now - *at < recent);
-        self.seat_counts.retain(|_, at| now - *at < state.settings().lease + recent);
-        // Enough to have met any majority that granted a lease which still runs.
-        let needed = self
-            .seat_counts
-            .keys()
-            .map(|seats| seats.div_ceil(2))
-            .fold(majority(state.seats().len()), usize::max);
-        let mut votes: BTreeMap<Stay, usize> = BTreeMap::new();
-        for &stay in self.verdicts.values().flat_map(|(_, silent)| silent) {
-            *votes.entry(stay).or_default() += 1;
+        let mut deaf: BTreeMap<Stay, Vec<NodeId>> = BTreeMap::new();
+        for (&seat, (_, silent)) in &self.verdicts {
+            silent.iter().for_each(|&stay| deaf.entry(stay).or_default().push(seat));
         }
-        let gone = votes.into_iter().filter(|&(_, votes)| votes >= needed).map(|(stay, _)| stay).collect();
+        deaf.retain(|_, seats| self.grantors.are_met_by(now, state, seats));
+        let gone = deaf.into_keys().collect();
         Roll { taken: now, recent, records: self.records.clone(), gone }
     }
 }

@@ -2,6 +2,7 @@
 //! election disturbs no lease, and no process's traffic grows faster than the cluster.
 
 mod beat;
+mod grantors;
 mod lease;
 mod listener;
 mod roll;
@@ -122,7 +123,7 @@ impl Pulse {
     /// The peer's host closed or refused a link, as it does when a process ends. Never call this for a
     /// timeout: it is how a seat knows when another stopped (R3).
     pub fn closed(&mut self, now: Time, peer: Peer) {
-        self.wake(now);
+        let Some(view) = self.wake(now) else { return };
         if self.listener.closed(now, peer) {
             self.roll_soon(now);
         }
@@ -130,6 +131,8 @@ impl Pulse {
             && self.standing.mark.is_some()
         {
             self.tell_control(Tidings::Closed { node, at: now });
+            self.lease.closed(node);
+            self.renew_lease(now, &view);
         }
     }
 
@@ -137,7 +140,7 @@ impl Pulse {
         let before = self.wake(now);
         let was = std::mem::replace(&mut self.standing, standing);
         self.view = Some(view.clone());
-        self.listener.count_seats(now, &view);
+        self.listener.follow_seats(now, &view);
         if standing.votes() && !was.votes() {
             self.listener.start_over();
             for peer in self.listener.heard_since(|at| now - at < beat_gap(&view) * 2) {
@@ -152,7 +155,7 @@ impl Pulse {
             }
             _ => self.beat_at = now,
         }
-        self.renew_lease(&view);
+        self.renew_lease(now, &view);
     }
 
     /// What the next heartbeats will say.
@@ -204,7 +207,7 @@ impl Pulse {
             if self.is_leased(now) { beat_gap(state) } else { beat_gap(state).min(self.early_gap) };
         self.beat_at = now + self.early_gap;
         self.early_gap *= 2;
-        self.listener.count_seats(now, state);
+        self.listener.follow_seats(now, state);
         self.listener.tidy(now, state);
         let mut silent = Vec::new();
         if self.standing.votes() {
@@ -242,11 +245,11 @@ impl Pulse {
             self.tell_control(Tidings::Ahead { seat, position: answer.position });
         }
         self.lease.add(seat, answer);
-        self.renew_lease(state);
+        self.renew_lease(now, state);
     }
 
-    fn renew_lease(&mut self, state: &State) {
-        if let Some(grant) = self.lease.renew(state) {
+    fn renew_lease(&mut self, now: Time, state: &State) {
+        if let Some(grant) = self.lease.renew(now, self.me, state) {
             self.outputs.push_back(PulseOutput::Lease(grant.until));
             self.tell_control(Tidings::Grant(grant));
         }

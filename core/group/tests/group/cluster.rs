@@ -22,12 +22,16 @@ pub(crate) struct Cluster {
     pub(crate) contacts: usize,
     /// Pairs of (from, to) between which everything is lost.
     pub(crate) cuts: BTreeSet<(usize, usize)>,
+    /// The same for all but heartbeats.
+    pub(crate) control_cuts: BTreeSet<(usize, usize)>,
     pub(crate) loss: f64,
     /// In microseconds.
     pub(crate) latency: Range<u64>,
     pub(crate) sync_time: Range<u64>,
     /// The latest that anybody has installed.
     pub(crate) newest: Arc<View>,
+    /// The test makes two histories on purpose.
+    pub(crate) may_fork: bool,
     entries: BTreeMap<Position, Arc<Entry>>,
     by_peer: BTreeMap<Peer, usize>,
     agenda: BTreeMap<(Time, u64), (usize, Happening)>,
@@ -67,10 +71,12 @@ impl Cluster {
             tuning,
             contacts: nodes.min(3),
             cuts: BTreeSet::new(),
+            control_cuts: BTreeSet::new(),
             loss: 0.0,
             latency: 50..300,
             sync_time: 200..2000,
             newest: Arc::new(View::new(State::genesis(Settings::default()))),
+            may_fork: false,
             entries: BTreeMap::new(),
             by_peer: BTreeMap::new(),
             agenda: BTreeMap::new(),
@@ -222,6 +228,12 @@ impl Cluster {
         }
     }
 
+    /// Whatever is on its way to these hosts never arrives.
+    pub(crate) fn lose_frames_for(&mut self, hosts: &[usize]) {
+        self.agenda
+            .retain(|_, (to, happening)| !hosts.contains(to) || !matches!(happening, Happening::Frame(..)));
+    }
+
     pub(crate) fn order(&mut self, host: usize, event: Event, within: Duration) -> Outcome {
         let id = self.tell(host, |process, now| process.control.propose(now, event));
         self.wait(within, "the event is ordered", |cluster| cluster.process(host).outcomes.contains_key(&id));
@@ -362,6 +374,7 @@ impl Cluster {
                     let synced = now + Duration::from_micros(self.random.u64(self.sync_time.clone()));
                     self.schedule(synced, host, Happening::Synced { start: self.hosts[host].starts });
                 }
+                Effect::Install(_) if self.may_fork => {}
                 Effect::Install(view) => self.check(view),
                 Effect::Exit(exit) => {
                     self.hosts[host].exit = Some(exit);
@@ -387,7 +400,10 @@ impl Cluster {
     }
 
     fn transmit(&mut self, from: usize, to: usize, happening: Happening) {
-        if !self.cuts.contains(&(from, to)) && self.random.f64() >= self.loss {
+        let is_control = matches!(happening, Happening::Frame(_, Lane::Control, _));
+        let is_cut =
+            self.cuts.contains(&(from, to)) || (is_control && self.control_cuts.contains(&(from, to)));
+        if !is_cut && self.random.f64() >= self.loss {
             let arrival = self.now + Duration::from_micros(self.random.u64(self.latency.clone()));
             self.schedule(arrival, to, happening);
         }

@@ -1,6 +1,6 @@
 //! R2, and the marks that heartbeats carry (R10).
 
-use paddock_membership::{Event, Report, StoreReport};
+use paddock_membership::{Command, Event, Report, StoreReport};
 use paddock_types::{GatewayId, Mark, Peer};
 
 use crate::cluster::Cluster;
@@ -17,6 +17,34 @@ fn a_cut_off_node_loses_its_lease_before_it_is_reported_gone() {
         cluster.cuts.clear();
         cluster.settle(seconds(2));
     }
+}
+
+#[test]
+fn a_lease_that_the_former_seats_granted_runs_out_before_anyone_is_reported_gone() {
+    let mut cluster = Cluster::of(4, 4);
+    cluster.run_for(LEASE * 2);
+    let leader = cluster.leader();
+    let newcomer = cluster.all().find(|host| !cluster.seats().contains(host)).unwrap();
+    let others: Vec<_> = cluster.seats().into_iter().filter(|&seat| seat != leader).collect();
+    let command =
+        Command::BeginMaintenance { nodes: vec![cluster.id(others[0])], lasts: seconds(60), grace: None };
+    cluster.tell(leader, |process, now| process.control.propose(now, Event::Command(command)));
+    // The two acknowledge the newcomer's seat, and never hear that it is committed.
+    cluster.latency = 20_000..20_001;
+    cluster.wait(seconds(1), "it is reserved", |cluster| {
+        cluster.newest.member(cluster.id(others[0])).unwrap().reservation.is_some()
+    });
+    cluster.wait(seconds(1), "it is seated", |cluster| cluster.seats().len() == 4);
+    cluster.cut_off(&others);
+    cluster.lose_frames_for(&others);
+    cluster.control_cuts.insert((others[0], others[1]));
+    cluster.run_for(LEASE * 3);
+    assert!(cluster.seats().contains(&newcomer) && cluster.process(others[1]).lease > cluster.now);
+
+    // Only the node that gives up its seat is heard again.
+    cluster.cuts.retain(|&(from, to)| from == others[1] || to == others[1]);
+    cluster.wait(LEASE * 3, "it is gone", |cluster| !cluster.newest.is_present(cluster.id(others[1])));
+    assert!(cluster.process(others[1]).lease < cluster.now);
 }
 
 #[test]
@@ -114,6 +142,26 @@ fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
         cluster.settle(seconds(1));
         assert_eq!(cluster.newest.epoch_record().cause, cause);
     }
+}
+
+#[test]
+fn a_returning_seat_learns_of_a_mark_that_only_one_other_heard() {
+    let mut cluster = Cluster::of(3, 3);
+    let leader = cluster.leader();
+    let (returner, informed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let mark = Mark { boot: cluster.process(returner).returned.unwrap(), commits: 100, ..Mark::default() };
+    let report = Report { store: Some(StoreReport { mark, ..StoreReport::default() }), ..Report::default() };
+    cluster.cuts.insert((returner, leader));
+    cluster.tell(returner, |process, _| process.pulse.set_report(report));
+    cluster.run_for(LEASE / 8 + millis(1));
+    cluster.kill([returner]);
+    cluster.hosts[returner].mark = Mark { commits: 99, ..mark };
+    cluster.cuts = [(informed, returner)].into();
+    cluster.start([returner]);
+    cluster.run_for(millis(400));
+    cluster.cuts.clear();
+    cluster.settle(seconds(2));
+    assert_eq!(cluster.newest.epoch_record().cause, format!("n{returner} returned with data missing"));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod following;
+mod forks;
 mod leases;
 mod process;
 mod random;

@@ -290,22 +290,19 @@ fn a_founder_with_its_first_file_waits_for_its_contacts_and_founds_nothing() {
 }
 
 #[test]
-fn a_disk_from_the_time_of_two_seats_does_not_go_on_without_the_third() {
-    let mut cluster = Cluster::of(1, 1);
-    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+fn a_disk_from_the_time_of_four_seats_does_not_go_on_without_the_fifth() {
+    let mut cluster = Cluster::of(3, 3);
+    let joiners = [cluster.add_node(3), cluster.add_node(4)];
     cluster.start(joiners);
-    cluster.wait(seconds(3), "there are two seats", |cluster| cluster.seats().len() == 2);
-    let second = cluster.seats().into_iter().find(|&host| host != 0).expect("there are two");
-    let third = 3 - second;
-    cluster.wait(seconds(3), "there are three seats", |cluster| cluster.seats().len() == 3);
-    // Both files have the third's seating, and neither says yet that it is committed.
+    cluster.wait(seconds(3), "there are five seats", |cluster| cluster.seats().len() == 5);
+    // These files have the fifth's seating, and none says yet that it is committed.
     let old_disk = cluster.hosts[0].file.clone();
-    cluster.power_off([second]);
+    cluster.power_off([1, 2]);
     cluster.create_disk(0, "committed");
     cluster.power_off([0]);
     cluster.hosts[0].file = old_disk;
-    cluster.cut_off(&[third]);
-    cluster.start([0, second]);
+    cluster.cut_off(&joiners);
+    cluster.start(0..3);
     cluster.run_for(seconds(5));
 
     cluster.cuts.clear();

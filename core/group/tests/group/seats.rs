@@ -87,15 +87,44 @@ fn a_reservation_moves_seats_away_before_the_nodes_stop() {
 }
 
 #[test]
+fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_seats_takes_no_quorum_with_it() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "there are more seats", |cluster| cluster.seats().len() > 1);
+    cluster.power_off([cluster.seats()[1]]);
+    cluster.create_disk(0, "later");
+}
+
+#[test]
+fn removing_a_seat_just_as_another_is_destroyed_takes_no_quorum_with_it() {
+    for (removed, destroyed) in [(1, 2), (2, 1)] {
+        let mut cluster = Cluster::of(3, 3);
+        cluster.power_off([destroyed]);
+        let command = Command::SetIntent { node: cluster.id(removed), intent: Intent::Remove };
+        cluster.order(0, Event::Command(command), seconds(2)).unwrap();
+        cluster.run_for(seconds(30));
+        cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+    }
+}
+
+#[test]
 fn a_removed_node_gives_up_its_seat_and_learns_that_it_is_removed() {
-    for (nodes, seats_left) in [(2, 1), (3, 1), (4, 3)] {
+    for nodes in [2, 3, 4] {
         let mut cluster = Cluster::of(nodes, nodes);
         let leader = cluster.leader();
         let command = Command::SetIntent { node: cluster.id(leader), intent: Intent::Remove };
         cluster.order((leader + 1) % nodes, Event::Command(command), seconds(1)).unwrap();
+        if nodes < 4 {
+            // Fewer than three would not survive the loss of one.
+            cluster.run_for(seconds(30));
+            assert!(cluster.runs(leader) && cluster.seats().contains(&leader));
+            let successors: Vec<_> = (nodes..4).map(|zone| cluster.add_node(zone)).collect();
+            cluster.start(successors);
+        }
         cluster.wait(seconds(30), "it exits", |cluster| !cluster.runs(leader));
         assert!(matches!(cluster.hosts[leader].exit, Some(Exit::Refused(Refusal::Removed { .. }))));
         cluster.settle(seconds(1));
-        assert!(cluster.seats().len() == seats_left && !cluster.seats().contains(&leader));
+        assert!(cluster.seats().len() == 3 && !cluster.seats().contains(&leader));
     }
 }
