@@ -11,6 +11,7 @@
 //! Guest I/O never passes from one thread to another. What little else does goes through a [`Handle`].
 
 mod clock;
+mod company;
 mod config;
 mod control;
 mod data;

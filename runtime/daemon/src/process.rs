@@ -3,6 +3,7 @@
 //! Threads are never joined. Every file is crash-safe, so ending the process is the one way to stop
 //! them, and a clean stop differs from a crash only in what the process says first.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use paddock_types::Position;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use crate::company::Company;
 use crate::control::{self, ControlThread};
 use crate::data::{Data, OpenStore};
 use crate::doors::NodeDoors;
@@ -123,7 +125,10 @@ impl<'a> Process<'a> {
 
     /// Starts the threads that follow the cluster.
     async fn follow(&self, mut node: Option<NodeParts<'_>>) -> Result<Arc<Shared>, DaemonError> {
-        let group = self.group_config(node.as_ref().map(|node| node.config));
+        let is_founder = node.is_some() && self.config.contacts.is_empty();
+        let company = is_founder.then(|| Company::of(&self.credential, &self.config.credential));
+        let contacts = company.as_ref().map_or_else(|| self.config.contacts.clone(), Company::contacts);
+        let group = self.group_config(node.as_ref().map(|node| node.config), &contacts);
         let control = self.recover_control(&group, node.as_ref().map(|node| &node.folder))?;
         let views = Arc::new(Views::default());
         if let Some(view) = control.view() {
@@ -158,13 +163,16 @@ impl<'a> Process<'a> {
         self.ending.spawner.spawn("control", || control.run())?;
         let pulse = PulseThread::new(shared.clone(), Pulse::new(&group, self.clock.now()), pulse_turns)?;
         self.ending.spawner.spawn("pulse", || pulse.run())?;
+        if let Some(company) = company {
+            tokio::spawn(company.note(shared.views.clone()));
+        }
         let file = self.config.credential.clone();
         tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }
 
-    fn group_config(&self, node: Option<&NodeConfig>) -> paddock_group::Config {
+    fn group_config(&self, node: Option<&NodeConfig>, contacts: &[SocketAddr]) -> paddock_group::Config {
         let role = node.map_or(paddock_group::Role::Gateway, |node| paddock_group::Role::Node {
             zone: node.zone.clone().unwrap_or_default(),
             weight: node.weight,
@@ -174,7 +182,7 @@ impl<'a> Process<'a> {
             name: self.credential.identity().name.clone(),
             role,
             session: Session(rand::random()),
-            contacts: self.config.contacts.iter().map(ToString::to_string).collect(),
+            contacts: contacts.iter().map(ToString::to_string).collect(),
             tuning: Tuning::default(),
         }
     }

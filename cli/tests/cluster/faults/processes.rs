@@ -49,6 +49,33 @@ fn a_guest_only_waits_while_every_node_is_killed_and_restarts() {
 }
 
 #[test]
+fn when_two_nodes_of_three_are_killed_or_stopped_either_one_brings_the_guests_back() {
+    let rig = Rig::on_disk(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    let mut disks = rig.filled_disks(DISKS);
+    let load = disks.start(&crowded()).unwrap();
+    let ways: [fn(&Rig, [&str; 2]); 4] = [
+        |rig, both| rig.kill(&both).unwrap(),
+        |rig, both| rig.stop(&both).unwrap(),
+        |rig, both| both.into_iter().for_each(|node| rig.kill(&[node]).unwrap()),
+        |rig, both| both.into_iter().for_each(|node| rig.stop(&[node]).unwrap()),
+    ];
+
+    for (turn, go_down) in ways.into_iter().flat_map(|way| [way; 2]).enumerate() {
+        let both = [["n1", "n2"], ["n2", "n3"], ["n3", "n1"]][turn % 3];
+        keeps_writing(&load);
+        go_down(&rig, both);
+        rig::until("writes are stuck", || load.report().stalled_disks == DISKS as u64);
+        rig.start(&[both[turn % 2]]).unwrap();
+        keeps_writing(&load);
+        rig.start(&[both[1 - turn % 2]]).unwrap();
+        rig.settle();
+    }
+
+    load.stop().assert_clean();
+    disks.read_back().unwrap().assert_clean();
+}
+
+#[test]
 fn a_guest_that_reconnects_sees_no_error_when_the_whole_cluster_restarts() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);

@@ -2,6 +2,7 @@
 
 mod daemon;
 mod rogue;
+mod seats;
 mod security;
 mod storage;
 

@@ -84,7 +84,7 @@ impl Witness {
         let pledged_until = echo.and_then(|echo| echo.pledged).map(|from| from + self.pledge_lasts);
         let (lasts, both_seated) = (self.pledge_lasts, state.is_seat(self.me) && state.is_seat(from));
         let pledge = self.pledge(from, state);
-        let (was_binding, is_stranger) = (pledge.binds(now), !pledge.knows(note.session));
+        let was_binding = pledge.binds(now);
         if !pledge.hear(note, echo) {
             return;
         }
@@ -96,7 +96,7 @@ impl Witness {
             self.note_at = now;
         }
         self.sightings.hear(now, self.me, from, note, echo.map(|echo| echo.sent), pledged_until);
-        if note.asks || is_stranger {
+        if note.asks || echo.is_none() {
             self.send(now, from, false, state, outbox);
         }
     }

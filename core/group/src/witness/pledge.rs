@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use paddock_membership::Session;
 use paddock_types::Time;
 
 use super::{Echo, Note};
@@ -37,10 +36,6 @@ impl Pledge {
     /// Whether the witness must hear of the mark before this seat acts on it.
     pub(super) fn awaits(&self, now: Time, mark: Option<SeatMark>) -> bool {
         self.binds(now) && mark.is_some() && self.confirmed != mark
-    }
-
-    pub(super) fn knows(&self, session: Session) -> bool {
-        self.echo.is_some_and(|echo| echo.session == session)
     }
 
     /// `echo` is the note's, if it is of this process. Returns false if the note was overtaken.

@@ -1,0 +1,55 @@
+//! The founder's note that it has had company (R3).
+//!
+//! A founder has no contacts. If its data folder were put back to when it was the only seat, nothing would keep it from
+//! beginning a second history. So it notes the other seats' addresses outside that folder, and takes them for contacts.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use paddock_credentials::Credential;
+use tracing::warn;
+
+use crate::views::Views;
+
+pub(crate) struct Company(PathBuf);
+
+impl Company {
+    /// Beside the credential, unless systemd has made that read-only and provides a folder. The name
+    /// is the cluster's, since the host may found another one later.
+    pub(crate) fn of(credential: &Credential, credential_file: &Path) -> Self {
+        let beside = || credential_file.parent().unwrap_or(Path::new("")).to_owned();
+        let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
+        Self(folder.join(format!("seats-{:.16}", credential.authority().to_string())))
+    }
+
+    pub(crate) fn contacts(&self) -> Vec<SocketAddr> {
+        let text = fs::read_to_string(&self.0).unwrap_or_default();
+        text.lines().filter_map(|line| line.parse().ok()).collect()
+    }
+
+    /// Notes the seats once there are several.
+    pub(crate) async fn note(self, views: Arc<Views>) {
+        let view = views.until(|view| view.seats().len() > 1).await;
+        let seats = view.seats().filter_map(|seat| view.member(seat));
+        let text: String = seats.map(|member| member.address.clone() + "\n").collect();
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = self.replace(&text) {
+                warn!(
+                    "cannot write {}: {error}; list other nodes under `contacts` instead",
+                    self.0.display()
+                );
+            }
+        });
+    }
+
+    fn replace(&self, text: &str) -> io::Result<()> {
+        let draft = self.0.with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_data()?;
+        fs::rename(draft, &self.0)
+    }
+}
