@@ -98,15 +98,15 @@ fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_seats_takes_no_quorum_wi
 
 #[test]
 fn removing_a_seat_just_as_another_is_destroyed_takes_no_quorum_with_it() {
-    for (removed, destroyed) in [(1, 2), (2, 1)] {
+    for (removed, destroyed) in (0..3).flat_map(|host| [(host, (host + 1) % 3), (host, (host + 2) % 3)]) {
         let mut cluster = Cluster::of(3, 3);
+        let survivor = 3 - removed - destroyed;
         let command = Command::SetIntent { node: cluster.id(removed), intent: Intent::Remove };
-        cluster.order(0, Event::Command(command), seconds(2)).unwrap();
-        let is_out = |cluster: &Cluster| !cluster.newest.is_present(cluster.id(removed));
-        cluster.wait(seconds(30), "it is out", is_out);
+        cluster.tell(survivor, |process, now| process.control.propose(now, Event::Command(command)));
+        cluster.wait(seconds(30), "it is out", |cluster| !cluster.newest.is_present(cluster.id(removed)));
         cluster.power_off([destroyed]);
         cluster.run_for(seconds(30));
-        cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+        cluster.order(survivor, Event::Barrier, seconds(1)).unwrap();
     }
 }
 
