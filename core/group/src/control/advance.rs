@@ -156,7 +156,12 @@ impl Control {
             // A voting seat takes every other turn itself, and must still get round all the others.
             let nth = if self.order.votes() { attempt / 2 } else { attempt };
             match self.follower.seat(self.ledger.state(), nth).filter(|_| !through_own_seat) {
-                Some(seat) => self.outbox.send(Peer::Node(seat), Request::Propose(proposals)),
+                Some(seat) => {
+                    self.outbox.send(Peer::Node(seat), Request::Propose(proposals));
+                    if attempt > 0 {
+                        self.follower.doubt_source(now);
+                    }
+                }
                 None => self.take_proposals(now, self.config.peer(), proposals),
             }
         }

@@ -69,6 +69,11 @@ impl Follower {
         self.source.seat(state, self.me, nth)
     }
 
+    /// A proposal is late. It may have been ordered all the same, if the source has fallen silent.
+    pub(crate) fn doubt_source(&mut self, now: Time) {
+        self.source.renew(now);
+    }
+
     pub(crate) fn behind(&mut self, now: Time, installed: Position, wanted: Position, hint: Option<NodeId>) {
         if wanted > installed && !self.chase.as_ref().is_some_and(|chase| chase.covers(now, wanted)) {
             self.chase = Some(Chase::new(now, wanted, hint.filter(|&hint| Some(hint) != self.me)));
