@@ -99,7 +99,7 @@ def run_soak(args):
         return False
     print(f"the samples go to {root}/samples.csv", flush=True)
     with on_trial(program, root / "cluster", "soak", args.seed) as trial:
-        result = soak.soak(trial, args.duration)
+        result = soak.soak(trial, args.duration, not args.no_partitions)
     shutil.rmtree(trial.dir)
     for path in set(root.iterdir()) - {root / "samples.csv"}:
         path.unlink()
@@ -161,6 +161,7 @@ def main():
     command.set_defaults(action=run)
     command = commands.add_parser("soak", parents=[common], help="random faults for long, watching for leaks")
     command.add_argument("--duration", type=seconds, default="1h", help="such as 90s, 5m or 1h")
+    command.add_argument("--no-partitions", action="store_true", help="for a machine without nftables")
     command.set_defaults(action=run_soak)
     command = commands.add_parser("one", help="run one scenario, saying what it does, and keep its folder")
     for name in ("name", "program", "folder"):

@@ -215,8 +215,9 @@ class Estate:
             image.require(name, start, self.request(name, nbd.READ, start, end - start))
         require(self.connections[name].size == image.size, f"{name} is not of {image.size} bytes")
         self.done["verify"] += 1
-        if "@" in name and random.random() < 0.3:
-            self.close(name)
+        # One snapshot stays open through what comes next. More would blur the soak's count of descriptors.
+        for other in [other for other in self.connections if "@" in other][:-1]:
+            self.close(other)
 
     def snapshots(self, disk):
         return [name for name in self.images if name.startswith(disk + "@")]

@@ -380,14 +380,14 @@ def commands_back_to_back(t):
     t.dev("start", "n2")
 
 
-def storm(t, spared=(), most_nodes=12):
+def storm(t, spared=(), most_nodes=12, absences=ABSENCES):
     """Any number of processes may be absent, but only one node forgets. The `spared` are never ended."""
     forgetful = random.choice([name for name in t.nodes() if name not in spared])
     t.back_up(forgetful)
     faults, busy = [], set()
     for _ in range(10):
         names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
-        word = random.choice([word for word in ABSENCES if "from" not in word] + ["kill", "forget", "join"])
+        word = random.choice([word for word in absences if "from" not in word] + ["kill", "forget", "join"])
         if word in ("kill", "stop"):
             names = [name for name in names if name not in spared]
         if word == "join" and len(t.nodes()) < most_nodes and not busy:

@@ -18,7 +18,7 @@ from cluster import meanwhile, require, until
 from growth import MIB, Watch, held_by, space_in
 from history import History
 from record import DISK_BYTES, Guest
-from scenarios import storm
+from scenarios import ABSENCES, storm
 from trial import DISKS
 
 OPTIONS = "--nodes 9 --gateways 2 --lease 2s --grace 8s".split()
@@ -42,7 +42,8 @@ def judge(path, before):
 
 
 class Soak:
-    def __init__(self, trial, seconds):
+    def __init__(self, trial, seconds, absences):
+        self.absences = absences
         self.t, self.seconds, self.began = trial, seconds, time.monotonic()
         self.watch, self.totals, self.judging = Watch(), Counter(), None
         self.pids = {name: trial[name]["pid"] for name in SPARED}
@@ -60,7 +61,7 @@ class Soak:
             checks = [stack.enter_context(estates(t, 3, ["g1", "g2"]))]
             checks += [stack.enter_context(meanwhile(self.sample, self.snapshot_a_busy_disk))]
             while time.monotonic() < self.began + self.seconds:
-                storm(t, SPARED, most_nodes=0)
+                storm(t, SPARED, most_nodes=0, absences=self.absences)
                 t.serves(3)
                 self.end_chapter(judges)
                 for check in checks:
@@ -124,9 +125,14 @@ class Soak:
         t.say("left in the stores, in MiB:", [space_in(t[name]["data"]) // MIB for name in t.nodes()])
 
 
-def soak(trial, seconds):
+def soak(trial, seconds, partitions):
     trial.begin(OPTIONS)
-    soaking = Soak(trial, seconds)
+    if partitions:
+        # A packet filter that cannot do this should say so now, and not in half an hour.
+        for word in ("reset", "lossy"):
+            with ABSENCES[word](trial, ["g2"]):
+                pass
+    soaking = Soak(trial, seconds, ABSENCES if partitions else ("stop", "kill", "pause", "limp"))
     soaking.run()
     result = trial.end()
     soaking.give_everything_back()
