@@ -22,7 +22,16 @@ def held_by(pid):
     """Raises OSError or KeyError if the process is gone."""
     status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
     memory = sum(1024 * int(status[key].split()[0]) for key in ("RssAnon", "RssShmem", "VmSwap"))
-    return {"memory": memory, "descriptors": len(os.listdir(f"/proc/{pid}/fd")), "threads": int(status["Threads"])}
+    return {"memory": memory, "descriptors": len(os.listdir(f"/proc/{pid}/fd")), "threads": own_threads(pid)}
+
+
+def own_threads(pid):
+    """The kernel starts and ends workers for io_uring as it sees fit, and lists them among the threads."""
+    count = 0
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            count += not (task / "comm").read_text().startswith("iou-wrk")
+    return count
 
 
 def space_in(folder):
