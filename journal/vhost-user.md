@@ -22,6 +22,28 @@ The protocol cannot name a disk, so each needs a socket. A list in the configura
 every VM, and a list in the cluster's state would need an administrator's credential on every host. Letting QEMU
 listen would be neatest, but as far as we know libvirt only connects. So an empty file in a folder becomes a socket.
 
+## Memory that goes away
+A hypervisor that shrank the file behind its guest's memory killed the gateway with SIGBUS, and so paused every guest on
+the host. Refusing memory that is not sealed against shrinking would have been five lines. But it shuts out files on
+hugetlbfs, which is how many hosts back their guests, and a sealed file of huge pages can still fault once a hole is
+punched and none is left. So a handler puts private zeroes in the lost mapping's place and leaves a note, and the device
+is hung up on. The trap is the write whose data was being copied: it now holds zeroes, and must not reach the disk. The
+test takes away only that data first, and reads the sector back.
+
+## Growth and migration
+The `vhost` crate cannot send the message that says "read my configuration again", and keeps the socket for it to itself.
+The worker peeks at every message anyway, and a peek yields a copy of the file that came with it, so it sends those twelve
+bytes itself. Trying it through libvirt showed that QEMU does not read the size again after a reconnection, so a disk that
+grew while the gateway restarted stayed small. Now every start of the device is announced as a change.
+
+For NBD we read QEMU's behaviour off experiments: it learns the size at each connection, and then accepts `block_resize`
+up to it. Hanging up is the only way to make it connect, and would be an I/O error for a client that does not reconnect.
+The gateway cannot tell the two apart, so that is a setting.
+
+Live migration needed only the log of written pages. Answering in order pays here again: a stopped queue has nothing in
+flight as far as the guest knows, and the destination repeats whatever was not handed back. Its first write claims the
+disk, which drains the source, so a repeated write always lands after the original.
+
 ## Against NBD
 Six nodes in memory on 16 idle cores, one disk of 256 MiB, three runs of 2 s; the range of the three. The clients
 are on the host: fio for NBD, and a small loop on libblkio for vhost-user. So NBD is spared QEMU and its limit of 16.

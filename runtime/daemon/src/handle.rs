@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 
 use crate::data::{self, Data};
 use crate::metrics::{Origin, PageFuture, Pages};
-use crate::turns::Thread;
+use crate::turns::{Stopwatch, Thread};
 use crate::views::{Subscription, Views};
 use crate::{Clock, control, pulse};
 
@@ -44,6 +44,8 @@ pub(crate) struct Shared {
     pub(crate) pulse: Arc<Thread<pulse::Mail>>,
     /// `None` on a gateway that runs alone.
     pub(crate) data: Option<Arc<Data>>,
+    /// Of the gateway's workers, which start when they are needed.
+    pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
     pub(crate) reports: Mutex<Reports>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
@@ -203,7 +205,15 @@ impl Shared {
     pub(crate) fn longest_turn(&self) -> Duration {
         let now = self.clock.now();
         let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
-        self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data)
+        let others = self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data);
+        let workers = self.workers.lock().expect("no holder panics");
+        workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
+    }
+
+    pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
+        let stopwatch = Arc::new(Stopwatch::new());
+        self.workers.lock().expect("no holder panics").push(stopwatch.clone());
+        stopwatch
     }
 
     pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {

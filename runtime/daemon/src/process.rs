@@ -148,6 +148,7 @@ impl<'a> Process<'a> {
             control: control_turns.thread(),
             pulse: pulse_turns.thread(),
             data: node.as_ref().map(|node| node.data.clone()),
+            workers: Mutex::default(),
             reports: Mutex::default(),
             metrics: Mutex::new(metrics::registry(shared.clone())),
             metrics_address: self.config.metrics,

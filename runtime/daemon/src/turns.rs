@@ -25,6 +25,11 @@ pub(crate) struct Turns<Mail> {
 /// A thread, as the others see it.
 pub(crate) struct Thread<Mail> {
     pub(crate) mailbox: Mailbox<Mail>,
+    stopwatch: Stopwatch,
+}
+
+/// Shows other threads how long a turn has lasted.
+pub(crate) struct Stopwatch {
     /// When the present turn began, in microseconds; never, while the thread sleeps.
     busy_since: AtomicU64,
 }
@@ -33,7 +38,7 @@ impl<Mail> Turns<Mail> {
     pub(crate) fn new(clock: Clock) -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Mailbox::new(poll.registry(), MAIL)?;
-        let thread = Arc::new(Thread { mailbox, busy_since: AtomicU64::new(Time::NEVER.as_micros()) });
+        let thread = Arc::new(Thread { mailbox, stopwatch: Stopwatch::new() });
         Ok(Self { poll, events: Events::with_capacity(256), clock, thread })
     }
 
@@ -47,7 +52,7 @@ impl<Mail> Turns<Mail> {
 
     /// Sleeps until there is work or `deadline` comes, and returns the time and the mail.
     pub(crate) fn next(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Mail>)> {
-        self.thread.busy_since.store(Time::NEVER.as_micros(), Ordering::Relaxed);
+        self.thread.stopwatch.stop();
         let mut timeout = self.clock.timeout(deadline, links.timeout());
         // A process that was paused wakes with an interruption. It must look again before it judges its timers.
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {
@@ -57,7 +62,7 @@ impl<Mail> Turns<Mail> {
             timeout = Some(Duration::ZERO);
         }
         let now = self.clock.now();
-        self.thread.busy_since.store(now.as_micros(), Ordering::Relaxed);
+        self.thread.stopwatch.start(now);
         let mut has_mail = false;
         for event in &self.events {
             has_mail |= !links.ready(event) && event.token() == MAIL;
@@ -67,6 +72,24 @@ impl<Mail> Turns<Mail> {
 }
 
 impl<Mail> Thread<Mail> {
+    pub(crate) fn busy_for(&self, now: Time) -> Duration {
+        self.stopwatch.busy_for(now)
+    }
+}
+
+impl Stopwatch {
+    pub(crate) fn new() -> Self {
+        Self { busy_since: AtomicU64::new(Time::NEVER.as_micros()) }
+    }
+
+    pub(crate) fn start(&self, now: Time) {
+        self.busy_since.store(now.as_micros(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn stop(&self) {
+        self.start(Time::NEVER);
+    }
+
     /// How long the present turn has lasted. Zero while the thread sleeps.
     pub(crate) fn busy_for(&self, now: Time) -> Duration {
         now - Time::from_micros(self.busy_since.load(Ordering::Relaxed))

@@ -10,6 +10,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("curl", "curl"),
     ("dpkg-shlibdeps", "dpkg-dev"),
     ("fio", "fio"),
+    ("libvirtd", "libvirt-daemon"),
     ("mkfs.ext4", "e2fsprogs"),
     ("ip", "iproute2"),
     ("nbdcopy", "libnbd-bin"),
@@ -21,6 +22,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("qemu-system-x86_64", "qemu-system-x86"),
     ("syslinux", "syslinux"),
     ("systemd-nspawn", "systemd-container"),
+    ("virsh", "libvirt-clients"),
 ];
 
 pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {

@@ -1,7 +1,5 @@
 //! QEMU's own live migration carries a guest from one gateway to another while it writes.
 
-use std::io::{BufRead, BufReader, Write};
-use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use paddock_api::types::Disk;
@@ -10,7 +8,8 @@ use paddock_load::nbd::{Errno, Error};
 use paddock_load::{Client, Uri};
 use serde_json::{Value, json};
 
-use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks};
+use super::monitor::Monitor;
+use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks, offer_vhost, vhost_disks};
 use crate::rig::{PATIENCE, Rig, options, until};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -18,15 +17,26 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 #[test]
 fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes_again() {
     let rig = cluster_with_images(&Options { gateways: 2, ..options() });
-    let mut vm = Vm::start(&rig, "g1", "");
+    there_and_back(&rig, Front::Nbd);
+}
+
+#[test]
+fn a_guest_on_vhost_user_blk_migrates_there_and_back_too() {
+    let rig = cluster_with_images(&Options { gateways: 2, ..options() });
+    ["g1", "g2"].into_iter().for_each(|gateway| offer_vhost(&rig, gateway));
+    there_and_back(&rig, Front::Vhost);
+}
+
+fn there_and_back(rig: &Rig, front: Front) {
+    let mut vm = Vm::start(rig, front, "g1", "");
     vm.guest.keeps_working();
 
-    vm = migrate(&rig, vm, "g2");
+    vm = migrate(rig, vm, "g2");
     rig.stop(&rig.zone("z2")).unwrap();
-    vm = migrate(&rig, vm, "g1");
+    vm = migrate(rig, vm, "g1");
 
     vm.guest.shut_down();
-    check_root(&rig);
+    check_root(rig);
 }
 
 fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
@@ -36,23 +46,29 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
         rig.run(&format!("disk migrate {disk} --to {to}"));
     }
     let stream = format!("unix:{}", rig.dir().join(format!("{to}.stream")).display());
-    let mut destination = Vm::start(rig, to, &format!("-incoming {stream}"));
-    destination.time_writes();
+    let mut destination = Vm::start(rig, source.front, to, &format!("-incoming {stream}"));
+    // Over vhost-user-blk, QEMU sees no request that it could time.
+    let is_timed = source.front == Front::Nbd;
+    if is_timed {
+        destination.time_writes();
+    }
     source.guest.keeps_working();
 
-    source.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1u64 << 34 }));
-    source.ask("migrate", &json!({ "uri": stream }));
+    source.monitor.ask("migrate-set-parameters", &json!({ "max-bandwidth": 1u64 << 34 }));
+    source.monitor.ask("migrate", &json!({ "uri": stream }));
     until("QEMU has moved the guest", || {
-        let migration = source.ask("query-migrate", &json!({}));
+        let migration = source.monitor.ask("query-migrate", &json!({}));
         assert!(migration["status"] != "failed", "{migration}");
         migration["status"] == "completed"
     });
     destination.guest.keeps_working();
 
     // The handover is part of the destination's first write, so the slowest write bounds it.
-    let pause = destination.slowest_write();
-    println!("moving to {to}, no write took longer than {pause:?}");
-    assert!(pause <= LONGEST_PAUSE, "a write took up to {pause:?}");
+    if is_timed {
+        let pause = destination.slowest_write();
+        println!("moving to {to}, no write took longer than {pause:?}");
+        assert!(pause <= LONGEST_PAUSE, "a write took up to {pause:?}");
+    }
     // Were this to land, it would destroy the superblock.
     assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(Errno::IO))));
     assert!(matches!(Client::open(&old_side, PATIENCE), Err(Error::Refused { .. })));
@@ -69,11 +85,18 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     destination
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Front {
+    Nbd,
+    Vhost,
+}
+
 /// One QEMU, with its monitor.
 struct Vm {
     guest: Guest,
     gateway: &'static str,
-    monitor: BufReader<UnixStream>,
+    front: Front,
+    monitor: Monitor,
 }
 
 impl Vm {
@@ -81,26 +104,20 @@ impl Vm {
     const STEP: Duration = Duration::from_millis(1);
     const STEPS: u32 = 2000;
 
-    fn start(rig: &Rig, gateway: &'static str, arguments: &str) -> Self {
-        let path = rig.dir().join(format!("{gateway}.monitor"));
-        let monitor = format!("-qmp unix:{},server=on,wait=off", path.display());
-        let guest = Guest::boot(rig, &format!("{} {monitor} {arguments}", nbd_disks(rig, gateway)));
-        let mut stream = None;
-        until("QEMU's monitor listens", || {
-            stream = UnixStream::connect(&path).ok();
-            stream.is_some()
-        });
-        let stream = stream.unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        let mut vm = Self { guest, gateway, monitor: BufReader::new(stream) };
-        vm.ask("qmp_capabilities", &json!({}));
-        vm
+    fn start(rig: &Rig, front: Front, gateway: &'static str, arguments: &str) -> Self {
+        let disks = match front {
+            Front::Nbd => nbd_disks(rig, gateway),
+            Front::Vhost => vhost_disks(rig, gateway),
+        };
+        let (guest, monitor) = Monitor::boot(rig, gateway, &format!("{disks} {arguments}"));
+        Self { guest, gateway, front, monitor }
     }
 
     fn time_writes(&mut self) {
         let boundaries: Vec<_> = (1..=Self::STEPS).map(|step| (Self::STEP * step).as_nanos()).collect();
         let device = self.root_statistics()["qdev"].take();
-        self.ask("block-latency-histogram-set", &json!({ "id": device, "boundaries-write": boundaries }));
+        self.monitor
+            .ask("block-latency-histogram-set", &json!({ "id": device, "boundaries-write": boundaries }));
     }
 
     /// Rounded up to a step.
@@ -111,22 +128,7 @@ impl Vm {
     }
 
     fn root_statistics(&mut self) -> Value {
-        let all = self.ask("query-blockstats", &json!({}));
+        let all = self.monitor.ask("query-blockstats", &json!({}));
         all.as_array().unwrap().iter().find(|disk| disk["node-name"] == "root").unwrap().clone()
-    }
-
-    /// Skips the greeting and any events before the answer.
-    #[track_caller]
-    fn ask(&mut self, command: &str, arguments: &Value) -> Value {
-        let request = json!({ "execute": command, "arguments": arguments }).to_string();
-        self.monitor.get_mut().write_all(request.as_bytes()).unwrap();
-        for line in (&mut self.monitor).lines() {
-            let mut message: Value = serde_json::from_str(&line.unwrap()).unwrap();
-            assert!(message.get("error").is_none(), "{command}: {message}");
-            if let Some(answer) = message.get_mut("return") {
-                return answer.take();
-            }
-        }
-        panic!("QEMU ended during {command}");
     }
 }

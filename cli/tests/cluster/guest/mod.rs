@@ -1,6 +1,9 @@
 //! A real Linux guest boots from Paddock, and keeps its files while a zone and its gateway restart.
 
+mod growth;
+mod libvirt;
 mod migration;
+mod monitor;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -11,9 +14,11 @@ use paddock_dev::Options;
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use crate::nbd::{reconfigure, tool};
+use crate::nbd::{reconfigure_gateway, tool};
 use crate::rig::{Rig, options, succeed, until};
 
+const SHARED_MEMORY: &str =
+    "-object memory-backend-memfd,id=ram,size=256M,share=on -machine memory-backend=ram";
 /// In the order in which the guest expects them.
 const DISKS: [(&str, &str); 2] = [("boot", "64M"), ("root", "256M")];
 
@@ -26,17 +31,8 @@ fn a_guest_on_nbd_keeps_its_files_while_a_zone_and_its_gateway_restart() {
 #[test]
 fn a_guest_on_vhost_user_blk_keeps_its_files_while_a_zone_and_its_gateway_restart() {
     let rig = cluster_with_images(&options());
-    let folder = rig.dir().join("vhost");
-    reconfigure(&rig, &format!("vhost_folder = '{}'", folder.display()));
-    let device = |(disk, _)| {
-        let socket = folder.join(disk);
-        File::create(&socket).unwrap();
-        until("the file has become a socket", || !socket.is_file());
-        let chardev = format!("-chardev socket,id={disk},path={},reconnect=1", socket.display());
-        format!("{chardev} -device vhost-user-blk-pci,chardev={disk},num-queues=2")
-    };
-    let shared_memory = "-object memory-backend-memfd,id=ram,size=256M,share=on -machine memory-backend=ram";
-    let mut guest = Guest::boot(&rig, &format!("{shared_memory} {}", DISKS.map(device).join(" ")));
+    offer_vhost(&rig, "g1");
+    let mut guest = Guest::boot(&rig, &vhost_disks(&rig, "g1"));
     guest.keeps_working();
     assert!(guest.console().contains("guest: 2 queues"));
     ride_out_restarts(&rig, guest);
@@ -64,14 +60,34 @@ fn ride_out_restarts(rig: &Rig, mut guest: Guest) {
     check_root(rig);
 }
 
-/// The options that `disk info` prints, for the host of `gateway`.
 fn nbd_disks(rig: &Rig, gateway: &str) -> String {
+    DISKS.map(|(disk, _)| nbd_disk(rig, gateway, disk)).join(" ")
+}
+
+/// The options that `disk info` prints, for the host of `gateway`.
+fn nbd_disk(rig: &Rig, gateway: &str, disk: &str) -> String {
     let [usual, wanted] = ["g1", gateway].map(|name| rig.process(name).socket.display().to_string());
-    let as_printed = |(disk, _)| {
-        let info: Value = rig.json(&format!("disk info {disk}"));
-        info["qemu"].as_str().unwrap().replace("=d0", &format!("={disk}")).replace(&usual, &wanted)
-    };
-    DISKS.map(as_printed).join(" ")
+    let info: Value = rig.json(&format!("disk info {disk}"));
+    info["qemu"].as_str().unwrap().replace("=d0", &format!("={disk}")).replace(&usual, &wanted)
+}
+
+fn offer_vhost(rig: &Rig, gateway: &str) {
+    let folder = rig.dir().join(format!("{gateway}.vhost"));
+    reconfigure_gateway(rig, gateway, &format!("vhost_folder = '{}'", folder.display()));
+}
+
+fn vhost_disks(rig: &Rig, gateway: &str) -> String {
+    format!("{SHARED_MEMORY} {}", DISKS.map(|(disk, _)| vhost_disk(rig, gateway, disk)).join(" "))
+}
+
+fn vhost_disk(rig: &Rig, gateway: &str, disk: &str) -> String {
+    let socket = rig.dir().join(format!("{gateway}.vhost/{disk}"));
+    if !socket.exists() {
+        File::create(&socket).unwrap();
+    }
+    until("the file has become a socket", || !socket.is_file());
+    let chardev = format!("-chardev socket,id={disk},path={},reconnect=1", socket.display());
+    format!("{chardev} -device vhost-user-blk-pci,chardev={disk},num-queues=2")
 }
 
 fn check_root(rig: &Rig) {

@@ -23,7 +23,7 @@ until read -r -t 0.01 _; do
     wait $!
     echo 3 >/proc/sys/vm/drop_caches
     cat sum-* | md5sum -c -s
-    echo "guest: round $round is right"
+    echo "guest: round $round is right, on disks of" $(cat /sys/block/vd?/size) sectors
 done
 
 mount -o remount,ro /

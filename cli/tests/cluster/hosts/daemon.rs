@@ -1,9 +1,12 @@
 //! A node as a process: what it refuses to start on, what it tells systemd, and how it stops.
 
-use std::fs;
-use std::os::unix::net::UnixDatagram;
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::time::Duration;
 
 use paddock_membership::Format;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Site, free_address, node_arguments};
@@ -27,6 +30,37 @@ fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
     ["READY=1", "WATCHDOG=1", "WATCHDOG=1"].into_iter().for_each(await_word);
     assert!(site.stop("n1").success());
     await_word("STOPPING=1");
+}
+
+#[test]
+fn a_gateway_worker_that_hangs_starves_the_watchdog() {
+    let mut site = Site::with_nodes(3);
+    let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
+    // The log is a pipe that nobody reads. Once it is full, whoever has something to say hangs.
+    mkfifoat(CWD, site.path("pipe"), Mode::RWXU).unwrap();
+    let mut pipe = File::options().read(true).write(true).open(site.path("pipe")).unwrap();
+    site.run("disk create vm 64M");
+    site.stop("n1");
+    site.start_after(
+        "n1",
+        "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=600000 WATCHDOG_PID=$$; exec 2>pipe",
+    );
+    let hears_within = |patience| {
+        systemd.set_read_timeout(Some(patience)).unwrap();
+        let mut message = [0; 256];
+        systemd.recv(&mut message).ok().map(|length| message[..length].to_vec())
+    };
+    while !hears_within(PATIENCE).unwrap().starts_with(b"READY=1") {}
+    site.run("wait --timeout 120s");
+    let mut client = UnixStream::connect(site.path("n1/nbd.sock")).unwrap();
+    client.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02vm").unwrap();
+    client.read_exact(&mut [0; 28]).unwrap();
+
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(b" ").is_ok() {}
+    // The worker will complain of this.
+    client.write_all(&[0xff; 28]).unwrap();
+    until("the watchdog starves", || hears_within(Duration::from_secs(2)).is_none());
 }
 
 #[test]

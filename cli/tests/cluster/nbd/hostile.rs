@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use paddock_api::types::NewDisk;
 
+use super::hypervisor::{self, Hypervisor};
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
 use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
@@ -84,6 +85,31 @@ fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
     raw::await_hang_up(&mut send(&[0xff; 8192]));
     keeps_writing(&load);
     load.stop().assert_clean();
+}
+
+#[test]
+fn a_hypervisor_that_takes_its_memory_away_loses_its_device_and_harms_nobody() {
+    let rig = small_cluster(1);
+    let socket = rig.dir().join("vhost/evil");
+    reconfigure(&rig, &format!("workers = 1\nvhost_folder = '{}'", socket.parent().unwrap().display()));
+    let mut bystander = rig.filled_disks(1);
+    let load = bystander.start(&steady()).unwrap();
+    rig.run("disk create evil 64M");
+    rig.client("evil").write(0, &[7; 512]).unwrap();
+    fs::write(&socket, "").unwrap();
+    until("the file has become a socket", || !socket.is_file());
+
+    // First only the data of a write is gone, and then its queue as well.
+    for left_bytes in [hypervisor::DATA, 0] {
+        let mut hypervisor = Hypervisor::connect(&socket);
+        hypervisor.queue_write();
+        hypervisor.memory.set_len(left_bytes).unwrap();
+        hypervisor.kick();
+        raw::await_hang_up(&mut hypervisor.stream);
+    }
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    assert_eq!(rig.client("evil").read(0, 512).unwrap(), [7; 512]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The gateway as its clients see it: the usual tools, a restart, and clients that mean harm.
 
 mod hostile;
+mod hypervisor;
 mod limits;
 mod raw;
 mod restart;
@@ -34,13 +35,17 @@ pub(crate) fn complaint_of(command: &mut Command) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
 }
 
-/// Restarts `g1` with these lines of TOML added to its `[nbd]` table.
 pub(crate) fn reconfigure(rig: &Rig, lines: &str) {
-    let path = rig.process("g1").command.pop().unwrap();
+    reconfigure_gateway(rig, "g1", lines);
+}
+
+/// Restarts a gateway with these lines of TOML added to its `[nbd]` table.
+pub(crate) fn reconfigure_gateway(rig: &Rig, gateway: &str, lines: &str) {
+    let path = rig.process(gateway).command.pop().unwrap();
     let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
     config["nbd"].as_table_mut().unwrap().extend(lines.parse::<toml::Table>().unwrap());
     fs::write(&path, config.to_string()).unwrap();
-    rig.stop(&["g1"]).unwrap();
-    rig.start(&["g1"]).unwrap();
+    rig.stop(&[gateway]).unwrap();
+    rig.start(&[gateway]).unwrap();
     rig.await_service().unwrap();
 }

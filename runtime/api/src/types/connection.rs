@@ -45,7 +45,7 @@ impl Connection {
   <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop'/>
   <source protocol='nbd' name='{name}'>
     <host transport='unix' socket='{xml_path}'/>
-    <reconnect delay='600'/>
+    <reconnect delay='600'/> <!-- libvirt 9.2 or later; else resume the guest after a gateway restart -->
   </source>
   <target dev='vda' bus='virtio'/>
 </disk>"

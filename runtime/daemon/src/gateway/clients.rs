@@ -8,6 +8,7 @@ use std::time::Duration;
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome};
+use paddock_membership::State;
 use paddock_types::Time;
 use slab::Slab;
 
@@ -36,6 +37,7 @@ pub(super) struct Clients {
     /// Someone in `to_receive` was not merely deferred.
     has_input: bool,
     stopping: bool,
+    reconnect_on_growth: bool,
 }
 
 struct Client {
@@ -43,6 +45,10 @@ struct Client {
     books: Books,
     in_to_receive: bool,
     in_to_send: bool,
+    /// What it was last told of its disk.
+    size: u64,
+    /// It is hung up on as soon as all that was taken from it has been answered.
+    dismissed: bool,
 }
 
 enum Stage {
@@ -59,7 +65,7 @@ struct OpenDisk {
 }
 
 impl Clients {
-    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
+    pub(super) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
         Self {
             clients: Slab::new(),
             disks: Slab::new(),
@@ -71,6 +77,7 @@ impl Clients {
             worth_retrying: false,
             has_input: false,
             stopping: false,
+            reconnect_on_growth,
         }
     }
 
@@ -88,6 +95,21 @@ impl Clients {
         } else {
             Time::NEVER
         }
+    }
+
+    /// Tells clients that their disks have grown.
+    pub(super) fn follow(&mut self, now: Time, core: &mut Gateway, state: &State) {
+        let mut unaware = Vec::new();
+        for (key, client) in &mut self.clients {
+            let export = Export::of(state, &self.disks[client.books.disk].name);
+            if let (Stage::Open(front), Some(export)) = (&mut client.stage, export)
+                && export.size > client.size
+            {
+                client.size = export.size;
+                unaware.extend((!front.announce(export) && self.reconnect_on_growth).then_some(key));
+            }
+        }
+        unaware.into_iter().for_each(|key| self.dismiss(now, core, key));
     }
 
     pub(super) fn arrive(
@@ -125,6 +147,8 @@ impl Clients {
             books,
             in_to_receive: false,
             in_to_send: false,
+            size: u64::MAX,
+            dismissed: false,
         });
     }
 
@@ -155,7 +179,7 @@ impl Clients {
         match result {
             Ok(export) => match applicant.accept(name, export) {
                 Ok(front) => {
-                    client.stage = Stage::Open(front);
+                    (client.stage, client.size) = (Stage::Open(front), export.size);
                     let name = name.clone();
                     self.want_receive(key);
                     self.drop_the_dead(now, core, &name);
@@ -194,11 +218,12 @@ impl Clients {
             due.rotate_left(1);
         }
         due.retain(|&key| {
-            let (stopping, (Stage::Open(front), mut desk)) = (self.stopping, self.desk(now, core, key))
+            let (dismissed, (Stage::Open(front), mut desk)) =
+                (self.clients[key].dismissed, self.desk(now, core, key))
             else {
                 return false;
             };
-            let appetite = if stopping { Ok(Appetite::Done) } else { front.receive(&mut desk) };
+            let appetite = if dismissed { Ok(Appetite::Done) } else { front.receive(&mut desk) };
             self.has_input |= matches!(appetite, Ok(Appetite::More));
             let again = matches!(appetite, Ok(Appetite::More | Appetite::Deferred));
             self.clients[key].in_to_receive = again;
@@ -241,7 +266,7 @@ impl Clients {
             let client = &mut self.clients[key];
             client.in_to_send = again;
             match more {
-                Ok(false) if self.stopping && client.books.is_drained() => {
+                Ok(false) if client.dismissed && client.books.is_drained() => {
                     self.hang_up(now, core, key, &Gone::Left)
                 }
                 Ok(_) => {}
@@ -261,12 +286,7 @@ impl Clients {
     pub(super) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
-            core.hurry(now, self.clients[key].books.id);
-            match self.clients[key].stage {
-                Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
-                Stage::Open(_) => self.want_send(key),
-                Stage::Gone => {}
-            }
+            self.dismiss(now, core, key);
         }
     }
 
@@ -288,6 +308,17 @@ impl Clients {
 
     pub(super) fn has_io(&self) -> bool {
         self.work.requests().len() > 0
+    }
+
+    fn dismiss(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        let client = &mut self.clients[key];
+        client.dismissed = true;
+        core.hurry(now, client.books.id);
+        match client.stage {
+            Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
+            Stage::Open(_) => self.want_send(key),
+            Stage::Gone => {}
+        }
     }
 
     fn evict_the_stalled(&mut self, now: Time, core: &mut Gateway) {

@@ -23,6 +23,10 @@ pub struct GatewayConfig {
     pub vhost_folder: Option<PathBuf>,
     /// The most threads that serve disks. By default half of the cores, and at most 8.
     pub workers: Option<NonZeroUsize>,
+    /// Hang up on the NBD clients of a disk that grows, so that they reconnect and learn its new size.
+    /// Only for a host whose clients all do reconnect.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub reconnect_on_growth: bool,
     pub tls: Option<NbdTls>,
 }
 

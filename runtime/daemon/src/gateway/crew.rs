@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::GatewayConfig;
 use super::front::Applicant;
 use super::neighbours::Neighbours;
 use super::stats::Stats;
@@ -20,6 +21,7 @@ use crate::mailbox::Mailbox;
 
 pub(super) struct Crew {
     handle: Handle,
+    config: GatewayConfig,
     neighbours: Vec<Neighbours>,
     stats: Arc<Stats>,
     roster: Mutex<Roster>,
@@ -41,7 +43,8 @@ struct Running {
 }
 
 impl Crew {
-    pub(super) fn new(handle: Handle, worker_limit: usize) -> Self {
+    pub(super) fn new(handle: Handle, config: &GatewayConfig) -> Self {
+        let worker_limit = config.worker_limit();
         let stats = Arc::new(Stats::new(worker_limit));
         handle.metrics().register_collector(Box::new(stats.clone()));
         let roster = Roster {
@@ -49,7 +52,13 @@ impl Crew {
             worker_of: BTreeMap::new(),
             given: vec![0; worker_limit],
         };
-        Self { handle, neighbours: Neighbours::all(worker_limit), stats, roster: Mutex::new(roster) }
+        Self {
+            handle,
+            config: config.clone(),
+            neighbours: Neighbours::all(worker_limit),
+            stats,
+            roster: Mutex::new(roster),
+        }
     }
 
     pub(super) fn hand_over(&self, name: String, applicant: Box<dyn Applicant>) {
@@ -98,6 +107,7 @@ impl Crew {
         let (worker, mailbox) = Worker::new(
             index,
             self.handle.clone(),
+            &self.config,
             self.neighbours[index].clone(),
             self.stats.worker(index).clone(),
         )?;

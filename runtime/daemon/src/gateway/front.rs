@@ -37,6 +37,9 @@ pub(super) trait Front: Send {
     /// Sends a fair share of the answers, and gives their memory back. Returns whether it could send more.
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone>;
 
+    /// The disk has grown. Says whether the client could be told.
+    fn announce(&mut self, export: Export) -> bool;
+
     fn has_hung_up(&self) -> bool;
 
     /// Since when the client has kept memory by not reading an answer, or not finishing a request.

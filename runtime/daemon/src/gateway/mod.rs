@@ -50,7 +50,7 @@ struct Entrance {
 impl Gateways {
     pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
         raise_file_limit();
-        let crew = Arc::new(Crew::new(handle.clone(), config.worker_limit()));
+        let crew = Arc::new(Crew::new(handle.clone(), config));
         let mut entrances = Vec::new();
         if let Some(doors) = Doors::bind(config)? {
             let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;

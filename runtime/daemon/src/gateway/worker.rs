@@ -14,12 +14,14 @@ use paddock_net::{LinkEvent, Links};
 use paddock_types::Time;
 use paddock_wire::Reply;
 
+use super::GatewayConfig;
 use super::clients::Clients;
 use super::front::Applicant;
 use super::neighbours::Neighbours;
 use super::stats::WorkerStats;
 use super::window::Window;
 use crate::mailbox::Mailbox;
+use crate::turns::Stopwatch;
 use crate::{Handle, Subscription};
 
 /// Clients have the tokens below this, and links those above.
@@ -40,6 +42,7 @@ pub(super) struct Worker {
     report_at: Time,
     window: Window,
     views: Subscription,
+    stopwatch: Arc<Stopwatch>,
 }
 
 pub(super) enum Mail {
@@ -56,6 +59,7 @@ impl Worker {
     pub(super) fn new(
         index: usize,
         handle: Handle,
+        config: &GatewayConfig,
         neighbours: Neighbours,
         stats: Arc<WorkerStats>,
     ) -> io::Result<(Self, Arc<Mailbox<Mail>>)> {
@@ -66,10 +70,11 @@ impl Worker {
             index,
             views: handle.subscribe(move || bell.wake()),
             core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
-            clients: Clients::new(poll.registry().try_clone()?, stats.clone()),
+            clients: Clients::new(poll.registry().try_clone()?, config.reconnect_on_growth, stats.clone()),
             links: handle.data_links(poll.registry())?,
             report_at: Time::NEVER,
             window: Window::default(),
+            stopwatch: handle.0.watch_worker(),
             poll,
             neighbours,
             mailbox: mailbox.clone(),
@@ -85,7 +90,10 @@ impl Worker {
         while !(self.clients.have_stopped() && self.core.is_idle()) {
             let timeout = self.timeout();
             super::wait(&mut self.poll, &mut events, timeout);
-            self.turn(&events);
+            let now = self.handle.now();
+            self.stopwatch.start(now);
+            self.turn(now, &events);
+            self.stopwatch.stop();
         }
     }
 
@@ -100,8 +108,7 @@ impl Worker {
         self.handle.clock().timeout(deadline, self.links.timeout())
     }
 
-    fn turn(&mut self, events: &Events) {
-        let now = self.handle.now();
+    fn turn(&mut self, now: Time, events: &Events) {
         self.stats.turns.add(1);
         self.neighbours.exchange(&mut self.core);
         let mut has_mail = false;
@@ -131,7 +138,8 @@ impl Worker {
         let mail = self.mailbox.take();
         // Looked for after the mail was taken, the view knows every disk that a client was let in for.
         if let Some(view) = self.views.changed() {
-            self.core.install(now, view);
+            self.core.install(now, view.clone());
+            self.clients.follow(now, &mut self.core, &view);
         }
         for mail in mail {
             match mail {

@@ -6,7 +6,7 @@ use std::mem;
 
 use bytes::Bytes;
 use mio::event::Event;
-use paddock_gateway::{Io, IoError, Outcome};
+use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
 use paddock_types::{Generation, Time};
 use smallvec::SmallVec;
@@ -148,6 +148,11 @@ impl Front for Connection {
             return Err(Gone::Left);
         }
         Ok(unsent && !congested)
+    }
+
+    /// NBD names the size once, in the handshake.
+    fn announce(&mut self, _: Export) -> bool {
+        false
     }
 
     fn has_hung_up(&self) -> bool {

@@ -12,21 +12,17 @@ use mio::{Interest, Registry, Token};
 use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
 use paddock_types::Time;
 use rustix::event::PollFlags;
-use rustix::net::RecvFlags;
 use slab::Slab;
-use vhost::vhost_user::BackendReqHandler;
-use vhost::vhost_user::message::MAX_MSG_SIZE;
 
-use super::VhostError;
 use super::device::Device;
+use super::messages::Messages;
 use super::request::Wish;
+use super::{VhostError, mapping};
 use crate::gateway::front::{Appetite, Applicant, Front, Gone, Port, doorbell_of, is_now};
 
 /// A device's share of one turn.
 const REQUESTS_PER_TURN: usize = 64;
 const BYTES_PER_TURN: usize = 512 << 10;
-/// A request, some flags and the length of the rest.
-const MESSAGE_HEADER_BYTES: usize = 12;
 
 /// A hypervisor that has connected. Its first message waits in the socket until the disk is attached.
 pub(super) struct Caller {
@@ -36,11 +32,9 @@ pub(super) struct Caller {
 
 struct Connection {
     name: String,
-    /// A second handle on the socket that `messages` reads, to look before it does.
-    stream: UnixStream,
     token: Token,
     has_message: bool,
-    messages: BackendReqHandler<Mutex<Device>>,
+    messages: Messages,
     /// Only this thread locks it. The mutex is how the library wants it shared.
     device: Arc<Mutex<Device>>,
     in_flight: Slab<InFlight>,
@@ -79,8 +73,7 @@ impl Applicant for Caller {
         let device = Arc::new(Mutex::new(Device::new(export, Arc::new(registry), doorbell_of(token))));
         Ok(Box::new(Connection {
             name: name.to_owned(),
-            messages: BackendReqHandler::from_stream(self.stream.try_clone()?, device.clone()),
-            stream: self.stream,
+            messages: Messages::new(self.stream, device.clone())?,
             token,
             has_message: true,
             device,
@@ -96,25 +89,10 @@ impl Applicant for Caller {
 }
 
 impl Connection {
-    /// The library would spin on half a message or on a full socket, so it is called only without either.
-    fn handle_message(&mut self) -> Result<(), Gone> {
-        if self.has_hung_up() {
-            return Err(Gone::Left);
-        }
-        let mut header = [0; MESSAGE_HEADER_BYTES];
-        let peeked = rustix::net::recv(&self.stream, &mut header, RecvFlags::PEEK | RecvFlags::DONTWAIT);
-        let [.., a, b, c, d] = header;
-        // A longer message is refused for its header alone.
-        let length = MESSAGE_HEADER_BYTES + (u32::from_ne_bytes([a, b, c, d]) as usize).min(MAX_MSG_SIZE);
-        self.has_message = peeked.is_ok_and(|(bytes, _)| bytes == header.len())
-            && rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? >= length as u64;
-        match self.has_message {
-            false => Ok(()),
-            true if is_now(&self.stream, PollFlags::OUT) => {
-                Ok(self.messages.handle_request().map_err(VhostError::from)?)
-            }
-            true => Err(VhostError::Deaf.into()),
-        }
+    fn take_turn(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone> {
+        self.has_message = self.has_message && self.messages.handle_one()?;
+        let appetite = self.take_requests(port)?;
+        Ok(if self.has_message { Appetite::More } else { appetite })
     }
 
     fn take_requests(&mut self, port: &mut dyn Port) -> Result<Appetite, VhostError> {
@@ -140,6 +118,7 @@ impl Connection {
                     Wish::Serial => Err(request.answer_serial(&self.name)?),
                     Wish::Settled(status) => Err(request.settle(status)?),
                 };
+                mapping::check()?;
                 let number = ring.take(request, work.as_ref().err().copied());
                 match work {
                     Ok(io) => {
@@ -163,30 +142,35 @@ impl Front for Connection {
     }
 
     fn receive(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone> {
-        if self.has_message {
-            self.handle_message()?;
-        }
-        let appetite = self.take_requests(port)?;
-        Ok(if self.has_message { Appetite::More } else { appetite })
+        self.fault.take().map_or(Ok(()), Err)?;
+        let appetite = self.take_turn(port);
+        mapping::check()?;
+        appetite
     }
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
         let InFlight { ring, number, memory_bytes } = self.in_flight.remove(tag);
         self.freed_bytes += memory_bytes;
         let answered = lock(&self.device).rings[ring].answer(number, |request| request.answer(result));
-        self.fault = self.fault.take().or(answered.err());
+        self.fault = self.fault.take().or(mapping::check().and(answered).err());
         None
     }
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
         port.release(mem::take(&mut self.freed_bytes));
-        let Device { rings, memory, .. } = &mut *lock(&self.device);
-        rings.iter_mut().try_for_each(|ring| ring.publish(memory))?;
+        let Device { rings, memory, log, .. } = &mut *lock(&self.device);
+        let published = rings.iter_mut().try_for_each(|ring| ring.publish(memory, log));
+        mapping::check().and(published)?;
         self.fault.take().map_or(Ok(false), |fault| Err(fault.into()))
     }
 
+    fn announce(&mut self, export: Export) -> bool {
+        lock(&self.device).export = export;
+        self.messages.announce_change()
+    }
+
     fn has_hung_up(&self) -> bool {
-        is_now(&self.stream, PollFlags::RDHUP)
+        self.messages.has_hung_up()
     }
 
     /// Answers go straight into the guest's memory, so it cannot keep any waiting.

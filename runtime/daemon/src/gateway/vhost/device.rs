@@ -18,9 +18,10 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::QueueT;
 use vm_memory::{GuestAddress, GuestRegionMmap};
 
-use super::Memory;
+use super::dirty_log::DirtyLog;
 use super::request::{MAX_ZERO_SECTORS, SECTOR_BYTES};
 use super::ring::{Kick, Ring};
+use super::{Memory, mapping};
 
 /// QEMU asks for one for each of the guest's processors. Only those in use cost anything.
 const MAX_QUEUES: u16 = 256;
@@ -32,6 +33,7 @@ pub(super) struct Device {
     pub(super) export: Export,
     pub(super) memory: Memory,
     pub(super) rings: Vec<Ring>,
+    pub(super) log: DirtyLog,
     /// The hypervisor names the rings by its own addresses.
     regions: Vec<VhostUserMemoryRegion>,
     features: u64,
@@ -45,6 +47,7 @@ impl Device {
             export,
             memory: Memory::default(),
             rings: Vec::new(),
+            log: DirtyLog::default(),
             regions: Vec::new(),
             features: 0,
             registry,
@@ -62,13 +65,11 @@ impl Device {
     }
 
     fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> Result<()> {
-        // Touching a mapping beyond the end of its file would kill the process.
-        let file_bytes = file.metadata().map_err(unusable)?.len();
-        let fits = region.mmap_offset.checked_add(region.memory_size).is_some_and(|end| end <= file_bytes);
-        if !fits || self.regions.len() >= MAX_REGIONS {
+        if self.regions.len() >= MAX_REGIONS {
             return Err(Error::InvalidParam);
         }
-        let mapped = GuestRegionMmap::new(region.mmap_region(file)?, GuestAddress(region.guest_phys_addr));
+        let mapping = mapping::map(file, region.mmap_offset, region.memory_size).map_err(unusable)?;
+        let mapped = GuestRegionMmap::with_arc(mapping, GuestAddress(region.guest_phys_addr));
         let mapped = Arc::new(mapped.ok_or(Error::InvalidParam)?);
         self.memory = Arc::new(self.memory.insert_region(mapped).map_err(unusable)?);
         self.regions.push(*region);
@@ -139,17 +140,23 @@ impl VhostUserBackendReqHandlerMut for Device {
         let writing = [VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES];
         let access = if self.export.read_only { &[VIRTIO_BLK_F_RO][..] } else { &writing };
         let bits = transport.iter().chain(&sizes).chain(access);
-        Ok(bits.fold(VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits(), |features, bit| features | 1 << bit))
+        let vhost = VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL;
+        Ok(bits.fold(vhost.bits(), |features, bit| features | 1 << bit))
     }
 
     fn set_features(&mut self, features: u64) -> Result<()> {
         self.features = features;
+        self.log.is_wanted = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
         Ok(())
     }
 
     fn get_protocol_features(&mut self) -> Result<VhostUserProtocolFeatures> {
         use VhostUserProtocolFeatures as Features;
-        Ok(Features::MQ | Features::CONFIG | Features::CONFIGURE_MEM_SLOTS)
+        Ok(Features::MQ
+            | Features::CONFIG
+            | Features::CONFIGURE_MEM_SLOTS
+            | Features::BACKEND_REQ
+            | Features::LOG_SHMFD)
     }
 
     fn set_protocol_features(&mut self, _: u64) -> Result<()> {
@@ -260,6 +267,11 @@ impl VhostUserBackendReqHandlerMut for Device {
         Ok(())
     }
 
+    fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
+        self.log.bits = Some(mapping::map(file, log.mmap_offset, log.mmap_size).map_err(unusable)?);
+        Ok(())
+    }
+
     refuse! {
         reset_device() -> ();
         set_config(u32, &[u8], VhostUserConfigFlags) -> ();
@@ -270,7 +282,6 @@ impl VhostUserBackendReqHandlerMut for Device {
         set_device_state_fd(VhostTransferStateDirection, VhostTransferStatePhase, File) -> Option<File>;
         check_device_state() -> ();
         get_shmem_config() -> VhostUserShMemConfig;
-        set_log_base(&VhostUserLog, File) -> ();
     }
 }
 

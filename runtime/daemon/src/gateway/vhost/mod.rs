@@ -3,7 +3,10 @@
 
 mod connection;
 mod device;
+mod dirty_log;
 mod folder;
+mod mapping;
+mod messages;
 mod request;
 mod ring;
 
@@ -26,4 +29,6 @@ pub(super) enum VhostError {
     Request(#[from] io::Error),
     #[error("the hypervisor does not read its replies")]
     Deaf,
+    #[error("the hypervisor has taken away memory that it had shared")]
+    MemoryLost,
 }

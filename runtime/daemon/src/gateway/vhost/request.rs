@@ -8,7 +8,7 @@ use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_nbd::{Demand, MAX_PAYLOAD_BYTES};
 use virtio_bindings::virtio_blk::*;
 use virtio_queue::{DescriptorChain, Reader, Writer};
-use vm_memory::{Le32, Le64};
+use vm_memory::{GuestAddress, Le32, Le64};
 
 use super::{Memory, VhostError};
 
@@ -47,6 +47,13 @@ impl Request {
 
     pub(super) fn head(&self) -> u16 {
         self.chain.head_index()
+    }
+
+    /// Where its answer goes.
+    pub(super) fn writable(&self) -> impl Iterator<Item = (GuestAddress, u32)> {
+        // Lazily, because this is needed only during a migration.
+        let descriptors = std::iter::once(self).flat_map(|request| request.chain.clone().writable());
+        descriptors.map(|descriptor| (descriptor.addr(), descriptor.len()))
     }
 
     pub(super) fn wish(&self, export: Export) -> Result<Wish, VhostError> {

@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use virtio_queue::{Error, Queue, QueueOwnedT, QueueT};
+use vm_memory::GuestAddress;
 
+use super::dirty_log::DirtyLog;
 use super::request::Request;
 use super::{Memory, VhostError};
 
@@ -129,10 +131,13 @@ impl Ring {
     }
 
     /// Hands back what can be, with one interrupt at most.
-    pub(super) fn publish(&mut self, memory: &Memory) -> Result<(), VhostError> {
+    pub(super) fn publish(&mut self, memory: &Memory, log: &DirtyLog) -> Result<(), VhostError> {
         let first_before = self.first_number;
+        // Flags, an index and an event, around eight bytes for each request.
+        let used_ring = (GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()));
         while let Some(Taken { request, answered: Some(bytes) }) = self.taken.front() {
             self.queue.add_used(memory.as_ref(), request.head(), *bytes)?;
+            log.mark(request.writable().chain([used_ring]));
             self.taken.pop_front();
             self.first_number += 1;
         }
@@ -166,7 +171,7 @@ mod tests {
     use paddock_gateway::{Export, Outcome};
     use rand::prelude::*;
     use rustix::event::{EventfdFlags, eventfd};
-    use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap};
+    use vm_memory::{Bytes, GuestMemoryMmap};
 
     use super::super::request::Wish;
     use super::*;
@@ -210,7 +215,7 @@ mod tests {
 
     fn answer(ring: &mut Ring, memory: &Memory, number: u64) {
         ring.answer(number, |request| request.answer(Ok(Outcome::Done))).unwrap();
-        ring.publish(memory).unwrap();
+        ring.publish(memory, &DirtyLog::default()).unwrap();
     }
 
     #[test]
@@ -251,7 +256,7 @@ mod tests {
                 let answered = request.answer_serial("vm")?;
                 ring.take(request, Some(answered));
             }
-            ring.publish(memory)
+            ring.publish(memory, &DirtyLog::default())
         };
         let (mut served, mut refused) = (0, 0);
         for seed in 0..5000 {
