@@ -9,6 +9,7 @@ mod random;
 mod restarts;
 mod seats;
 mod size;
+mod witnesses;
 
 use std::time::Duration;
 

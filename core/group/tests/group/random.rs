@@ -11,7 +11,11 @@ use crate::{millis, seconds};
 
 #[test]
 fn one_sequence_of_entries_survives_random_faults() {
-    let seeds: Range<u64> = std::env::var("SEEDS").map_or(0..150, |seeds| {
+    try_seeds(0..150, run);
+}
+
+pub(crate) fn try_seeds(usual: Range<u64>, run: fn(u64)) {
+    let seeds = std::env::var("SEEDS").map_or(usual, |seeds| {
         let (first, end) = seeds.split_once("..").expect("a range");
         first.parse().unwrap()..end.parse().unwrap()
     });
