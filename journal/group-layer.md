@@ -114,7 +114,7 @@ for each follower, except to a process that waits for a proposal, so that creati
 
 ## Limits
 
-*[Witnesses](witnesses.md) has since closed the first, second, fourth and fifth of these.*
+*[Witnesses](witnesses.md) has since closed the first, second, fourth and fifth of these. Snapshots now have a thread of their own.*
 
 - A seat's disk that is rolled back to after its last heartbeat looks like a crash to a witness. So does a link
   that a filter resets rather than drops. Either does harm only if a further seat is absent as well.

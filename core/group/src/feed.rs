@@ -1,15 +1,13 @@
-//! Serves committed entries and snapshots to whoever asks, and pushes new entries to its followers.
+//! Serves committed entries to whoever asks, and pushes new entries to its followers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use paddock_membership::Entry;
 use paddock_types::{Peer, Position, Time};
 
-use crate::ledger::Ledger;
-use crate::message::{Piece, Statement};
+use crate::message::Statement;
 use crate::order::Log;
 use crate::output::Outbox;
 
@@ -28,7 +26,6 @@ pub(crate) struct Feed {
     rest_until: Time,
     /// Some follower lacks installed entries.
     owes: bool,
-    snapshot: Option<Encoded>,
 }
 
 struct Following {
@@ -36,12 +33,6 @@ struct Following {
     until: Time,
     /// It waits for a proposal, so it is sent each entry at once.
     eager_until: Time,
-}
-
-struct Encoded {
-    position: Position,
-    bytes: Bytes,
-    until: Time,
 }
 
 /// The committed part of the log.
@@ -79,7 +70,7 @@ impl Shelf<'_> {
 
 impl Feed {
     pub(crate) fn new(batch_bytes: usize) -> Self {
-        Self { batch_bytes, followers: BTreeMap::new(), rest_until: Time::ZERO, owes: false, snapshot: None }
+        Self { batch_bytes, followers: BTreeMap::new(), rest_until: Time::ZERO, owes: false }
     }
 
     pub(crate) fn fetch(
@@ -128,42 +119,13 @@ impl Feed {
         }
     }
 
-    pub(crate) fn piece(
-        &mut self,
-        now: Time,
-        position: Position,
-        offset: usize,
-        ledger: &Ledger,
-        log: &Log,
-    ) -> Piece {
-        let continues = |encoded: &Encoded| offset > 0 && encoded.position == position;
-        let useful = |encoded: &Encoded| continues(encoded) || encoded.position >= log.base();
-        let mut encoded = self.snapshot.take().filter(useful).unwrap_or_else(|| Encoded {
-            position: ledger.state().position(),
-            bytes: postcard::to_stdvec(&ledger.snapshot()).expect("writing to memory cannot fail").into(),
-            until: now,
-        });
-        encoded.until = now + FOLLOW_FOR;
-        let offset = if continues(&encoded) { offset.min(encoded.bytes.len()) } else { 0 };
-        let end = encoded.bytes.len().min(offset + self.batch_bytes);
-        let (bytes, is_last) = (encoded.bytes.slice(offset..end), end == encoded.bytes.len());
-        Piece { position: self.snapshot.insert(encoded).position, offset, bytes, is_last }
-    }
-
-    /// Of the snapshot that somebody has lately asked for.
-    pub(crate) fn snapshot_position(&self) -> Option<Position> {
-        self.snapshot.as_ref().map(|encoded| encoded.position)
-    }
-
     pub(crate) fn poll(&mut self, now: Time, shelf: Shelf, outbox: &mut Outbox) {
-        self.snapshot.take_if(|encoded| now >= encoded.until);
         if self.owes && now >= self.rest_until {
             self.push(now, shelf, false, outbox);
         }
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        let push = if self.owes { self.rest_until } else { Time::NEVER };
-        self.snapshot.as_ref().map_or(push, |encoded| encoded.until.min(push))
+        if self.owes { self.rest_until } else { Time::NEVER }
     }
 }

@@ -40,6 +40,7 @@ mod proposer;
 mod pulse;
 mod restart;
 mod seats;
+mod upload;
 mod witness;
 
 pub use census::{Census, Heard, SeatState};
@@ -50,3 +51,4 @@ pub use file::{Write, genesis, recorded_view};
 pub use message::Message;
 pub use output::{Exit, Output};
 pub use pulse::{Beat, News, Notice, Pulse, PulseOutput};
+pub use upload::{Encoded, Unencoded};

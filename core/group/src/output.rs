@@ -7,7 +7,7 @@ use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position};
 
 use crate::order::Tip;
-use crate::{Census, Message, Notice, Write};
+use crate::{Census, Message, Notice, Unencoded, Write};
 
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -18,6 +18,8 @@ pub enum Output {
     /// Carry this out on another thread, then call [`Control::persisted`](crate::Control::persisted).
     /// Only one is ever outstanding.
     Persist(Write),
+    /// Encode this on another thread, then call [`Control::encoded`](crate::Control::encoded). Only one is ever outstanding.
+    Encode(Unencoded),
     /// Hand this to the replica and the gateways. The first one comes from the file, if there was one.
     Install(Arc<View>),
     /// A proposal has its place in the order. Follows the `Install` that contains it.

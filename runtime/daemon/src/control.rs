@@ -1,12 +1,12 @@
 //! The control thread: drives the group layer, and installs its views for the other threads.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
+use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_group::{Census, Control, Exit, Message, News, Output, Write};
+use paddock_group::{Census, Control, Encoded, Exit, Message, News, Output, Unencoded, Write};
 use paddock_membership::{Entry, EpochRecord, Event, Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Accepted, Lane, LinkEvent, Links};
 use paddock_types::{Losses, Mark, NodeId, Peer, Position, Time};
@@ -27,6 +27,7 @@ pub(crate) enum Mail {
     Link(Box<Accepted>),
     News(News),
     Persisted,
+    Encoded(Encoded),
     Propose(Event),
     Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
     Return { found: Mark, lost: Losses },
@@ -101,6 +102,7 @@ impl ControlThread {
             Mail::Link(accepted) => self.links.adopt(*accepted),
             Mail::News(news) => self.control.news(now, news),
             Mail::Persisted => self.control.persisted(now),
+            Mail::Encoded(snapshot) => self.control.encoded(now, snapshot),
             Mail::Propose(event) => _ = self.control.propose(now, event),
             Mail::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
             Mail::Order { id, event, answer } => {
@@ -152,6 +154,7 @@ impl ControlThread {
                 }
                 // If the log's thread is gone it has failed, and the process is ending.
                 Output::Persist(write) => _ = self.log.as_ref().expect("only a node persists").send(write),
+                Output::Encode(snapshot) => self.encode(snapshot),
                 Output::Install(view) => self.install(view),
                 Output::Ordered { id, position, outcome } => {
                     for answer in self.orders.remove(&id).unwrap_or_default() {
@@ -168,6 +171,14 @@ impl ControlThread {
                 Output::Pulse(notice) => self.shared.pulse.mailbox.post(pulse::Mail::Notice(notice)),
                 Output::Exit(exit) => return Some(exit),
             }
+        }
+    }
+
+    fn encode(&self, snapshot: Unencoded) {
+        let shared = self.shared.clone();
+        let job = move || shared.control.mailbox.post(Mail::Encoded(snapshot.encode()));
+        if thread::Builder::new().name("snapshot".into()).spawn(job.clone()).is_err() {
+            job();
         }
     }
 

@@ -42,7 +42,8 @@ impl Control {
         let whole = self.seat.as_ref().is_some_and(|seat| seat.restart.is_whole());
         let wish = Wish { whole, at_once: self.presence.is_leaving(), is_witnessed: self.announce(now) };
         self.keeper.poll(now, &mut self.order, &self.ledger, wish, &mut self.outbox);
-        self.order.trim(self.feed.snapshot_position());
+        self.upload.poll(now);
+        self.order.trim(self.upload.position());
         self.feed.poll(now, Shelf { log: self.order.log(), head: self.position() }, &mut self.outbox);
         self.censuses.poll(now, self.ledger.state(), &mut self.outbox);
         self.notify_pulse();

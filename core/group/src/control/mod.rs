@@ -24,6 +24,7 @@ use crate::presence::Presence;
 use crate::proposer::{Ids, Proposer};
 use crate::pulse::{Grant, Roll, Standing, Tidings};
 use crate::restart::Restart;
+use crate::upload::{Encoded, Upload};
 use crate::witness::Witness;
 use crate::{Config, FormatError, News, Output};
 
@@ -38,6 +39,7 @@ pub struct Control {
     keeper: Keeper,
     follower: Follower,
     feed: Feed,
+    upload: Upload,
     proposer: Proposer,
     ids: Ids,
     presence: Presence,
@@ -80,6 +82,7 @@ impl Control {
             keeper: Keeper::new(&config, &order, last.whole, appended_bytes),
             follower: Follower::new(&config, now),
             feed: Feed::new(config.tuning.batch_bytes),
+            upload: Upload::new(config.tuning.batch_bytes),
             proposer: Proposer::new(config.tuning.batch_bytes),
             ids: Ids::new(config.session),
             presence: Presence::new(config.clone()),
@@ -109,6 +112,10 @@ impl Control {
     pub fn persisted(&mut self, now: Time) {
         self.keeper.persisted();
         self.release(now);
+    }
+
+    pub fn encoded(&mut self, now: Time, snapshot: Encoded) {
+        self.upload.encoded(now, snapshot, &mut self.outbox);
     }
 
     pub fn news(&mut self, now: Time, News(tidings): News) {
@@ -192,6 +199,7 @@ impl Control {
             self.keeper.deadline(),
             self.follower.deadline(),
             self.feed.deadline(),
+            self.upload.deadline(),
             if self.follower.is_downloading() { Time::NEVER } else { self.proposer.deadline() },
             self.presence.deadline(),
             self.censuses.deadline(),

@@ -59,8 +59,14 @@ impl Control {
                 self.feed.pull(from, after, shelf, &mut self.outbox);
             }
             Request::Piece { position, offset } => {
-                let piece = self.feed.piece(now, position, offset, &self.ledger, self.order.log());
-                self.outbox.send(from, Statement::Piece(piece));
+                self.upload.serve(
+                    now,
+                    from,
+                    (position, offset),
+                    &self.ledger,
+                    self.order.log(),
+                    &mut self.outbox,
+                );
             }
             Request::Propose(proposals) => self.take_proposals(now, from, proposals),
             Request::Census { asked } => {

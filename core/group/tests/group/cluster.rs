@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_group::{Beat, Census, Config, Exit, Message, Role, SeatState, Tuning, genesis};
+use paddock_group::{Beat, Census, Config, Encoded, Exit, Message, Role, SeatState, Tuning, genesis};
 use paddock_membership::{Command, Entry, Event, Outcome, Session, Settings, State, View};
 use paddock_types::{GatewayId, Mark, NodeId, Peer, Position, Time};
 
@@ -28,6 +28,7 @@ pub(crate) struct Cluster {
     /// In microseconds.
     pub(crate) latency: Range<u64>,
     pub(crate) sync_time: Range<u64>,
+    pub(crate) encoding_time: Duration,
     /// The latest that anybody has installed.
     pub(crate) newest: Arc<View>,
     /// The test makes two histories on purpose.
@@ -58,6 +59,7 @@ enum Happening {
     Frame(Peer, Lane, Vec<u8>),
     Closed(Peer),
     Synced { start: u64 },
+    Encoded { start: u64, snapshot: Encoded },
     Wake,
 }
 
@@ -75,6 +77,7 @@ impl Cluster {
             loss: 0.0,
             latency: 50..300,
             sync_time: 200..2000,
+            encoding_time: Duration::ZERO,
             newest: Arc::new(View::new(State::genesis(Settings::default()))),
             may_fork: false,
             entries: BTreeMap::new(),
@@ -342,8 +345,11 @@ impl Cluster {
                 host.file.extend(write.to_bytes());
                 process.control.persisted(at);
             }
+            Happening::Encoded { start, snapshot } if start == host.starts => {
+                process.control.encoded(at, snapshot)
+            }
             Happening::Wake if at >= host.wake_at => host.wake_at = Time::NEVER,
-            Happening::Synced { .. } | Happening::Wake => return true,
+            Happening::Synced { .. } | Happening::Encoded { .. } | Happening::Wake => return true,
         }
         self.drive(index);
         true
@@ -373,6 +379,10 @@ impl Cluster {
                 Effect::Write => {
                     let synced = now + Duration::from_micros(self.random.u64(self.sync_time.clone()));
                     self.schedule(synced, host, Happening::Synced { start: self.hosts[host].starts });
+                }
+                Effect::Encode(snapshot) => {
+                    let (start, snapshot) = (self.hosts[host].starts, snapshot.encode());
+                    self.schedule(now + self.encoding_time, host, Happening::Encoded { start, snapshot });
                 }
                 Effect::Install(_) if self.may_fork => {}
                 Effect::Install(view) => self.check(view),

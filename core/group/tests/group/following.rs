@@ -81,6 +81,20 @@ fn a_slow_network_is_not_made_slower_by_sending_large_entries_many_times() {
 }
 
 #[test]
+fn entries_are_installed_while_a_snapshot_is_being_encoded() {
+    let mut cluster = Cluster::new(1, 3, 3, Tuning { log_entries: 4, ..Tuning::default() });
+    cluster.run_for(seconds(10));
+    cluster.encoding_time = millis(400);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    for host in (0..3).cycle().take(20) {
+        cluster.order(host, Event::Barrier, millis(10)).unwrap();
+    }
+    assert!(cluster.process(gateway).control.view().is_none());
+    cluster.settle(millis(600));
+}
+
+#[test]
 fn a_gateway_cannot_answer_for_a_node_by_guessing_its_next_id() {
     let mut cluster = Cluster::of(3, 3);
     let gateway = cluster.add_gateway();

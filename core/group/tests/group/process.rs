@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use paddock_group::{Census, Config, Control, Exit, Output, Pulse, PulseOutput, Write};
+use paddock_group::{Census, Config, Control, Exit, Output, Pulse, PulseOutput, Unencoded, Write};
 use paddock_membership::{Outcome, ProposalId, View};
 use paddock_types::{Epoch, Losses, Mark, Peer, Time};
 
@@ -25,6 +25,7 @@ pub(crate) struct Process {
 pub(crate) enum Effect {
     Send(Address, Lane, Vec<u8>),
     Write,
+    Encode(Unencoded),
     Install(Arc<View>),
     Exit(Exit),
 }
@@ -103,6 +104,7 @@ impl Process {
                 assert!(self.writing.replace(write).is_none(), "two writes are outstanding");
                 return Some(Effect::Write);
             }
+            Output::Encode(snapshot) => return Some(Effect::Encode(snapshot)),
             Output::Install(view) => {
                 self.return_if_absent(now, &view);
                 return Some(Effect::Install(view));

@@ -39,6 +39,7 @@ pub(crate) enum ToControl {
     Message(Peer, Message),
     Disconnected(Peer),
     Persisted,
+    Encoded(paddock_group::Encoded),
     News(News),
     Propose(Event),
     /// A proposal of the replica's.

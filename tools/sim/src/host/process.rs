@@ -142,6 +142,7 @@ impl Process {
             ToControl::Message(from, message) => control.receive(now, from, message),
             ToControl::Disconnected(peer) => control.disconnected(now, peer),
             ToControl::Persisted => control.persisted(now),
+            ToControl::Encoded(snapshot) => control.encoded(now, snapshot),
             ToControl::News(news) => control.news(now, news),
             ToControl::Propose(event) | ToControl::Notice(event) => drop(control.propose(now, event)),
             ToControl::Return(found, lost) => control.request_return(now, found, lost),
@@ -161,6 +162,9 @@ impl Process {
                 group::Output::Send { to, message } => Effect::Send(to, Packet::Message(message)),
                 group::Output::Contact { address, message } => Effect::Contact(address, message),
                 group::Output::Persist(write) => Effect::Persist(write),
+                group::Output::Encode(snapshot) => {
+                    Effect::Hand(Input::Control(ToControl::Encoded(snapshot.encode())))
+                }
                 group::Output::Install(view) => Effect::Install(view),
                 group::Output::Ordered { .. } => continue,
                 group::Output::Returned(epoch) => Effect::Hand(Input::Data(ToData::Returned(epoch))),
