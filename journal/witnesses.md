@@ -37,13 +37,20 @@ Against the second hole, a witness stays sure of a stopped seat only while that 
 nothing is ordered and it is sure of every other seat that could have vouched. The first covers a restart beside a paused seat,
 the second a long reboot of two zones. Either alone would have left one of these to the operator.
 
+The simulator seldom deceives a witness, since it rolls a disk back only behind a mark of the store. So
+`no_witness_is_deceived_by_a_disk_of_any_age` does little else. The old code fails 4 of its seeds 0 to 2,999. The new code passes
+those, and 50,000 more.
+
 ## What went wrong on the way
 
 - **The first version made every silent seat hold up ordering**, for 1.2 s. Two existing tests failed: one wants an entry in 10 ms
   with two of seven seats paused, one within a second with one of three mute. Both were right. A seat now waits for nobody if a
   majority has the entry without it, since one forgetful disk then does no harm, and the pledge is 0.9 s. So only a bare majority waits, once.
+  The second test then failed again, because a gateway that followed the mute seat heard of its entry 0.4 s late. A late
+  proposal now makes a process check its source.
 - **Two processes without seats answered each other's notes for ever**, each taking the other for a stranger. No check failed.
-  It showed only as a simulator that ran six times slower.
+  It showed only as a simulator that ran six times slower. Even without that, the notes cost: seeds 0 to 399 pass 6.5 million
+  messages where they passed 3.6 million.
 
 ## The founder
 
