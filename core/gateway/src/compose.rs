@@ -3,9 +3,10 @@
 use std::iter;
 
 use bytes::BytesMut;
-use paddock_types::{BLOCK_BYTES, Blocks, BlocksBuilder, Content, Generation, Stamp, Version};
+use paddock_types::{Allowance, BLOCK_BYTES, Blocks, BlocksBuilder, Content, Generation, Stamp, Version};
 
 use crate::tally::{Finding, Remedy};
+use crate::writing::Cause;
 
 /// What shows of `below` through the unwritten blocks of `above`.
 pub(crate) fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
@@ -42,6 +43,21 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
     bytes.resize(BLOCK_BYTES, 0);
     bytes[at..at + data.len()].copy_from_slice(data);
     Blocks::uniform(block.range(), Version { stamp, content: Content::Data }, bytes.freeze())
+}
+
+/// Why a finding's remedies are written. Only a generation before `doubted_before` can have left a write unfinished.
+pub(crate) fn cause(finding: &Finding, doubted_before: Generation) -> Cause {
+    let is_unfinished = |(version, &remedy): (Version, &Remedy)| {
+        remedy == Remedy::WriteBack && version.stamp.generation < doubted_before
+    };
+    if finding.remedies.contains(&Remedy::Rewrite) {
+        // While a holder is absent, every block that is read may need one.
+        Cause::Remedy(Allowance::HalfReserve)
+    } else if iter::zip(finding.blocks.versions(), &finding.remedies).any(is_unfinished) {
+        Cause::Remedy(Allowance::WholeReserve)
+    } else {
+        Cause::Repair
+    }
 }
 
 /// The write that applies a finding's remedies. Replicas skip its unwritten blocks.

@@ -1,10 +1,12 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use paddock_membership::{Attachment, Event, View};
 use paddock_types::{Generation, Stamp, Time};
 
 use crate::{Output, Tuning};
+
+const MOST_GIVEN_UP: usize = 1 << 16;
 
 /// What every part of the gateway needs in order to act: the time, the view, and a way out.
 #[derive(Debug)]
@@ -14,6 +16,8 @@ pub(crate) struct Context {
     pub view: Arc<View>,
     pub tuning: Tuning,
     pub out: VecDeque<Output>,
+    /// Writes that are known never to have been acknowledged, and for whose second copy there is no room.
+    pub given_up: BTreeSet<Stamp>,
     /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
     sequence: u64,
 }
@@ -24,12 +28,27 @@ pub(crate) struct OperationId(pub u64);
 
 impl Context {
     pub(crate) fn new(me: Attachment, view: Arc<View>, tuning: Tuning) -> Self {
-        Self { me, now: Time::ZERO, view, tuning, out: VecDeque::new(), sequence: 0 }
+        Self {
+            me,
+            now: Time::ZERO,
+            view,
+            tuning,
+            out: VecDeque::new(),
+            given_up: BTreeSet::new(),
+            sequence: 0,
+        }
     }
 
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {
         self.sequence += 1;
         Stamp { generation, sequence: self.sequence }
+    }
+
+    pub(crate) fn give_up(&mut self, stamp: Stamp) {
+        self.given_up.insert(stamp);
+        if self.given_up.len() > MOST_GIVEN_UP {
+            self.given_up.pop_first();
+        }
     }
 
     pub(crate) fn propose(&mut self, event: Event) {

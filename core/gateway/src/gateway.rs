@@ -240,7 +240,7 @@ impl Gateway {
 
     fn hear(&mut self, news: News) {
         match news {
-            News::OutOfSpace(fence) => {
+            News::Stranded(fence) => {
                 if let Some(attached) = self.disks.get_mut(&fence.disk) {
                     attached.must_renew |= attached.subject == Some(Subject::Disk(fence));
                     self.tend(fence.disk);

@@ -4,8 +4,9 @@
 //! is why no I/O ever waits for a failure to be detected: any two holders will do.
 //!
 //! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`). When the `scheduler`
-//! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and asks every
-//! holder in one `round`, over the `links`. A read also weighs its answers in a `tally`. Around them, `attachment`
+//! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and
+//! by its `writing` asks every holder in one `round`, over the `links`. A `reading` also weighs its answers
+//! in a `tally`. Around them, `attachment`
 //! takes and gives back disks, and `upkeep` runs a disk's `sweep` and `transfer`s in the background.
 //!
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
@@ -31,6 +32,7 @@ mod tally;
 mod transfer;
 mod tuning;
 mod upkeep;
+mod writing;
 
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Export, Extent, Io, IoError, OpenError, Outcome};

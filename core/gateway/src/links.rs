@@ -1,4 +1,4 @@
-//! What the gateway knows of each replica: what it owes, how prompt it is, and what it has missed.
+//! What the gateway knows of each replica: what it owes, how prompt and how full it is, and what it has missed.
 //!
 //! A slow or absent replica never holds up the guest and never grows the gateway's memory. Past a
 //! bound its share of the writes is dropped, and it is later told in which slots to look for them.
@@ -47,6 +47,8 @@ struct Link {
     /// A request is overdue and nothing was answered since.
     stuck: bool,
     avoid_until: Time,
+    /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
+    plenty_under: Option<Epoch>,
     /// Operations that found the link closed to them.
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
@@ -143,13 +145,18 @@ impl Links {
         }
         (link.heard_at, link.stuck) = (cx.now, false);
         link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
+        match reply.answer {
+            Answer::Done => link.plenty_under = Some(reply.epoch),
+            Answer::DoneButCramped | Answer::Refused(Refusal::Full) => link.plenty_under = None,
+            _ => {}
+        }
         if !link.down && link.unanswered_bytes <= cx.tuning.window_bytes / 2 {
             self.woken.extend(mem::take(&mut link.waiting));
         }
         match sent.errand {
             Errand::Operation(operation) => return Some(operation),
             // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
-            Errand::Ping if reply.answer == Answer::Done => self.lose_before(cx, node, reply.id),
+            Errand::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
             errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),
             _ => {}
         }
@@ -170,6 +177,7 @@ impl Links {
     pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
         for (&node, link) in &mut self.links {
             let return_epoch = view.member(node).map(|member| member.return_epoch).unwrap_or_default();
+            link.plenty_under.take_if(|epoch| *epoch < return_epoch);
             if !view.is_present(node) {
                 link.hints.clear();
                 link.waiting.clear();
@@ -188,6 +196,15 @@ impl Links {
             _ => Promptness::Prompt,
         };
         (promptness, link.unanswered_bytes)
+    }
+
+    /// Whether `node` is worth waiting for: it is present, and has not been silent for long.
+    pub(crate) fn may_answer(&self, cx: &Context, node: NodeId) -> bool {
+        cx.view.is_present(node) && self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    pub(crate) fn has_plenty(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.plenty_under.is_some())
     }
 
     pub(crate) fn fate(&self, id: RequestId) -> Fate {

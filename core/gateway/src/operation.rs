@@ -1,24 +1,25 @@
 //! One piece of I/O, from its lock to its result: read if need be, then write if need be.
 //!
 //! A write is never abandoned within a generation (R5). It goes on, with the same stamp, through
-//! any number of epochs. Even a full cluster fails it only once the next generation has begun.
+//! any number of epochs. A full cluster fails it before it is sent, or else once the next generation has begun.
 
 use bytes::Bytes;
 use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
-use paddock_types::{Blocks, Content, LayerId, NodeId, Stamp, Version};
-use paddock_wire::{Answer, Ask, Fence, Reply, Target, WriteKind};
+use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
+use paddock_wire::{Fence, Reply, Target};
 
 use crate::IoError;
-use crate::compose::{overlay, patch, remedy, sure_zeroes};
+use crate::compose::{cause, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
 use crate::links::Links;
-use crate::locks::Access;
+use crate::locks::{Access, Locks};
 use crate::piece::{Piece, Purpose, Yield};
 use crate::reading::{Caution, Question, Reading};
 use crate::round::Round;
 use crate::subject::Subject;
-use crate::tally::{Burial, Finding};
+use crate::tally::Finding;
+use crate::writing::{Cause, Write, Writing, Written};
 
 #[derive(Debug)]
 pub(crate) struct Operation {
@@ -27,8 +28,6 @@ pub(crate) struct Operation {
     pub piece: Piece,
     /// Decided together with the kind of lock, and kept although the sweep may end meanwhile.
     caution: Caution,
-    /// A holder had no room for this read's remedy, so it has started again to look for a cheaper one.
-    frugal: bool,
     phase: Phase,
 }
 
@@ -47,36 +46,40 @@ enum Phase {
     },
     /// `found` is what a read returns once this write has made it safe to.
     Writing {
-        round: Round,
-        blocks: Blocks,
-        found: Option<Blocks>,
+        writing: Writing,
+        found: Option<Finding>,
     },
-    OutOfSpace,
+    /// A read has found no room for its remedy, and will try again.
+    Resting {
+        until: Time,
+    },
+    /// A write may be on a minority, and so the operation can end only with its generation.
+    Stranded,
 }
 
 #[derive(Debug)]
 pub(crate) enum Progress {
     Pending,
-    /// The write cannot reach a quorum, and may fail as soon as the disk has been attached anew.
-    OutOfSpace,
+    /// The write cannot reach a quorum, and may be given up as soon as the disk has been attached anew.
+    Stranded,
+    /// Whoever waits for the lock goes first, for that may be a discard or an overwrite of these very blocks.
+    StartAgain,
     Ended(Result<Yield, IoError>),
 }
 
 impl Operation {
     pub(crate) fn new(cx: &Context, id: OperationId, subject: Subject, piece: Piece) -> Self {
-        let unswept = |fence: Fence| cx.view.disk(fence.disk).is_none_or(|disk| disk.unswept);
-        let caution = match (&piece.purpose, subject) {
-            (Purpose::Rewrite, _) => Caution::Rewrite,
-            (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unswept(fence) => {
-                Caution::HearAll
-            }
-            _ => Caution::None,
-        };
-        Self { id, subject, piece, caution, frugal: false, phase: Phase::Locking }
+        Self { id, subject, caution: caution(cx, subject, &piece), piece, phase: Phase::Locking }
+    }
+
+    /// Says whether the operation may begin at once. If not, the release of another lock will name it.
+    pub(crate) fn claim(&self, locks: &mut Locks) -> bool {
+        let Piece { index, range, .. } = self.piece;
+        self.access().is_none_or(|access| locks.claim((self.subject.disk(), index), self.id, range, access))
     }
 
     /// The lock that the operation needs, if any.
-    pub(crate) fn access(&self) -> Option<Access> {
+    fn access(&self) -> Option<Access> {
         match (self.subject, &self.piece.purpose, self.caution) {
             (Subject::Visit(_) | Subject::Snapshot { .. }, ..) | (_, Purpose::Transfer { .. }, _) => None,
             (_, Purpose::Read | Purpose::Status { .. }, Caution::None) => Some(Access::Shared),
@@ -84,16 +87,23 @@ impl Operation {
         }
     }
 
+    /// Whether the operation fails with its generation, instead of starting again in the next.
     pub(crate) fn is_out_of_space(&self) -> bool {
-        matches!(self.phase, Phase::OutOfSpace)
+        matches!(self.phase, Phase::Stranded) && self.piece.purpose.writes()
+    }
+
+    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
+        match self.phase {
+            Phase::Resting { until } => Some(until),
+            _ => self.round()?.wake_at(now, links),
+        }
     }
 
     pub(crate) fn round(&self) -> Option<&Round> {
         match &self.phase {
-            Phase::Reading { reading: Reading { round, .. }, .. } | Phase::Writing { round, .. } => {
-                Some(round)
-            }
-            Phase::Locking | Phase::OutOfSpace => None,
+            Phase::Reading { reading: Reading { round, .. }, .. }
+            | Phase::Writing { writing: Writing { round, .. }, .. } => Some(round),
+            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => None,
         }
     }
 
@@ -108,7 +118,7 @@ impl Operation {
             }
         };
         let version = Version { stamp: self.draw_stamp(cx), content };
-        self.write(cx, Blocks::uniform(self.piece.range, version, data), None)
+        self.write(cx, Blocks::uniform(self.piece.range, version, data), Cause::Guest, None)
     }
 
     /// Starts counting again, because answers of different epochs do not add up. A read starts from the
@@ -117,21 +127,22 @@ impl Operation {
         self.round().inspect(|round| round.end(links));
         match &mut self.phase {
             Phase::Reading { .. } => self.begin(cx),
-            Phase::Writing { blocks, found, .. } => {
-                let (blocks, found) = (blocks.clone(), found.take());
-                self.write(cx, blocks, found)
+            Phase::Writing { .. } => {
+                let round = self.writing_round(cx)?;
+                if let Phase::Writing { writing, .. } = &mut self.phase {
+                    writing.round = round;
+                }
+                Ok(())
             }
-            Phase::Locking | Phase::OutOfSpace => Ok(()),
+            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => Ok(()),
         }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         match &mut self.phase {
             Phase::Reading { reading, .. } => reading.accept(cx, node, reply),
-            Phase::Writing { round, .. } => {
-                round.accept(cx, node, reply, |answer| (answer == Answer::Done).then_some(()));
-            }
-            Phase::Locking | Phase::OutOfSpace => {}
+            Phase::Writing { writing, .. } => writing.accept(cx, node, reply),
+            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => {}
         }
     }
 
@@ -151,36 +162,43 @@ impl Operation {
                 return Progress::Ended(result);
             }
         }
-        let (Phase::Writing { round, blocks, found }, Subject::Disk(fence)) = (&mut self.phase, self.subject)
-        else {
-            return Progress::Pending;
+        match &mut self.phase {
+            Phase::Writing { writing, .. } => match writing.advance(cx, links) {
+                Some(written) => self.written(cx, links, written),
+                None => Progress::Pending,
+            },
+            Phase::Resting { until } if *until <= cx.now => {
+                (self.phase, self.caution) = (Phase::Locking, caution(cx, self.subject, &self.piece));
+                Progress::StartAgain
+            }
+            _ => Progress::Pending,
+        }
+    }
+
+    /// Goes on from the end of a write. Lack of space fails a write, but never a read.
+    fn written(&mut self, cx: &mut Context, links: &mut Links, written: Written) -> Progress {
+        let Phase::Writing { writing: Writing { round, write, .. }, found } = &mut self.phase else {
+            unreachable!("nothing was being written")
         };
-        if round.slot.is_write_quorum(|node| round.has_answered(node)) {
-            round.leave_stragglers(cx, links);
-            return Progress::Ended(Ok(found.take().map_or(Yield::Done, Yield::Blocks)));
+        round.end(links);
+        match (written, write.cause) {
+            (Written::OnQuorum, _) | (_, Cause::Repair) => {
+                Progress::Ended(Ok(found.take().map_or(Yield::Done, |found| Yield::Blocks(found.blocks))))
+            }
+            (Written::Nowhere, _) if !self.piece.purpose.writes() => {
+                found.iter().flat_map(|found| &found.lone).for_each(|&stamp| cx.give_up(stamp));
+                self.phase = Phase::Resting { until: cx.now + cx.tuning.retry * 4 };
+                Progress::Pending
+            }
+            (Written::Nowhere, _) | (_, Cause::Transfer(_)) => Progress::Ended(Err(IoError::NoSpace)),
+            (Written::PerhapsOnMinority, cause) => {
+                if cause == Cause::Guest {
+                    cx.give_up(write.blocks.highest_stamp());
+                }
+                self.phase = Phase::Stranded;
+                Progress::Stranded
+            }
         }
-        let kind = match self.piece.purpose {
-            Purpose::Transfer { transfer, .. } => WriteKind::Transfer(transfer.into),
-            _ if self.frugal => WriteKind::Remedy,
-            _ => WriteKind::Guest,
-        };
-        if found.is_some() && !self.frugal && round.slot.all_holders().any(|node| round.is_full(node)) {
-            // The lock is still held, and any stamp drawn so far is below the next, so nothing is abandoned.
-            round.end(links);
-            self.frugal = true;
-            return self
-                .begin(cx)
-                .map_or_else(|error| Progress::Ended(Err(error)), |()| self.advance(cx, links));
-        }
-        if !round.slot.is_write_quorum(|node| !round.is_full(node)) {
-            round.end(links);
-            self.phase = Phase::OutOfSpace;
-            let may_abandon = matches!(kind, WriteKind::Transfer(_));
-            return if may_abandon { Progress::Ended(Err(IoError::NoSpace)) } else { Progress::OutOfSpace };
-        }
-        let index = self.piece.index;
-        round.ask_all(cx, links, || Ask::Write { fence, index, blocks: blocks.clone(), kind });
-        Progress::Pending
     }
 
     /// Goes on from what one lineage holds: to the lineage below, to a write, or to the end.
@@ -201,19 +219,28 @@ impl Operation {
         // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
         // A visitor may not write, and leaves it to the holder to make its reads stable.
         let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
-        let (blocks, found) = match self.piece.purpose {
+        let (blocks, cause, found) = match self.piece.purpose {
             Purpose::Status { since } => {
                 // On a swept disk every write before ours was acknowledged, so a lagging holder changes nothing.
                 let remedies = if self.caution == Caution::None { &[] } else { remedies };
                 return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
             }
-            Purpose::Patch { at, ref data } => (patch(&finding.blocks, at, data, self.draw_stamp(cx)), None),
-            Purpose::Transfer { copy: true, .. } => (finding.blocks, None),
+            Purpose::Patch { at, ref data } => {
+                (patch(&finding.blocks, at, data, self.draw_stamp(cx)), Cause::Guest, None)
+            }
+            Purpose::Transfer { copy: true, transfer } => {
+                (finding.blocks, Cause::Transfer(transfer.into), None)
+            }
             Purpose::Transfer { .. } => return Ok(Some(Yield::Blocks(finding.blocks))),
             _ if remedies.is_empty() => return Ok(Some(Yield::Blocks(finding.blocks))),
-            _ => (remedy(&finding, self.draw_stamp(cx)), Some(finding.blocks)),
+            _ => {
+                let stamp = self.draw_stamp(cx);
+                let doubted_before =
+                    if self.caution == Caution::None { Generation(0) } else { stamp.generation };
+                (remedy(&finding, stamp), cause(&finding, doubted_before), Some(finding))
+            }
         };
-        self.write(cx, blocks, found).map(|()| None)
+        self.write(cx, blocks, cause, found).map(|()| None)
     }
 
     fn base_showing_through(&self, cx: &Context, layer: LayerId, blocks: &Blocks) -> Option<LayerId> {
@@ -242,26 +269,33 @@ impl Operation {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
         let with_data = !matches!(purpose, Purpose::Status { .. } | Purpose::Transfer { copy: false, .. });
-        let burial = match self.access().filter(|_| above.is_none()) {
-            Some(Access::Exclusive) if self.frugal => Burial::Always,
-            Some(Access::Exclusive) => Burial::IfDamaged,
-            Some(Access::Shared) | None => Burial::Never,
-        };
+        let may_bury = self.access() == Some(Access::Exclusive) && above.is_none();
         let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
         let disk = self.subject.disk();
-        let question = Question { disk, target, index, range, with_data, caution, burial, carries_damage };
+        let question = Question { disk, target, index, range, with_data, caution, may_bury, carries_damage };
         let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())
     }
 
-    fn write(&mut self, cx: &Context, blocks: Blocks, found: Option<Blocks>) -> Result<(), IoError> {
+    fn write(
+        &mut self,
+        cx: &Context,
+        blocks: Blocks,
+        cause: Cause,
+        found: Option<Finding>,
+    ) -> Result<(), IoError> {
+        let write = Write { fence: self.fence(), index: self.piece.index, blocks, cause };
+        self.phase = Phase::Writing { writing: Writing::new(cx, self.writing_round(cx)?, write), found };
+        Ok(())
+    }
+
+    fn writing_round(&self, cx: &Context) -> Result<Round, IoError> {
         if let Purpose::Transfer { .. } = self.piece.purpose {
             self.origin(cx)?;
         }
         let (_, top) = self.subject.resolve(&cx.view)?;
-        self.phase = Phase::Writing { round: self.new_round(cx, top)?, blocks, found };
-        Ok(())
+        self.new_round(cx, top)
     }
 
     /// Where a read begins. An error if that is gone, or the transfer is no longer wanted.
@@ -287,9 +321,22 @@ impl Operation {
     }
 
     fn draw_stamp(&self, cx: &mut Context) -> Stamp {
+        cx.draw_stamp(self.fence().generation)
+    }
+
+    fn fence(&self) -> Fence {
         match self.subject {
-            Subject::Disk(fence) => cx.draw_stamp(fence.generation),
+            Subject::Disk(fence) => fence,
             subject => unreachable!("wrote to {subject:?}"),
         }
+    }
+}
+
+fn caution(cx: &Context, subject: Subject, piece: &Piece) -> Caution {
+    let unswept = |fence: Fence| cx.view.disk(fence.disk).is_none_or(|disk| disk.unswept);
+    match (&piece.purpose, subject) {
+        (Purpose::Rewrite, _) => Caution::Rewrite,
+        (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unswept(fence) => Caution::HearAll,
+        _ => Caution::None,
     }
 }

@@ -39,18 +39,14 @@ pub(crate) enum Owner {
 #[derive(Debug)]
 pub(crate) enum News {
     Ended { owner: Owner, subject: Subject, result: Result<Yield, IoError> },
-    OutOfSpace(Fence),
+    Stranded(Fence),
 }
 
 impl Operations {
     pub(crate) fn start(&mut self, cx: &Context, subject: Subject, piece: Piece, owner: Owner) {
         let id = self.new_id();
         let operation = Operation::new(cx, id, subject, piece);
-        let Piece { index, range, .. } = operation.piece;
-        if operation
-            .access()
-            .is_none_or(|access| self.locks.claim((subject.disk(), index), id, range, access))
-        {
+        if operation.claim(&mut self.locks) {
             self.granted.push_back(id);
         }
         self.running.insert(id.0, Box::new((operation, owner)));
@@ -160,16 +156,18 @@ impl Operations {
             Err(error) => Progress::Ended(Err(error)),
         };
         match (progress, operation.subject) {
-            (Progress::OutOfSpace, Subject::Disk(fence)) => self.news.push_back(News::OutOfSpace(fence)),
+            (Progress::Stranded, Subject::Disk(fence)) => self.news.push_back(News::Stranded(fence)),
+            (Progress::StartAgain, subject) => {
+                self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
+                self.granted.extend(operation.claim(&mut self.locks).then_some(id));
+            }
             (Progress::Ended(result), subject) => {
                 operation.round().inspect(|round| round.end(links));
                 self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
                 self.news.push_back(News::Ended { owner: *owner, subject, result });
                 self.running.remove(id.0);
             }
-            _ => self
-                .timers
-                .extend(operation.round().and_then(|round| round.wake_at(cx.now, links)).map(|at| (at, id))),
+            _ => self.timers.extend(operation.wake_at(cx.now, links).map(|at| (at, id))),
         }
     }
 }

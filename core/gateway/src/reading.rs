@@ -21,6 +21,8 @@ pub(crate) struct Reading {
     question: Question,
     tally: Tally,
     asked_for_data: SmallVec<[NodeId; 2]>,
+    /// The holders that have answered although they have had no room to catch up.
+    unmerged: SmallVec<[NodeId; 2]>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,7 +34,7 @@ pub(crate) struct Question {
     pub range: BlockRange,
     pub with_data: bool,
     pub caution: Caution,
-    pub burial: Burial,
+    pub may_bury: bool,
     /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
     /// so every holder must be heard first, even one that is `Out`.
     pub carries_damage: bool,
@@ -60,7 +62,7 @@ impl Question {
     }
 
     fn is_for_all(self) -> bool {
-        self.caution == Caution::HearAll || self.burial == Burial::Always
+        self.caution != Caution::None
     }
 }
 
@@ -68,17 +70,25 @@ type Holders = SmallVec<[(NodeId, Promptness); 4]>;
 
 impl Reading {
     pub(crate) fn new(round: Round, question: Question) -> Self {
-        Self { round, question, tally: Tally::default(), asked_for_data: SmallVec::new() }
+        Self {
+            round,
+            question,
+            tally: Tally::default(),
+            asked_for_data: SmallVec::new(),
+            unmerged: SmallVec::new(),
+        }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let range = self.question.range;
+        let is_unmerged = matches!(reply.answer, Answer::Unmerged(_));
         let fits = |answer| match answer {
-            Answer::Blocks(blocks) if blocks.range() == range => Some(blocks),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) if blocks.range() == range => Some(blocks),
             _ => None,
         };
         if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
             self.tally.record(node, blocks);
+            self.unmerged.extend(is_unmerged.then_some(node));
         }
     }
 
@@ -90,11 +100,14 @@ impl Reading {
         links: &mut Links,
         above: Option<&Blocks>,
     ) -> Option<Result<Finding, IoError>> {
-        if !self.round.slot.is_write_quorum(|node| self.tally.has_heard(node)) {
+        if !self.has_quorum(cx, links) {
             self.ask_for_quorum(cx, links);
-            return None;
+            // Asking is what shows that a holder has fallen silent.
+            if !self.has_quorum(cx, links) {
+                return None;
+            }
         }
-        match self.tally.judge(self.standard()) {
+        match self.tally.judge(self.standard(cx)) {
             Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
                 if self.has_heard_every_copy(cx) {
                     return Some(Err(IoError::Damaged));
@@ -117,14 +130,39 @@ impl Reading {
         None
     }
 
-    fn standard(&self) -> Standard {
+    /// A holder that could not catch up (R9) may lack a write that it once acknowledged, if its disk was rolled
+    /// back too little to notice. So it counts only when there is nobody else left to hear.
+    fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
+        let slot = self.round.slot;
+        let is_silent = |node| {
+            !links.may_answer(cx, node)
+                || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
+        };
+        slot.is_write_quorum(|node| self.has_vouched(node))
+            || slot.is_write_quorum(|node| self.tally.has_heard(node))
+                && slot.all_holders().all(|node| self.tally.has_heard(node) || is_silent(node))
+    }
+
+    fn has_vouched(&self, node: NodeId) -> bool {
+        self.tally.has_heard(node) && !self.unmerged.contains(&node)
+    }
+
+    fn standard<'a>(&self, cx: &'a Context) -> Standard<'a> {
         let rewrite_before = match (self.question.target, self.question.caution) {
             (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, Caution::None) => None,
             (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        let burial = Some(self.question.burial).filter(|_| self.has_heard_all()).unwrap_or(Burial::Never);
-        Standard { slot: self.round.slot, with_data: self.question.with_data, rewrite_before, burial }
+        let burial =
+            (self.question.may_bury && self.has_heard_all()).then_some(Burial { given_up: &cx.given_up });
+        let all_vouch = self.has_heard_all() && self.unmerged.is_empty();
+        Standard {
+            slot: self.round.slot,
+            with_data: self.question.with_data,
+            rewrite_before,
+            all_vouch,
+            burial,
+        }
     }
 
     /// Whether every holder not yet heard is about to answer, which may spare a rewrite.
@@ -155,7 +193,7 @@ impl Reading {
 
     fn ask_for_quorum(&mut self, cx: &mut Context, links: &mut Links) {
         let hopeful = |reading: &Self, links: &Links, node| {
-            reading.tally.has_heard(node) || reading.round.expects(links, node)
+            reading.has_vouched(node) || reading.round.expects(links, node)
         };
         let enough = |reading: &Self, links: &Links| {
             !reading.question.is_for_all()

@@ -52,13 +52,13 @@ impl Round {
     /// `None` if the slot is gone, because what used it was removed.
     pub(crate) fn new(cx: &Context, operation: OperationId, slot_id: SlotId) -> Option<Self> {
         let slot = cx.view.slot(slot_id)?;
-        let call = |node| Call { node, first: None, state: CallState::Unasked, tries: 0 };
+
         Some(Self {
             operation,
             epoch: cx.view.epoch(),
             slot_id,
             slot,
-            calls: slot.all_holders().map(call).collect(),
+            calls: slot.all_holders().map(Call::new).collect(),
         })
     }
 
@@ -95,17 +95,23 @@ impl Round {
         true
     }
 
-    pub(crate) fn ask_all(&mut self, cx: &mut Context, links: &mut Links, ask: impl Fn() -> Ask) {
+    pub(crate) fn ask_all(&mut self, cx: &mut Context, links: &mut Links, ask: impl Fn(NodeId) -> Ask) {
         for node in self.slot.all_holders() {
-            self.ask(cx, links, node, &ask);
+            self.ask(cx, links, node, || ask(node));
         }
+    }
+
+    /// Forgets all answers, so that the same holders can be asked something else.
+    pub(crate) fn restart(&mut self, links: &mut Links) {
+        self.end(links);
+        self.calls.iter_mut().for_each(|call| *call = Call::new(call.node));
     }
 
     /// Lets a holder that has answered be asked something more.
     pub(crate) fn reopen(&mut self, node: NodeId) {
         let call = self.call_mut(node);
         if call.state == CallState::Answered {
-            *call = Call { node, first: None, state: CallState::Unasked, tries: 0 };
+            *call = Call::new(node);
         }
     }
 
@@ -183,6 +189,12 @@ impl Round {
 
     fn call_mut(&mut self, node: NodeId) -> &mut Call {
         self.calls.iter_mut().find(|call| call.node == node).expect("only holders are asked")
+    }
+}
+
+impl Call {
+    fn new(node: NodeId) -> Self {
+        Self { node, first: None, state: CallState::Unasked, tries: 0 }
     }
 }
 

@@ -114,7 +114,7 @@ impl Sweep {
             self.round = self.round.take().or_else(|| Round::new(cx, self.id, slot));
             let Some(round) = &mut self.round else { return SweepProgress::Pending(None) };
             if !round.all_have_answered() {
-                round.ask_all(cx, links, || ask.clone());
+                round.ask_all(cx, links, |_| ask.clone());
                 return SweepProgress::Pending(round.wake_at(cx.now, links));
             }
             self.steps.pop();

@@ -1,7 +1,9 @@
 //! Weighs the answers to a read: which version wins, and what must be written before it is returned (R6, R8).
 
+use std::collections::BTreeSet;
+
 use paddock_membership::Slot;
-use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Version};
+use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Stamp, Version};
 use smallvec::SmallVec;
 
 /// What each holder has said of one range of blocks, all under one epoch.
@@ -18,6 +20,8 @@ pub(crate) struct Finding {
     pub blocks: Blocks,
     /// One for each block, or none at all if every block is settled.
     pub remedies: Vec<Remedy>,
+    /// The winners that were never acknowledged: every holder has caught up and answered, and only one has them.
+    pub lone: Vec<Stamp>,
 }
 
 /// What makes sure that no later read contradicts this one.
@@ -32,25 +36,24 @@ pub(crate) enum Remedy {
 
 /// What the answers are held against.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Standard {
+pub(crate) struct Standard<'a> {
     pub slot: Slot,
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
-    /// Only once every holder has answered.
-    pub burial: Burial,
+    /// Every holder has caught up and answered.
+    pub all_vouch: bool,
+    /// Only once every holder has answered, and only for a read that may draw a stamp.
+    pub burial: Option<Burial<'a>>,
 }
 
-/// A winner that only one of all the holders has was never acknowledged nor read. So a read that may draw
-/// a stamp has a choice: it can bury that winner under the value that it would have replaced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Burial {
-    Never,
-    /// Keeping the winner is otherwise the safer choice: its second copy may be on a disk that was rolled
-    /// back too little to notice.
-    IfDamaged,
-    /// The other holders have no room for it.
-    Always,
+/// A winner that only one of all the holders has can be buried under the value that it would have replaced.
+///
+/// Keeping it is the safer choice, for its second copy may be on a disk that was rolled back too little to
+/// notice. So it is buried only if it is damaged, or is one of the writes that this gateway has `given_up`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Burial<'a> {
+    pub given_up: &'a BTreeSet<Stamp>,
 }
 
 #[derive(Debug)]
@@ -78,7 +81,9 @@ impl Tally {
     pub(crate) fn judge(&self, standard: Standard) -> Verdict {
         assert!(standard.slot.is_write_quorum(|node| self.has_heard(node)), "judged a read without a quorum");
         match self.unanimous(standard) {
-            Some(blocks) => Verdict::Found(Finding { blocks: blocks.clone(), remedies: Vec::new() }),
+            Some(blocks) => {
+                Verdict::Found(Finding { blocks: blocks.clone(), remedies: Vec::new(), lone: Vec::new() })
+            }
             None => self.judge_each_block(standard),
         }
     }
@@ -96,7 +101,7 @@ impl Tally {
     fn judge_each_block(&self, standard: Standard) -> Verdict {
         let range = self.answers[0].1.range();
         let mut copies: Vec<_> = self.answers.iter().map(|(node, blocks)| (*node, blocks.iter())).collect();
-        let (mut found, mut remedies) = (BlocksBuilder::new(range.start), Vec::new());
+        let (mut found, mut remedies, mut lone) = (BlocksBuilder::new(range.start), Vec::new(), Vec::new());
         for _ in range.iter() {
             let said: SmallVec<[_; 4]> = copies
                 .iter_mut()
@@ -104,7 +109,7 @@ impl Tally {
                 .collect();
             let versions = || said.iter().map(|&(_, version, _)| version);
             let highest = versions().max().expect("answers cover the range");
-            let buried_under = standard.burial.grave(highest, versions());
+            let buried_under = standard.burial.and_then(|burial| burial.grave(highest, versions()));
             let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
@@ -112,6 +117,7 @@ impl Tally {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }
             found.push(winner, data);
+            lone.extend((standard.all_vouch && agreeing().count() == 1).then_some(winner.stamp));
             remedies.push(if buried || standard.must_rewrite(winner) {
                 Remedy::Rewrite
             } else if standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node)) {
@@ -123,25 +129,22 @@ impl Tally {
         if remedies.iter().all(|&remedy| remedy == Remedy::None) {
             remedies.clear();
         }
-        Verdict::Found(Finding { blocks: found.finish(), remedies })
+        Verdict::Found(Finding { blocks: found.finish(), remedies, lone })
     }
 }
 
-impl Burial {
+impl Burial<'_> {
     /// The version under which to bury `highest`, if any. Good data is never given up for a damaged copy,
     /// which may even be the second copy of the same write.
     fn grave(self, highest: Version, versions: impl Iterator<Item = Version> + Clone) -> Option<Version> {
         let alone = versions.clone().filter(|&version| version == highest).count() == 1;
         let below = versions.filter(|&version| version != highest).max();
-        below.filter(|below| alone && self.may_bury(highest) && below.content != Content::Damaged)
-    }
-
-    fn may_bury(self, winner: Version) -> bool {
-        self == Self::Always || self == Self::IfDamaged && winner.content == Content::Damaged
+        let is_worthless = highest.content == Content::Damaged || self.given_up.contains(&highest.stamp);
+        below.filter(|below| alone && is_worthless && below.content != Content::Damaged)
     }
 }
 
-impl Standard {
+impl Standard<'_> {
     fn must_rewrite(self, winner: Version) -> bool {
         self.rewrite_before.is_some_and(|generation| winner.stamp.generation < generation)
     }
@@ -149,8 +152,6 @@ impl Standard {
 
 #[cfg(test)]
 mod tests {
-    use paddock_types::Stamp;
-
     use super::*;
 
     #[test]
@@ -158,7 +159,8 @@ mod tests {
         let version =
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
         let lone = version(2, Content::Data);
-        let grave = |below| Burial::Always.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
+        let given_up = &BTreeSet::from([lone.stamp]);
+        let grave = |below| Burial { given_up }.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
 
         assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
         assert_eq!(grave(version(1, Content::Damaged)), None);

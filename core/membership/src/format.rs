@@ -22,6 +22,8 @@ impl Format {
     pub const SNAPSHOTS: Self = Self(2);
     /// Disks that only one gateway may use, tokens that are withdrawn, and lists of damaged blocks.
     pub const ACCESS: Self = Self(3);
+    /// Of the same release: holders say when they are nearly full, and gateways then ask for room first.
+    pub const ROOM: Self = Self::ACCESS;
     /// The latest that this program understands.
     pub const NEWEST: Self = Self::ACCESS;
 }

@@ -3,10 +3,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Event, View};
+use paddock_membership::{Event, Format, View};
 use paddock_store::{Done, Op, OpError, Store};
-use paddock_types::{BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time};
-use paddock_wire::RequestId;
+use paddock_types::{
+    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time,
+};
+use paddock_wire::{Answer, RequestId};
 use slab::Slab;
 use smallvec::smallvec;
 
@@ -95,6 +97,18 @@ impl Context {
     /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
     pub(crate) fn is_overloaded(&self) -> bool {
         self.jobs_bytes > self.tuning.store_bytes
+    }
+
+    /// Whether every peer understands what a full holder has to say.
+    pub(crate) fn speaks_of_room(&self) -> bool {
+        self.view.format() >= Format::ROOM
+    }
+
+    /// Every request that is done tells its gateway whether the next write may come unannounced.
+    pub(crate) fn done(&self) -> Answer {
+        let is_cramped =
+            self.store.free_bytes(Allowance::Ordinary) < self.tuning.plenty_bytes && self.speaks_of_room();
+        if is_cramped { Answer::DoneButCramped } else { Answer::Done }
     }
 
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {

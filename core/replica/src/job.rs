@@ -37,7 +37,9 @@ pub(crate) struct Address {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Shape {
     Stored,
+    Room,
     Blocks,
+    Unmerged,
     Survey { layer: LayerId, from: ObjectIndex },
     Query(Query),
 }

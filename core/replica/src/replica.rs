@@ -186,6 +186,7 @@ impl Replica {
 
     fn run_background(&mut self) {
         self.service.expire(&mut self.cx);
+        self.cx.store.lapse_promises(self.cx.now);
         let Some(merge) = &mut self.merge else { return };
         if merge.run(&mut self.cx) {
             self.serve(Service::release);

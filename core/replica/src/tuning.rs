@@ -8,6 +8,10 @@ pub struct Tuning {
     pub hold_bytes: usize,
     /// While the store has this much to read and write, further requests are refused.
     pub store_bytes: usize,
+    /// A store with less room than this tells gateways to ask before they write.
+    pub plenty_bytes: u64,
+    /// How long room is kept for a write that does not come.
+    pub promise: Duration,
     /// The most objects in one page of a survey.
     pub survey_objects: usize,
     /// The most parts in one summary. At least 2.
@@ -47,6 +51,8 @@ impl Default for Tuning {
             hold: Duration::from_secs(1),
             hold_bytes: 64 << 20,
             store_bytes: 96 << 20,
+            plenty_bytes: 256 << 20,
+            promise: Duration::from_secs(10),
             survey_objects: 256,
             summary_parts: 48,
             page_blocks: 32,

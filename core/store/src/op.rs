@@ -1,6 +1,6 @@
 //! What a store can be asked to do.
 
-use paddock_types::{BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{Allowance, BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, SlotId, Time};
 use smallvec::SmallVec;
 
 /// The operations on one slot take effect in the order of their submission.
@@ -11,7 +11,20 @@ pub enum Op {
     Write {
         object: ObjectId,
         blocks: Blocks,
-        may_use_reserve: bool,
+        allowance: Allowance,
+    },
+    /// Sets aside the room that a write of these versions would take, until it comes or the promise
+    /// [lapses](crate::Store::lapse_promises). Fails as that write would.
+    Promise {
+        object: ObjectId,
+        versions: Blocks,
+        allowance: Allowance,
+        until: Time,
+    },
+    /// The write that was promised room will not come.
+    Release {
+        object: ObjectId,
+        versions: Blocks,
     },
     /// Finds each block's highest version among the layers, and is done once that is durable.
     /// A block that fails its checksum is recorded and returned as damaged.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use paddock_types::OBJECT_BYTES;
+use paddock_types::{Allowance, OBJECT_BYTES};
 
 use crate::OpenError;
 use crate::index::Index;
@@ -82,10 +82,13 @@ impl Limits {
         if self.sparse { blocks * PAGE } else { extents * OBJECT_BYTES }
     }
 
-    /// The last of the capacity is kept for write-backs and repairs, so that reads work on a full store.
-    pub(crate) fn usable_bytes(&self, may_use_reserve: bool) -> u64 {
+    pub(crate) fn usable_bytes(&self, allowance: Allowance) -> u64 {
         let reserve = (self.capacity_bytes() / 32).max(self.bytes(1, 1));
-        self.capacity_bytes().saturating_sub(if may_use_reserve { 0 } else { reserve })
+        self.capacity_bytes().saturating_sub(match allowance {
+            Allowance::Ordinary => reserve,
+            Allowance::HalfReserve => reserve / 2,
+            Allowance::WholeReserve => 0,
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The words that every part of Paddock shares. This crate knows no protocol.
 
+mod allowance;
 mod blocks;
 mod digest;
 mod geometry;
@@ -7,6 +8,7 @@ mod ids;
 mod losses;
 mod time;
 
+pub use allowance::Allowance;
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
 pub use digest::Digest;
 pub use geometry::{BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex};

@@ -42,6 +42,7 @@ impl Request {
         let well_formed = match &mut request.ask {
             Ask::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
             _ if !data.is_empty() => false,
+            Ask::Room { versions, .. } => versions.is_valid(),
             Ask::Read { range, with_data, .. } | Ask::Merge(Query::Blocks { range, with_data, .. }) => {
                 fits(*range, *with_data)
             }
@@ -62,7 +63,7 @@ impl Reply {
     pub fn decode(frame: Bytes) -> Result<Self, WireError> {
         let (mut reply, data) = decode_head::<Self>(frame)?;
         let well_formed = match &mut reply.answer {
-            Answer::Blocks(blocks) => attach(blocks, data),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) => attach(blocks, data),
             _ if !data.is_empty() => false,
             Answer::Summary(Summary::Objects(parts) | Summary::Groups(parts)) => {
                 parts.is_sorted_by(|a, b| (a.layer, a.index) < (b.layer, b.index))
@@ -80,7 +81,7 @@ impl Reply {
 
     fn data(&self) -> Bytes {
         match &self.answer {
-            Answer::Blocks(blocks) => blocks.data.clone(),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) => blocks.data.clone(),
             _ => Bytes::new(),
         }
     }

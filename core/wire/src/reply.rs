@@ -23,13 +23,23 @@ pub struct Reply {
 /// Any answer to a merge query but a refusal also says that the replica is a trusted old holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// A write is durable, a hint is noted, or a ping is heard.
+    /// A write is durable, room is set aside, a hint is noted, or a ping is heard.
     Done,
     Blocks(Blocks),
     Objects(ObjectPage),
     Summary(Summary),
     Runs(Box<[Digest; RUNS]>),
     Refused(Refusal),
+    /// As `Done`, from a holder that is nearly full: ask for room before the next write.
+    DoneButCramped,
+    /// As `Blocks`, from a holder that has returned and has no room to catch up on the object (R9).
+    Unmerged(Blocks),
+}
+
+impl Answer {
+    pub fn is_done(&self) -> bool {
+        matches!(self, Self::Done | Self::DoneButCramped)
+    }
 }
 
 /// Some of one layer's objects in one slot, in order.

@@ -1,5 +1,6 @@
 use paddock_types::{
-    BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, ObjectId, ObjectIndex, Position, SlotId,
+    Allowance, BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, ObjectId, ObjectIndex,
+    Position, SlotId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,9 @@ pub enum Ask {
     Ping,
     /// A page of a merge. Only nodes may ask for one.
     Merge(Query),
+    /// Sets room aside for a write of these versions, which is to follow. With no allowance it is not
+    /// to follow after all, and the room is free again.
+    Room { fence: Fence, index: ObjectIndex, versions: Blocks, kind: WriteKind, allowance: Option<Allowance> },
 }
 
 /// Names the attachment that guest I/O belongs to.
@@ -39,13 +43,12 @@ pub struct Fence {
     pub generation: Generation,
 }
 
-/// All but a guest's writes may use the space that a store keeps back, so that a full cluster can
-/// still be read, and can still fold a deleted snapshot away.
+/// All but ordinary writes may use the space that a store keeps back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
-    Guest,
-    /// A write-back or rewrite that a read waits for, and for which there was no room otherwise.
-    Remedy,
+    Ordinary,
+    /// This holder has said that it has room, and the others were sent the write on its word.
+    Expected,
     /// Goes to this layer, and not to the top one.
     Transfer(LayerId),
 }

@@ -24,7 +24,14 @@ fn blocks() -> Blocks {
 fn requests() -> impl Iterator<Item = Request> {
     let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
     let asks = [
-        Ask::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Guest },
+        Ask::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
+        Ask::Room {
+            fence: FENCE,
+            index,
+            versions: Blocks { data: Bytes::new(), ..blocks() },
+            kind: WriteKind::Ordinary,
+            allowance: None,
+        },
         Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
         Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
         Ask::Merge(Query::Summary {
@@ -38,8 +45,12 @@ fn requests() -> impl Iterator<Item = Request> {
 }
 
 fn replies() -> impl Iterator<Item = Reply> {
-    let answers =
-        [Answer::Done, Answer::Blocks(blocks()), Answer::Runs(Box::new([Digest::from_bits(5); RUNS]))];
+    let answers = [
+        Answer::Done,
+        Answer::Blocks(blocks()),
+        Answer::Unmerged(blocks()),
+        Answer::Runs(Box::new([Digest::from_bits(5); RUNS])),
+    ];
     answers.into_iter().map(|answer| Reply {
         id: RequestId(1),
         epoch: Epoch(2),
@@ -99,7 +110,9 @@ fn a_mangled_frame_is_refused_or_well_formed() {
             }
             _ => {}
         }
-        if let Ok(Reply { answer: Answer::Blocks(blocks), .. }) = Reply::decode(frame) {
+        if let Ok(Reply { answer: Answer::Blocks(blocks) | Answer::Unmerged(blocks), .. }) =
+            Reply::decode(frame)
+        {
             assert_eq!(blocks.iter().count(), usize::from(blocks.range().count()));
         }
     }

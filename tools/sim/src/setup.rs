@@ -24,6 +24,8 @@ pub(crate) struct Setup {
     pub(crate) hop: Duration,
     pub(crate) tiny_stores: bool,
     pub(crate) capacity_bytes: u64,
+    /// Nodes take these in turn, as multiples of that.
+    pub(crate) sizes: &'static [u64],
     /// Whether messages pass through their encodings.
     pub(crate) encode: bool,
     pub(crate) sectors: Sectors,
@@ -53,6 +55,7 @@ impl Default for Setup {
             hop: Duration::from_micros(50),
             tiny_stores: false,
             capacity_bytes: AMPLE_BYTES,
+            sizes: &[1],
             encode: true,
             sectors: Sectors::whole_blocks(),
             audit_gap: 1,
@@ -83,10 +86,17 @@ impl Setup {
             hop: lease / dice.pick(&[u32::MAX, u32::MAX, 2000, 100]),
             tiny_stores: !dice.one_in(4),
             capacity_bytes: if dice.one_in(12) { dice.pick(&[32, 128, 256]) << 10 } else { AMPLE_BYTES },
+            sizes: &[1],
             encode: dice.one_in(4),
             sectors: Sectors::draw(dice),
             audit_gap: dice.pick(&[0, 100, 100, 20]),
         }
+    }
+
+    /// Makes the stores too small for most loads, and mostly unequal.
+    pub(crate) fn cramp(&mut self, dice: &mut Dice) {
+        self.capacity_bytes = dice.pick(&[16, 32, 64, 128, 256]) << 10;
+        self.sizes = dice.pick::<&[u64]>(&[&[1], &[1, 1, 64], &[1, 64, 64], &[1, 2, 4], &[2, 1, 1, 3]]);
     }
 }
 
@@ -122,6 +132,7 @@ impl Tunings {
         let replica = paddock_replica::Tuning {
             hold: lease / dice.pick(&[2, 10]),
             hold_bytes: dice.pick(&[16 << 10, 64 << 20, 64 << 20]),
+            promise: lease * 2,
             survey_objects: dice.pick(&[1, 3, 256]),
             summary_parts: dice.pick(&[2, 3, 48]),
             page_blocks: dice.pick(&[1, 4, 32]),

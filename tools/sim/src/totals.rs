@@ -44,6 +44,10 @@ pub enum Work {
     HungHolderTrials,
     /// Runs in which a second node left during the trial beside a paused one, which was therefore made again.
     TrialsRepeated,
+    /// Runs in which every disk was read through before the stores were made larger.
+    FullStoreTrials,
+    /// Runs in which a read had to wait for that, as the limits of promise 4 say.
+    StallsForRoom,
     /// Runs that stalled as R3 says, until the operator vouched for the disks.
     StallsForVouching,
     /// Runs that stalled as R12 says, until the operator accepted the loss.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, Fault, Totals, Trace, Work, run};
+use paddock_sim::{ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, FULL_SEEDS, Fault, Totals, Trace, Work, run};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
@@ -48,6 +48,16 @@ fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_
     for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {
         assert!(totals.work[&work] > SEEDS, "too few {work:?}");
     }
+}
+
+#[test]
+fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
+    let totals = run_all(FULL_SEEDS..FULL_SEEDS + SEEDS);
+    for work in [Work::FailedAsFull, Work::FullStoreTrials] {
+        assert!(totals.work[&work] > SEEDS / 2, "too few {work:?}");
+    }
+    // These stores have a reserve of a block or two.
+    assert!(totals.work.get(&Work::StallsForRoom).is_none_or(|&stalls| stalls < SEEDS / 20));
 }
 
 #[test]

@@ -98,7 +98,7 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
     let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
     let blocks = Blocks::uniform(BlockRange::new(0, 1), version, Bytes::from_static(&NEW));
     let fence = Fence { disk: DiskId(1), generation };
-    let ask = Ask::Write { fence, index: ObjectIndex(0), blocks, kind: paddock_wire::WriteKind::Guest };
+    let ask = Ask::Write { fence, index: ObjectIndex(0), blocks, kind: paddock_wire::WriteKind::Ordinary };
     let write_under = |epoch, holder: &str| {
         let request = Request {
             id: RequestId(1),

@@ -16,7 +16,7 @@ mod patrol;
 mod sources;
 mod work;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_types::{Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time};
 use paddock_wire::Reply;
@@ -24,7 +24,7 @@ use paddock_wire::Reply;
 use self::aim::{Aim, Scope};
 use self::notices::Notices;
 use self::patrol::Patrol;
-use self::work::{Ended, Work};
+use self::work::{Ended, Outcome, Work};
 use crate::context::{Context, StoreResult, whole_slot};
 use crate::job::Local;
 
@@ -33,12 +33,21 @@ pub(crate) struct Merge {
     pub return_epoch: Epoch,
     /// The slots for which this node vouches only object by object (R9).
     behind: BTreeSet<SlotId>,
-    /// The objects of those slots that have been merged ahead of the rest.
-    ahead: BTreeSet<ObjectId>,
+    /// The objects of those slots whose merge has ended ahead of the rest.
+    ahead: BTreeMap<ObjectId, Readiness>,
     work: Work,
     notices: Notices,
     patrol: Patrol,
     reviewed: Option<Epoch>,
+}
+
+/// How far a returned node has come with one object, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Readiness {
+    Merged,
+    /// What it lacks does not fit. It stays so until the whole slot has been merged.
+    NoRoom,
+    Merging,
 }
 
 impl Merge {
@@ -78,17 +87,25 @@ impl Merge {
         self.behind.contains(&slot)
     }
 
-    /// Whether this node may vouch for the object. If not, it starts to merge it at once.
-    pub(crate) fn has_caught_up(
+    /// How far this node is from vouching for the object. If it has not tried to merge it, it starts at once.
+    pub(crate) fn catch_up(
         &mut self,
         cx: &Context,
         slot: SlotId,
         layers: &[LayerId],
         index: ObjectIndex,
-    ) -> bool {
+    ) -> Readiness {
+        if !self.is_behind(slot) {
+            return Readiness::Merged;
+        }
+        let readiness = |object| {
+            self.ahead.get(&object).copied().unwrap_or_else(|| {
+                self.work.set(cx, Scope::Object(object), Aim::Read);
+                Readiness::Merging
+            })
+        };
         let objects = layers.iter().map(|&layer| ObjectId { slot, layer, index });
-        let stale = objects.filter(|object| self.behind.contains(&slot) && !self.ahead.contains(object));
-        stale.map(|object| self.work.set(cx, Scope::Object(object), Aim::Read)).count() == 0
+        objects.map(readiness).fold(Readiness::Merged, Ord::max)
     }
 
     pub(crate) fn repair(&mut self, cx: &Context, slot: SlotId) {
@@ -145,11 +162,12 @@ impl Merge {
         self.work.slots_short_of_a_copy()
     }
 
-    fn conclude(&mut self, cx: &Context, Ended { scope, aim, tenure, reached }: Ended) -> bool {
-        let slot = scope.slot();
+    fn conclude(&mut self, cx: &Context, Ended { scope, aim, tenure, outcome }: Ended) -> bool {
+        let (slot, reached) = (scope.slot(), outcome == Outcome::Reached);
         match (scope, aim) {
-            (Scope::Object(object), _) if reached && self.is_behind(slot) => {
-                return self.ahead.insert(object);
+            (Scope::Object(object), _) if outcome != Outcome::TenureOver && self.is_behind(slot) => {
+                self.ahead.insert(object, if reached { Readiness::Merged } else { Readiness::NoRoom });
+                return true;
             }
             (Scope::Object(_), _) => return false,
             (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
@@ -159,7 +177,7 @@ impl Merge {
         // A goal ends unreached only when its tenure does, and then nothing is left to be behind on.
         let caught_up = matches!(aim, Aim::CatchUp | Aim::Rebuild) && self.behind.remove(&slot);
         if caught_up {
-            self.ahead.extract_if(whole_slot(slot), |_| true).for_each(drop);
+            self.ahead.extract_if(whole_slot(slot), |_, _| true).for_each(drop);
             self.review_catch_up(cx);
         }
         caught_up

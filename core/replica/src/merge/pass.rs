@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use paddock_store::{Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
+use paddock_types::{Allowance, BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
 use paddock_wire::{Answer, Part, Query, Refusal, Reply, Summary};
 
 use super::aim::{Aim, Scope};
@@ -36,7 +36,7 @@ pub(super) struct Pass {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Failure {
     Source,
-    Store,
+    Store(OpError),
     /// The view has moved on.
     Void,
 }
@@ -144,7 +144,7 @@ impl Pass {
     ) -> Result<(), Failure> {
         self.check(cx)?;
         self.busy -= 1;
-        match (local.step, result.map_err(|(OpError::Full | OpError::LostStamps)| Failure::Store)?) {
+        match (local.step, result.map_err(Failure::Store)?) {
             (Step::Begin, _) => self.compare_objects(cx, self.scope.objects(), None),
             (Step::CompareRuns { object, theirs }, Done::Blocks(ours)) => {
                 let ranges = compare::differing_runs(&compare::runs(object, &ours), &theirs);
@@ -219,12 +219,7 @@ impl Pass {
             }
         }
         if cx.view.layer(object.layer).is_some() {
-            // A guest's read waits for this, and a full store must still be readable.
-            self.submit(
-                cx,
-                Step::Store,
-                Op::Write { object, blocks, may_use_reserve: self.aim == Aim::Read },
-            );
+            self.submit(cx, Step::Store, Op::Write { object, blocks, allowance: Allowance::Ordinary });
         }
     }
 

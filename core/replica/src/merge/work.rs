@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use paddock_store::OpError;
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
@@ -41,7 +42,15 @@ pub(super) struct Ended {
     pub scope: Scope,
     pub aim: Aim,
     pub tenure: Epoch,
-    pub reached: bool,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Reached,
+    /// Only a read gives up for that. Any other goal waits for space.
+    NoRoom,
+    TenureOver,
 }
 
 impl Work {
@@ -52,7 +61,9 @@ impl Work {
             let earlier = self.remove(scope);
             // A goal that gives way to another of the same tenure is part of it. One of an earlier tenure is over.
             self.ended.extend(
-                earlier.filter(|goal| goal.tenure != tenure).map(|goal| Ended::of(scope, &goal, false)),
+                earlier
+                    .filter(|goal| goal.tenure != tenure)
+                    .map(|goal| Ended::of(scope, &goal, Outcome::TenureOver)),
             );
             self.goals.insert(scope, Goal::new(aim, tenure));
             self.queued.entry(aim.queue()).or_default().insert(scope);
@@ -178,7 +189,11 @@ impl Work {
         match result {
             Ok(()) => goal.merged.push(pass.source),
             Err(Failure::Source) => self.sources.shun(cx, pass.source),
-            Err(Failure::Store) => return self.park(cx, pass.scope, cx.tuning.resend),
+            Err(Failure::Store(OpError::Full)) if goal.aim == Aim::Read => {
+                self.ended.push_back(Ended::of(pass.scope, goal, Outcome::NoRoom));
+                return drop(self.remove(pass.scope));
+            }
+            Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend),
             Err(Failure::Void) => {}
         }
         self.stirred.insert(pass.scope);
@@ -220,7 +235,8 @@ impl Work {
             Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
             next @ (Some(Next::Reached) | None) => {
                 let goal = self.remove(scope).expect("the goal was just looked at");
-                self.ended.push_back(Ended::of(scope, &goal, next.is_some()));
+                let outcome = if next.is_some() { Outcome::Reached } else { Outcome::TenureOver };
+                self.ended.push_back(Ended::of(scope, &goal, outcome));
                 if goal.repair_after {
                     self.set(cx, scope, Aim::Repair);
                 }
@@ -268,7 +284,7 @@ impl Work {
 }
 
 impl Ended {
-    fn of(scope: Scope, goal: &Goal, reached: bool) -> Self {
-        Self { scope, aim: goal.aim, tenure: goal.tenure, reached }
+    fn of(scope: Scope, goal: &Goal, outcome: Outcome) -> Self {
+        Self { scope, aim: goal.aim, tenure: goal.tenure, outcome }
     }
 }

@@ -3,15 +3,15 @@
 use paddock_membership::Slot;
 use paddock_placement::slot_of;
 use paddock_store::Op;
-use paddock_types::{BlockRange, ObjectId, ObjectIndex, Peer, Position, SlotId};
-use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
+use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId};
+use paddock_wire::{Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
 use crate::context::{Context, read_one_layer};
 use crate::fence::{Halt, check_epoch, check_generation, check_reader, check_writer};
 use crate::job::{Address, Admitted, Job, Shape};
-use crate::merge::Merge;
+use crate::merge::{Merge, Readiness};
 
 const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
 const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
@@ -43,25 +43,27 @@ pub(super) fn admit(
         }
         Ask::Missed { slots } => {
             slots.iter().for_each(|&slot| merge.repair(cx, slot));
-            reply(cx, to, request.epoch, Answer::Done);
+            reply(cx, to, request.epoch, cx.done());
             return Ok(());
         }
         &Ask::Write { fence, index, ref blocks, kind } => {
-            let disk = check_generation(&cx.view, fence)?;
-            check_writer(&cx.view, disk, caller.peer)?;
-            let layer = match kind {
-                WriteKind::Guest | WriteKind::Remedy => Some(disk.top),
-                WriteKind::Transfer(into) => {
-                    disk.history.transfer.map(|transfer| transfer.into).filter(|&wanted| wanted == into)
-                }
+            let object = destination(cx, caller, request.position, (fence, index, blocks), kind)?;
+            let allowance = match kind {
+                WriteKind::Ordinary => Allowance::Ordinary,
+                WriteKind::Transfer(_) => Allowance::HalfReserve,
+                WriteKind::Expected => Allowance::WholeReserve,
             };
-            let sound = index.offset() < disk.size && blocks.highest_stamp().generation <= fence.generation;
-            // A disk can grow, and a transfer begin, without an epoch.
-            let unknown = if request.position > cx.view.position() { Halt::Behind } else { INVALID };
-            let object =
-                ObjectId { slot: disk.slot_of(index), layer: layer.filter(|_| sound).ok_or(unknown)?, index };
-            let op = Op::Write { object, blocks: blocks.clone(), may_use_reserve: kind != WriteKind::Guest };
+            let op = Op::Write { object, blocks: blocks.clone(), allowance };
             Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
+        }
+        &Ask::Room { fence, index, ref versions, kind, allowance } => {
+            let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
+            let (versions, until) = (versions.clone(), cx.now + cx.tuning.promise);
+            let op = match allowance {
+                None => Op::Release { object, versions },
+                Some(allowance) => Op::Promise { object, versions, allowance, until },
+            };
+            Plan { slot: object.slot, fence: Some(fence), shape: Shape::Room, op }
         }
         &Ask::Read { target, index, range, with_data } => {
             check_reader(&cx.view, target, caller.peer, request.position)?;
@@ -81,7 +83,7 @@ pub(super) fn admit(
         &Ask::Merge(query) => plan_query(cx, query)?,
     };
     cx.take_up(slot, cx.tenure(slot).ok_or(NOT_READY)?);
-    if let Shape::Stored | Shape::Blocks = shape {
+    if let Shape::Stored | Shape::Blocks | Shape::Unmerged = shape {
         cx.guest_seen = Some(cx.now);
         *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
     }
@@ -94,6 +96,28 @@ struct Plan {
     fence: Option<Fence>,
     shape: Shape,
     op: Op,
+}
+
+/// The object that a write goes to, if its sender may write there.
+fn destination(
+    cx: &Context,
+    caller: Caller,
+    sender: Position,
+    (fence, index, blocks): (Fence, ObjectIndex, &Blocks),
+    kind: WriteKind,
+) -> Result<ObjectId, Halt> {
+    let disk = check_generation(&cx.view, fence)?;
+    check_writer(&cx.view, disk, caller.peer)?;
+    let layer = match kind {
+        WriteKind::Ordinary | WriteKind::Expected => Some(disk.top),
+        WriteKind::Transfer(into) => {
+            disk.history.transfer.map(|transfer| transfer.into).filter(|&wanted| wanted == into)
+        }
+    };
+    let sound = index.offset() < disk.size && blocks.highest_stamp().generation <= fence.generation;
+    // A disk can grow, and a transfer begin, without an epoch.
+    let unknown = if sender > cx.view.position() { Halt::Behind } else { INVALID };
+    Ok(ObjectId { slot: disk.slot_of(index), layer: layer.filter(|_| sound).ok_or(unknown)?, index })
 }
 
 fn plan_read(
@@ -114,10 +138,12 @@ fn plan_read(
     }
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
-    if !merge.has_caught_up(cx, slot, &layers, index) {
-        return Err(Halt::Wait);
-    }
-    Ok(Plan { slot, fence, shape: Shape::Blocks, op: Op::Read { slot, layers, index, range, with_data } })
+    let shape = match merge.catch_up(cx, slot, &layers, index) {
+        Readiness::Merged => Shape::Blocks,
+        Readiness::NoRoom if cx.speaks_of_room() => Shape::Unmerged,
+        Readiness::NoRoom | Readiness::Merging => return Err(Halt::Wait),
+    };
+    Ok(Plan { slot, fence, shape, op: Op::Read { slot, layers, index, range, with_data } })
 }
 
 /// A source is a trusted old holder. It need not have caught up, so two returning nodes can help each other.

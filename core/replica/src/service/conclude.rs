@@ -20,8 +20,8 @@ pub(super) fn conclude(
         OpError::LostStamps => Halt::Refuse(Refusal::NotServing),
     })?;
     // A write stands under the epoch that admitted it, because nothing was answered under a later one until now.
-    if let Shape::Stored = admitted.shape {
-        return Ok(Answer::Done);
+    if let Shape::Stored | Shape::Room = admitted.shape {
+        return Ok(cx.done());
     }
     check_epoch(&cx.view, admitted.epoch)?;
     admitted.fence.map(|fence| check_generation(&cx.view, fence)).transpose()?;
@@ -31,6 +31,7 @@ pub(super) fn conclude(
     }
     Ok(match (admitted.shape, done) {
         (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => Answer::Blocks(blocks),
+        (Shape::Unmerged, Done::Blocks(blocks)) => Answer::Unmerged(blocks),
         (Shape::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
             Answer::Runs(compare::runs(object, &blocks))
         }

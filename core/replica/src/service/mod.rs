@@ -146,7 +146,9 @@ fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: Answer) {
 fn weight(request: &Request) -> usize {
     // A held request keeps the buffer that it arrived in, so even a small one weighs something.
     4096 + match &request.ask {
-        Ask::Write { blocks, .. } => blocks.data.len() + size_of_val(blocks.spans.as_slice()),
+        Ask::Write { blocks, .. } | Ask::Room { versions: blocks, .. } => {
+            blocks.data.len() + size_of_val(blocks.spans.as_slice())
+        }
         Ask::Missed { slots } => size_of_val(slots.as_slice()),
         _ => 0,
     }

@@ -3,6 +3,7 @@
 mod delivery;
 mod io;
 mod open;
+mod promises;
 mod queue;
 mod read;
 mod write;
@@ -10,11 +11,12 @@ mod write;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use paddock_types::{Digest, Epoch, Losses, Mark, ObjectId, SlotId};
+use paddock_types::{Allowance, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Time};
 use slab::Slab;
 
 use self::delivery::Delivery;
 use self::io::Ios;
+use self::promises::Promises;
 use self::queue::Queue;
 use crate::chain_cache::ChainCache;
 use crate::checkpoint::Checkpoint;
@@ -46,6 +48,7 @@ pub struct Store {
     /// The next one is not to wait for more writes.
     is_hastened: bool,
     space: Space,
+    promises: Promises,
     /// As of the operations submitted, which may still be in the queue.
     tenures: BTreeMap<SlotId, Epoch>,
     queue: Queue,
@@ -108,6 +111,20 @@ impl Store {
     /// As it was set, or less if there is no room for so much.
     pub fn capacity_bytes(&self) -> u64 {
         self.space.limits.capacity_bytes()
+    }
+
+    /// How much more can be written without the room that is promised to others.
+    pub fn free_bytes(&self, allowance: Allowance) -> u64 {
+        let limits = &self.space.limits;
+        let has_places =
+            self.space.has(true, true) && (self.contents.index.objects.len() as u64) < limits.most_objects;
+        let taken = self.used_bytes() + self.promises.bytes();
+        if has_places { limits.usable_bytes(allowance).saturating_sub(taken) } else { 0 }
+    }
+
+    /// Frees the room that was promised until `now`, or earlier.
+    pub fn lapse_promises(&mut self, now: Time) {
+        self.promises.lapse(now);
     }
 
     /// Says how much the store's file may still grow. A block device takes no notice.

@@ -6,6 +6,7 @@ use std::io;
 use paddock_types::{Losses, StoreId};
 use slab::Slab;
 
+use super::promises::Promises;
 use super::{Ios, Queue, Store};
 use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
@@ -48,6 +49,7 @@ impl Store {
             unsettled: Unsettled::default(),
             checkpoint: None,
             is_hastened: false,
+            promises: Promises::default(),
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             deliveries: Slab::new(),

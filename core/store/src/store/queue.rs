@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp};
+use paddock_types::{Allowance, BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp, Time};
 use rustc_hash::FxHashSet;
 
 use super::Attempt;
@@ -35,7 +35,17 @@ pub(super) enum Job {
     Write {
         object: ObjectId,
         blocks: Blocks,
-        may_use_reserve: bool,
+        allowance: Allowance,
+    },
+    Promise {
+        object: ObjectId,
+        versions: Blocks,
+        allowance: Allowance,
+        until: Time,
+    },
+    Release {
+        object: ObjectId,
+        versions: Blocks,
     },
     Read(Read),
     /// Records that a block failed its checksum. It has no reply.
@@ -60,7 +70,10 @@ impl Job {
     /// None if it must follow every earlier job.
     fn slot(&self) -> Option<SlotId> {
         match self {
-            Self::Write { object, .. } | Self::Condemn { object, .. } => Some(object.slot),
+            Self::Write { object, .. }
+            | Self::Promise { object, .. }
+            | Self::Release { object, .. }
+            | Self::Condemn { object, .. } => Some(object.slot),
             Self::Read(read) => Some(read.slot),
             Self::Tenure(slot, _) => Some(*slot),
             Self::Remove(objects) => Some(objects.start().slot),
@@ -73,10 +86,15 @@ impl Store {
     /// Starts an operation. Its result comes out of [`Store::poll_done`] with the same token.
     pub fn submit(&mut self, token: u64, op: Op) {
         let job = match op {
-            Op::Write { object, blocks, may_use_reserve } => {
+            Op::Write { object, blocks, allowance } => {
                 assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted");
-                Job::Write { object, blocks, may_use_reserve }
+                Job::Write { object, blocks, allowance }
             }
+            Op::Promise { object, versions, allowance, until } => {
+                assert!(versions.is_valid(), "a promise was not vetted");
+                Job::Promise { object, versions, allowance, until }
+            }
+            Op::Release { object, versions } => Job::Release { object, versions },
             Op::Read { slot, layers, index, range, with_data } => {
                 assert!(range.is_valid(), "a read was not vetted");
                 Job::Read(Read { slot, layers, index, range, with_data })
@@ -132,7 +150,9 @@ impl Store {
 
     fn fetch_ahead(&mut self, job: &Job) {
         match job {
-            Job::Write { object, blocks, .. } => _ = self.fetch(*object, blocks.range()),
+            Job::Write { object, blocks, .. } | Job::Promise { object, versions: blocks, .. } => {
+                _ = self.fetch(*object, blocks.range())
+            }
             Job::Read(read) => self.fetch_for(read),
             _ => {}
         }
@@ -140,8 +160,16 @@ impl Store {
 
     fn attempt(&mut self, token: u64, job: &Job) -> Attempt {
         match job {
-            Job::Write { object, blocks, may_use_reserve } => {
-                return self.write(token, *object, blocks, *may_use_reserve);
+            Job::Write { object, blocks, allowance } => {
+                return self.write(token, *object, blocks, *allowance);
+            }
+            Job::Promise { object, versions, allowance, until } => {
+                return self.promise(token, *object, versions, *allowance, *until);
+            }
+            Job::Release { object, versions } => {
+                self.promises.end(*object, versions);
+                self.done.push_back((token, Ok(Done::Ok)));
+                return Attempt::Over;
             }
             Job::Read(read) => return self.read(token, read),
             Job::Condemn { object, block, stamp } => return self.condemn(*object, *block, *stamp),

@@ -1,7 +1,9 @@
 //! Works out which blocks a write replaces, finds space for them, and journals them.
 
 use bytes::Bytes;
-use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, Content, Digest, ObjectId, Stamp, Version};
+use paddock_types::{
+    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, ObjectId, Stamp, Time, Version,
+};
 use smallvec::SmallVec;
 
 use super::Attempt;
@@ -66,7 +68,7 @@ impl Store {
         token: u64,
         object: ObjectId,
         blocks: &Blocks,
-        may_use_reserve: bool,
+        allowance: Allowance,
     ) -> Attempt {
         let range = blocks.range();
         let plan = match self.fetch(object, range) {
@@ -74,10 +76,11 @@ impl Store {
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
             _ => return Attempt::Later,
         };
+        self.promises.end(object, blocks);
         if plan.runs.is_empty() {
             // The versions that beat it may not be durable themselves.
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
-        } else if !self.is_within_limits(&plan, may_use_reserve) {
+        } else if !self.is_within_limits(&plan, allowance) {
             self.done.push_back((token, Err(OpError::Full)));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
             self.carry_out(plan, range, &blocks.data);
@@ -87,6 +90,29 @@ impl Store {
         } else {
             self.done.push_back((token, Err(OpError::Full)));
         }
+        Attempt::Over
+    }
+
+    pub(super) fn promise(
+        &mut self,
+        token: u64,
+        object: ObjectId,
+        versions: &Blocks,
+        allowance: Allowance,
+        until: Time,
+    ) -> Attempt {
+        let plan = match self.fetch(object, versions.range()) {
+            (old, Presence::Present) => self.plan(object, old.unwrap_or_default(), versions),
+            (_, Presence::Rotten) => return self.lose(object, Some(token)),
+            (_, Presence::Absent) => return Attempt::Later,
+        };
+        self.promises.end(object, versions);
+        let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
+        let fits = has_places && self.is_within_limits(&plan, allowance);
+        if fits {
+            self.promises.make(object, versions, self.added_bytes(&plan), until);
+        }
+        self.done.push_back((token, if fits { Ok(Done::Ok) } else { Err(OpError::Full) }));
         Attempt::Over
     }
 
@@ -127,12 +153,16 @@ impl Store {
         plan
     }
 
-    fn is_within_limits(&self, plan: &Plan, may_use_reserve: bool) -> bool {
+    fn is_within_limits(&self, plan: &Plan, allowance: Allowance) -> bool {
         let (limits, objects) = (&self.space.limits, &self.contents.index.objects);
-        let blocks = plan.new.data_blocks.saturating_sub(plan.old.data_blocks);
-        let added = limits.bytes(blocks.into(), plan.needs_extent().into());
-        (added == 0 || self.used_bytes() + added <= limits.usable_bytes(may_use_reserve))
+        let (taken, added) = (self.used_bytes() + self.promises.bytes(), self.added_bytes(plan));
+        (added == 0 || taken + added <= limits.usable_bytes(allowance))
             && ((objects.len() as u64) < limits.most_objects || objects.contains_key(&plan.object))
+    }
+
+    fn added_bytes(&self, plan: &Plan) -> u64 {
+        let blocks = plan.new.data_blocks.saturating_sub(plan.old.data_blocks);
+        self.space.limits.bytes(blocks.into(), plan.needs_extent().into())
     }
 
     fn is_freeing_space(&self) -> bool {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use paddock_store::{Done, Inspection, MemoryDevice, Op, OpError, Owner, Settings, Store};
 use paddock_types::{
-    BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, SlotId, Stamp, StoreId, Time, Version,
+    Allowance, BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, SlotId, Stamp, StoreId,
+    Time, Version,
 };
 
 use crate::model::{SlotModel, build, object};
@@ -29,7 +30,7 @@ pub(crate) fn version(sequence: u64, content: Content) -> Version {
 
 pub(crate) fn write(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -> Op {
     let blocks = build(BlockRange::new(blocks.start, blocks.end), true, |_| version);
-    Op::Write { object, blocks, may_use_reserve: false }
+    Op::Write { object, blocks, allowance: Allowance::Ordinary }
 }
 
 pub(crate) fn read(ObjectId { slot, layer, index }: ObjectId, range: BlockRange) -> Op {

@@ -63,6 +63,8 @@ impl SlotModel {
 pub(crate) fn slot_of(op: &Op) -> Option<SlotId> {
     match *op {
         Op::Write { object: ObjectId { slot, .. }, .. }
+        | Op::Promise { object: ObjectId { slot, .. }, .. }
+        | Op::Release { object: ObjectId { slot, .. }, .. }
         | Op::Read { slot, .. }
         | Op::BeginTenure { slot, .. }
         | Op::DropSlot { slot, .. }

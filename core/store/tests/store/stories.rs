@@ -2,7 +2,7 @@
 
 use paddock_store::{Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store};
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{BlockRange, Epoch, LayerId, Losses, NodeId, ObjectIndex, SlotId, Time};
+use paddock_types::{Allowance, BlockRange, Epoch, LayerId, Losses, NodeId, ObjectIndex, SlotId, Time};
 
 use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
 use crate::crashes::Dying;
@@ -58,12 +58,34 @@ fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes() {
 
         bench.apply(write(object(0, 0, 0), 0..1024, version(2, Data)));
         let blocks = build(BlockRange::OBJECT, true, |_| version(1, Data));
-        bench.apply(Op::Write { object: object(0, 1, 0), blocks, may_use_reserve: true });
+        bench.apply(Op::Write { object: object(0, 1, 0), blocks, allowance: Allowance::WholeReserve });
         bench.apply(write(object(0, 0, 99), 0..1024, version(1, Zero)));
         bench.apply(write(object(0, 0, 1), 0..1024, version(2, Zero)));
         bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(1) });
         bench.apply(fill(filled));
     }
+}
+
+#[test]
+fn room_that_is_promised_goes_to_no_other_write_until_it_is_released_or_lapses() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let (versions, until) = (build(BlockRange::OBJECT, false, |_| version(1, Data)), Time::from_micros(9));
+    let promise = |index| Op::Promise {
+        object: object(0, 0, index),
+        versions: versions.clone(),
+        allowance: Allowance::Ordinary,
+        until,
+    };
+    (0..15).for_each(|index| bench.apply(promise(index)));
+    assert_eq!([promise(15), fill(15)].map(|op| bench.attempt(op)), [Err(OpError::Full), Err(OpError::Full)]);
+
+    bench.apply(fill(0));
+    bench.apply(Op::Release { object: object(0, 0, 1), versions: versions.clone() });
+    bench.apply(fill(15));
+    assert_eq!(bench.attempt(fill(16)), Err(OpError::Full));
+    bench.store.lapse_promises(until);
+    bench.apply(fill(16));
 }
 
 #[test]

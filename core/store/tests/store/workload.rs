@@ -2,7 +2,9 @@
 
 use fastrand::Rng;
 use paddock_store::{Done, MemoryDevice, Op, OpError, Settings};
-use paddock_types::{BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version};
+use paddock_types::{
+    Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
+};
 
 use crate::bench::{Bench, MIB, settings, version};
 use crate::model::{build, object};
@@ -91,7 +93,7 @@ impl Workload {
                 Op::Write {
                     object,
                     blocks: build(BlockRange::OBJECT, true, |_| zero),
-                    may_use_reserve: false,
+                    allowance: Allowance::Ordinary,
                 }
             }
             _ => self.write(object, range),
@@ -118,7 +120,11 @@ impl Workload {
             }
             current
         });
-        Op::Write { object, blocks, may_use_reserve: random.bool() }
+        Op::Write {
+            object,
+            blocks,
+            allowance: if random.bool() { Allowance::WholeReserve } else { Allowance::Ordinary },
+        }
     }
 
     /// Near the object's ends, or across the border of two table pages.

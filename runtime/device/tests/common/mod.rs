@@ -8,7 +8,9 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use paddock_device::{Driver, Engine};
 use paddock_store::{Done, Op, Owner, Settings, Store};
-use paddock_types::{BlockRange, Blocks, Content, Generation, NodeId, ObjectId, Stamp, StoreId, Version};
+use paddock_types::{
+    Allowance, BlockRange, Blocks, Content, Generation, NodeId, ObjectId, Stamp, StoreId, Version,
+};
 
 pub(crate) struct Loop {
     pub(crate) driver: Driver,
@@ -25,7 +27,7 @@ pub(crate) fn settings(capacity_bytes: u64) -> Settings {
 pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: Bytes) -> Op {
     let content = if data.is_empty() { Content::Zero } else { Content::Data };
     let version = Version { stamp: Stamp { generation: Generation(1), sequence }, content };
-    Op::Write { object, blocks: Blocks::uniform(range, version, data), may_use_reserve: false }
+    Op::Write { object, blocks: Blocks::uniform(range, version, data), allowance: Allowance::Ordinary }
 }
 
 impl Loop {

@@ -25,6 +25,12 @@ const VISIT: u32 = 10;
 
 impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
+        if self.world.setup.capacity_bytes < AMPLE_BYTES {
+            self.mend()?;
+            self.read_while_full()?;
+            self.world.setup.capacity_bytes = AMPLE_BYTES;
+            self.world.all().for_each(|host| self.world.stop(host, Ending::Kill));
+        }
         self.mend()?;
         self.serve_beside_a_hung_node()?;
         self.settle(Self::unsteady)?;
@@ -64,11 +70,8 @@ impl Run {
         self.workload.pace = Pace::Idle;
         world.network.calm();
         world.dams.clear();
-        let needs_space = std::mem::replace(&mut world.setup.capacity_bytes, AMPLE_BYTES) < AMPLE_BYTES;
+
         for host in world.all() {
-            if needs_space {
-                world.stop(host, Ending::Kill);
-            }
             world.hosts[host.0].media.device.sync_soundly();
             world.start(host)?;
             world.hold(host, Thread::ALL, world.now());
@@ -154,7 +157,7 @@ impl Run {
         Ok(())
     }
 
-    fn read_everything(&mut self) -> Result<(), Violation> {
+    pub(super) fn read_everything(&mut self) -> Result<(), Violation> {
         self.settle(Self::unfinished_io)?;
         for disk in 0..self.workload.disks.len() {
             let client = self.workload.client(&self.world, disk).expect("every disk is open");
@@ -234,7 +237,11 @@ impl Run {
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
         let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
-        if awaits_vouching(world) && first_time(world, Work::StallsForVouching) {
+        // Larger stores take one more cold start.
+        let count = |work| world.totals.work.get(&work).copied().unwrap_or_default();
+        let may_vouch =
+            count(Work::StallsForVouching) <= count(Work::FullStoreTrials) + count(Work::StallsForRoom);
+        if awaits_vouching(world) && may_vouch {
             world.totals.did(Work::StallsForVouching, 1);
             world.hand(through, Input::Control(ToControl::Vouch));
         } else if world.head().placement().zones() < 3 && is_complete(world) {

@@ -5,6 +5,7 @@
 
 mod archive;
 mod calm;
+mod full;
 mod nemesis;
 mod strikes;
 mod unrest;
@@ -35,6 +36,9 @@ pub const ARCHIVE_SEEDS: u64 = 1_000_000_000;
 /// Seeds from here on also limit disks, and have a scheduler whose bounds a few requests reach.
 pub const CROWDED_SEEDS: u64 = 2_000_000_000;
 
+/// Seeds from here on also have stores that are too small.
+pub const FULL_SEEDS: u64 = 3_000_000_000;
+
 /// A seed that broke a promise.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("seed {seed} failed: {violation}\n  replay: cargo sim --seeds {seed} --trace")]
@@ -46,7 +50,7 @@ pub struct Failure {
 /// Runs one seed. The same seed gives the same run, on any machine, for as long as the code is the same.
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
-        let mut run = Run::new(Dice::new(seed), seed >= CROWDED_SEEDS, trace)?;
+        let mut run = Run::new(seed, trace)?;
         run.archive = (seed >= ARCHIVE_SEEDS).then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
         match run.storm().and_then(|()| run.calm()) {
             Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
@@ -70,20 +74,24 @@ struct Run {
 }
 
 impl Run {
-    fn new(mut dice: Dice, is_crowded: bool, trace: Option<Trace>) -> Result<Self, Violation> {
+    fn new(seed: u64, trace: Option<Trace>) -> Result<Self, Violation> {
+        let mut dice = Dice::new(seed);
         let (mut setup, duel) = (Setup::draw(&mut dice), dice.one_in(3));
         if duel {
             // Enough seats that events are still ordered while two holders hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
         }
-        if is_crowded {
+        if seed >= CROWDED_SEEDS {
             setup.tunings.crowd(&mut dice, setup.settings.lease);
+        }
+        if seed >= FULL_SEEDS {
+            setup.cramp(&mut dice);
         }
         let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]) };
         let storm = setup.settings.lease * leases;
         let mut world = World::new(setup, dice.fork(), trace)?;
         let mut workload = Workload::draw(dice.fork(), &world, storm, duel);
-        if is_crowded {
+        if seed >= CROWDED_SEEDS {
             workload.impose_limits();
         }
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);

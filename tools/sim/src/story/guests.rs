@@ -89,6 +89,10 @@ impl Cluster {
         Pending(tag)
     }
 
+    pub fn begin_zero(&mut self, guest: Guest, block: Block) -> Pending {
+        Pending(self.world.submit(guest.client, Kind::Zero, block.number..block.number + 1))
+    }
+
     pub fn begin_read(&mut self, guest: Guest, block: Block) -> Pending {
         self.begin_long_read(guest, block, 1)
     }

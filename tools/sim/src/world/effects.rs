@@ -10,7 +10,7 @@ use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, World};
 use crate::check::Violation;
 use crate::guest::{Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
-use crate::setup::AMPLE_BYTES;
+
 use crate::totals::{Fault, Work};
 use crate::trace::{summary, trace};
 
@@ -185,11 +185,15 @@ impl World {
                 self.guests.histories[&(operation.disk, sector)].acknowledged_before(operation.rank);
             disk.is_none_or(|disk| self.may_stay_damaged(disk, sector, written))
         };
+        let is_whole = |sector: u64| sector.is_multiple_of(self.guests.sectors.in_a_block());
+        let needs_space = match operation.kind {
+            Kind::Write => true,
+            Kind::Zero => !is_whole(operation.sectors.start) || !is_whole(operation.sectors.end),
+            Kind::Read | Kind::Status => false,
+        };
         match error {
             IoError::Fenced if generation != Some(operation.generation()) => Some(Work::FailedAsFenced),
-            IoError::NoSpace
-                if self.setup.capacity_bytes < AMPLE_BYTES || self.totals.has(Fault::SmallStores) =>
-            {
+            IoError::NoSpace if needs_space && self.totals.has(Fault::SmallStores) => {
                 Some(Work::FailedAsFull)
             }
             IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_rotten) => {

@@ -86,7 +86,7 @@ impl World {
         device: &paddock_store::MemoryDevice,
     ) -> Result<Inspection, OpenError> {
         let node = self.host(host).node().expect("only nodes have stores");
-        Inspection::of(device, self.store_settings(node, StoreId::default()))
+        Inspection::of(device, self.store_settings(host, node, StoreId::default()))
     }
 
     fn close_links(&mut self, ended: HostId) {
@@ -103,7 +103,7 @@ impl World {
 
     fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, Violation> {
         let fresh_id = StoreId(self.dice.bits());
-        let settings = self.store_settings(node, fresh_id);
+        let settings = self.store_settings(host, node, fresh_id);
         let (name, device) = (self.host(host).name.clone(), &mut self.hosts[host.0].media.device);
         device.set_delay(self.setup.disk_delay);
         let opened = Store::open(device, settings).or_else(|error| match error {
@@ -114,8 +114,9 @@ impl World {
         opened.map_err(|error| Violation::StoreRefused { host: name, cause: error.to_string() })
     }
 
-    fn store_settings(&self, node: NodeId, fresh_id: StoreId) -> Settings {
-        let settings = Settings::new(Owner { cluster: 1, node }, fresh_id, self.setup.capacity_bytes);
+    fn store_settings(&self, host: HostId, node: NodeId, fresh_id: StoreId) -> Settings {
+        let capacity_bytes = self.setup.capacity_bytes * self.setup.sizes[host.0 % self.setup.sizes.len()];
+        let settings = Settings::new(Owner { cluster: 1, node }, fresh_id, capacity_bytes);
         if self.setup.tiny_stores { settings.tiny() } else { settings }
     }
 }

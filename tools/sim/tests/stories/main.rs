@@ -1,6 +1,7 @@
 //! Directed tests of rules R1 to R12. Each stages an interleaving that seeded runs meet only rarely.
 
 mod damage;
+mod filling;
 mod group;
 mod merging;
 mod moving;

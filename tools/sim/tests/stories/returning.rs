@@ -129,6 +129,9 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     let [rotten, late, _] = cluster.holders(block);
+    // Until it has heard that they have room, a gateway sends its holders no data.
+    cluster.write(guest, block, "monday");
+    cluster.settle();
     let merges = cluster.hold_all(Traffic::Merges);
     let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
     let write = cluster.begin_write(guest, block, "tuesday");

@@ -82,28 +82,6 @@ fn answers_under_different_epochs_are_no_quorum() {
 }
 
 #[test]
-fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
-    let (mut cluster, guest, block) = monday(Sim::new());
-    let [roomy, first, second] = cluster.holders(block);
-    for node in [first, second] {
-        cluster.set_capacity(node, 256 << 10);
-        cluster.settle();
-    }
-    cluster.hold_all(Traffic::Merges);
-    cluster.hold_all(Traffic::Sweeps);
-    let mut blocks = (1..).map(|number| block.plus(number));
-    let refused = blocks.find(|&block| {
-        let write = cluster.begin_write(guest, block, "tuesday");
-        cluster.finish(write) == Err(IoError::NoSpace)
-    });
-    let refused = refused.unwrap();
-    cluster.wait_for_copy(roomy, refused, "tuesday");
-
-    assert_eq!(cluster.read_from(&[first, second], guest, refused), "");
-    assert_eq!(cluster.read_from(&[roomy, first], guest, refused), "");
-}
-
-#[test]
 fn a_holder_answers_a_new_generation_only_after_the_old_ones_writes_are_durable() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [slow, quick, _] = cluster.holders(block);

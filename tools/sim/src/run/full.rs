@@ -1,0 +1,57 @@
+//! A cluster that is full can be read, although nobody makes room, within the limits of promise 4.
+
+use std::iter;
+
+use paddock_membership::Disk;
+use paddock_types::{Allowance, BLOCK_BYTES, NodeId};
+
+use super::Run;
+use crate::check::Violation;
+use crate::guest::{Kind, Operation};
+use crate::host::locate;
+use crate::totals::Work;
+use crate::world::World;
+
+impl Run {
+    pub(super) fn read_while_full(&mut self) -> Result<(), Violation> {
+        let work = match self.read_everything() {
+            Err(Violation::Stalled { .. }) if may_await_room(&self.world) => Work::StallsForRoom,
+            result => result.map(|()| Work::FullStoreTrials)?,
+        };
+        self.world.totals.did(work, 1);
+        Ok(())
+    }
+}
+
+/// Whether a read must settle what a dead writer may have left, and finds its share of the reserve gone.
+fn may_await_room(world: &World) -> bool {
+    let is_stuck = |read: &Operation| {
+        let in_a_block = world.guests.sectors.in_a_block();
+        let mut blocks = read.sectors.start / in_a_block..read.sectors.end.div_ceil(in_a_block);
+        let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
+        let disk = world.head().disk(read.disk).filter(|disk| disk.unswept);
+        disk.is_some_and(|disk| blocks.any(|block| lacks_room(world, disk, block, bytes)))
+    };
+    world.guests.pending.values().any(|operation| operation.kind == Kind::Read && is_stuck(operation))
+}
+
+fn lacks_room(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
+    let (head, id) = (world.head(), locate(disk, block).0.slot);
+    let slot = head.slot(id).expect("a disk's slots are in use");
+    let version = |node: NodeId| {
+        let answers = head.is_present(node) && (head.trusts(node, id) || !slot.is_old_holder(node));
+        let mut copy = world.inspect(world.host_of(node)).ok().filter(|_| answers)?;
+        Some(copy.read_block(disk, block)?.spans[0].version)
+    };
+    let versions = Vec::from_iter(slot.all_holders().map(version));
+    let highest = versions.iter().max();
+    let has_highest =
+        |node| iter::zip(slot.all_holders(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
+    let allowance = match (versions.contains(&None), slot.is_write_quorum(has_highest)) {
+        (false, true) => return false,
+        (false, false) if slot.moving.is_none() => Allowance::WholeReserve,
+        _ => Allowance::HalfReserve,
+    };
+    let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica.as_ref()?.store());
+    slot.all_holders().filter_map(store).any(|store| store.free_bytes(allowance) < bytes)
+}

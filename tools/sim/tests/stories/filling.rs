@@ -1,0 +1,169 @@
+//! A full cluster refuses writes that need space, and does everything else.
+
+use paddock_gateway::IoError;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+
+use crate::{MOMENT, minutes, monday};
+
+/// A small store holds 64 blocks, two of them as its reserve.
+const SMALL_BYTES: u64 = 256 << 10;
+
+/// As [`monday`], but only the first of the holders has much room.
+fn two_small_holders(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
+    let (mut cluster, guest, block) = monday(sim);
+    let holders = cluster.holders(block);
+    for &node in &holders[1..] {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    (cluster, guest, block, holders)
+}
+
+/// Holders that give no warning, as when something else fills their file systems at a stroke.
+fn without_warning() -> Sim {
+    Sim::new().tune(|tunings| {
+        tunings.replica.plenty_bytes = 0;
+        // A read that finds a holder late leaves it out, and with it the write that these stories are about.
+        tunings.gateway.hedge_min = tunings.gateway.hedge_max;
+    })
+}
+
+/// Writes "tuesday" to the blocks after this one, and returns the first that is refused.
+fn fill(cluster: &mut Cluster, guest: Guest, block: Block) -> Block {
+    let is_refused = |&block: &Block| {
+        let write = cluster.begin_write(guest, block, "tuesday");
+        cluster.finish(write) == Err(IoError::NoSpace)
+    };
+    (1..).map(|number| block.plus(number)).find(is_refused).unwrap()
+}
+
+fn reboot(cluster: &mut Cluster, node: HostId) {
+    cluster.set_capacity(node, SMALL_BYTES);
+}
+
+#[test]
+fn writes_that_race_for_the_last_room_are_stored_or_reach_no_holder() {
+    let (mut cluster, guest, block, [roomy, first, _]) = two_small_holders(Sim::new());
+    let blocks = Vec::from_iter((1..100).map(|number| block.plus(number)));
+    let writes = Vec::from_iter(blocks.iter().map(|&block| cluster.begin_write(guest, block, "tuesday")));
+    let word = |write| cluster.finish(write).map_or("", |_| "tuesday");
+    let words = Vec::from_iter(writes.into_iter().map(word));
+    assert!(words.contains(&"") && words.contains(&"tuesday") && cluster.is_swept(block));
+
+    reboot(&mut cluster, first);
+    for (block, word) in blocks.into_iter().zip(words) {
+        assert_eq!((cluster.copy_on(roomy, block), cluster.read(guest, block)), (Some(word), word));
+    }
+}
+
+#[test]
+fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
+    let (mut cluster, guest, block, _) = two_small_holders(Sim::new());
+    let refused = fill(&mut cluster, guest, block);
+    cluster.write(guest, block, "wednesday");
+
+    let zeroing = cluster.begin_zero(guest, block);
+    assert_eq!(cluster.finish(zeroing), Ok(""));
+    cluster.write(guest, refused, "thursday");
+}
+
+/// One holder is small, has missed more than it can hold, and has just returned. Gives the last block.
+fn one_returns_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
+    let (mut cluster, guest, block) = monday(sim);
+    let holders = cluster.holders(block);
+    cluster.set_capacity(holders[0], SMALL_BYTES);
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    reboot(&mut cluster, holders[0]);
+    (cluster, guest, block.plus(100), holders)
+}
+
+#[test]
+fn a_holder_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
+    let (mut cluster, guest, block, [small, other, _]) = one_returns_full(Sim::new());
+    cluster.stop(other, Ending::PowerLoss);
+
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    assert_eq!(cluster.copy_on(small, block), Some(""));
+}
+
+#[test]
+fn a_holder_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
+    let patient = Sim::new().tune(|tunings| tunings.gateway.silence = minutes(1));
+    let (mut cluster, guest, block, [_, slow, _]) = one_returns_full(patient);
+    let delay = cluster.hold(Traffic::Io, &[guest.gateway], &[slow]);
+
+    // All three have this block, so nothing but the doubt holds the read up.
+    let read = cluster.begin_read(guest, Block { number: 0, ..block });
+    assert!(cluster.stalls(read));
+    cluster.release(delay);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_room() {
+    let (mut cluster, old, block, [roomy, first, second]) = two_small_holders(Sim::new());
+    let stranded = block.plus(500);
+    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
+    cluster.begin_write(old, stranded, "lost");
+    cluster.wait_for_copy(roomy, stranded, "lost");
+    cluster.stop(old.gateway, Ending::PowerLoss);
+    cluster.run_for(minutes(1));
+    let new = cluster.open(cluster.gateway(2), block);
+    fill(&mut cluster, new, block);
+
+    assert_eq!(cluster.read(new, stranded), "lost");
+    assert_eq!(cluster.read_from(&[first, second], new, stranded), "lost");
+}
+
+#[test]
+fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
+    let (mut cluster, guest, block, [roomy, first, second]) = two_small_holders(without_warning());
+    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Sweeps);
+    let refused = fill(&mut cluster, guest, block);
+    cluster.wait_for_copy(roomy, refused, "tuesday");
+
+    assert_eq!(cluster.read_from(&[first, second], guest, refused), "");
+    assert_eq!(cluster.read_from(&[roomy, first], guest, refused), "");
+}
+
+#[test]
+fn a_gateway_buries_its_own_failed_write_although_a_full_holder_has_rebooted() {
+    let (mut cluster, guest, block, [roomy, first, _]) = two_small_holders(without_warning());
+    cluster.hold_all(Traffic::Sweeps);
+    let refused = fill(&mut cluster, guest, block);
+    cluster.wait_for_copy(roomy, refused, "tuesday");
+    reboot(&mut cluster, first);
+
+    assert_eq!(cluster.read(guest, refused), "");
+}
+
+/// The first gateway has left a write on one holder, the others have no reserve, and the second has the disk.
+fn strand_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
+    let (mut cluster, old, block, holders) = two_small_holders(without_warning());
+    cluster.hold(Traffic::Sweeps, &[old.gateway], &holders);
+    let refused = fill(&mut cluster, old, block);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    (cluster, new, refused, holders)
+}
+
+#[test]
+fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_buried() {
+    let (mut cluster, guest, block, _) = strand_a_write_without_reserve();
+    assert_eq!(cluster.read(guest, block), "");
+}
+
+#[test]
+fn a_read_that_can_neither_keep_nor_bury_a_write_waits_and_lets_a_discard_pass() {
+    let (mut cluster, guest, block, [_, full, _]) = strand_a_write_without_reserve();
+    // For all that anyone knows, this holder had acknowledged the write and has come back with an older disk.
+    reboot(&mut cluster, full);
+    cluster.run_for(MOMENT);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    let zeroing = cluster.begin_zero(guest, block);
+    assert_eq!((cluster.finish(zeroing), cluster.finish(read)), (Ok(""), Ok("")));
+}
