@@ -76,7 +76,7 @@ nothing refills; so the reserve only put the failure off. Now a read whose remed
 not the first choice, because the lone copy could be the survivor of an acknowledged write whose other copy was rolled
 back too little to notice. My first test of this passed without the fix, as it had failed to give one node more room.
 
-**Still open.** The audit's `full_stores` kills a zone of a full cluster, and after its return reads still fail. With a
+**Still open, then.** The audit's `full_stores` kills a zone of a full cluster, and after its return reads still fail. With a
 trace of each such read, 4 runs of 5 failed, and all 32 failed reads had heard only two holders. The usual picture was
 1 MiB on the roomy holder, and nothing on a full one. Burial needs the third answer, and there are two reasons why it
 does not come:
@@ -92,3 +92,5 @@ reader, a refused write looks just like an acknowledged one whose second holder 
 is what saves that write, and burying it would trade an error that passes for a loss that does not. Waiting alone would
 turn the error into a hang. Only the gateway that saw the refusal can tell the two apart, so the way forward is for it
 to bury its own write before it reports `ENOSPC`, from the holders' stamps as they are.
+
+That turned out to be the smaller half of [the cure](full-cluster.md).
