@@ -17,7 +17,6 @@ use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::operations::{News, Operations, Owner};
 use crate::scheduler::Scheduler;
-use crate::subject::Subject;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
@@ -92,7 +91,7 @@ impl Gateway {
     pub fn adopt(&mut self, now: Time, name: &str) {
         self.cx.now = now;
         if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
-            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned())).adopting = true;
+            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned())).take_care();
             self.tend(disk);
         }
     }
@@ -133,9 +132,7 @@ impl Gateway {
                 .for_each(|sweep| sweep.end_round(&mut self.links));
         }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
-            let steady = attached.is_serving()
-                && !attached.awaits_drain
-                && !(new_epoch && attached.upkeep.sweep.is_some());
+            let steady = attached.is_steady() && !(new_epoch && attached.upkeep.sweep.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
         };
         for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
@@ -242,14 +239,14 @@ impl Gateway {
         match news {
             News::Stranded(fence) => {
                 if let Some(attached) = self.disks.get_mut(&fence.disk) {
-                    attached.must_renew |= attached.subject == Some(Subject::Disk(fence));
+                    attached.renew(fence);
                     self.tend(fence.disk);
                 }
             }
             News::Ended { owner: Owner::Guest { request, part }, subject, result } => {
                 let flow = self.record(request, part, result);
                 self.start_scheduled(flow);
-                if self.disks.get(&subject.disk()).is_some_and(|attached| attached.awaits_drain) {
+                if self.disks.get(&subject.disk()).is_some_and(Attached::is_draining) {
                     self.tend(subject.disk());
                 }
             }

@@ -128,7 +128,7 @@ impl Gateway {
         match *self.clients.get(&client).ok_or(IoError::Fenced)? {
             (disk, Some(id)) => Ok(Subject::Snapshot { disk, id }),
             (disk, None) => {
-                self.disks.get(&disk).and_then(|attached| attached.subject).ok_or(IoError::Fenced)
+                self.disks.get(&disk).and_then(|attached| attached.subject()).ok_or(IoError::Fenced)
             }
         }
     }

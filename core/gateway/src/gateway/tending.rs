@@ -41,11 +41,11 @@ impl Gateway {
     /// Brings one disk's attachment, operations and upkeep into line with the view.
     pub(super) fn tend(&mut self, id: DiskId) {
         let Some(mut attached) = self.disks.remove(&id) else { return };
-        let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject);
+        let (view, earlier) = (Arc::clone(&self.cx.view), attached.subject());
         if attached.observe(self.cx.me, view.disk(id)) {
             attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
             attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
-            if let (Some(earlier), None) = (earlier, attached.subject) {
+            if let (Some(earlier), None) = (earlier, attached.subject()) {
                 self.fence_clients(&mut attached, earlier);
             }
         }
@@ -74,9 +74,8 @@ impl Gateway {
     fn start_deferred(&mut self, attached: &mut Attached, disk: &Disk) {
         let admitted =
             attached.deferred.iter().take_while(|(piece, _)| attached.admits(&self.cx, disk, piece)).count();
-        for ((piece, owner), subject) in
-            attached.deferred.drain(..admitted).zip(attached.subject.into_iter().cycle())
-        {
+        let Some(subject) = attached.subject() else { return };
+        for (piece, owner) in attached.deferred.drain(..admitted) {
             self.operations.start(&self.cx, subject, piece, owner);
         }
     }

@@ -1,0 +1,92 @@
+//! Where this gateway stands with one disk.
+//!
+//! ```text
+//! Detached ─► Attaching ─► Serving ◄─► Draining ─► Sealing or Detaching
+//!                             └─► Renewing ◄─┘
+//! ```
+//!
+//! The gateway takes those steps itself. From any stage but the first, the end of the generation that it
+//! names leads to `Serving` if the next is this gateway's, and otherwise to `Detached`.
+
+use paddock_membership::{Attachment, Disk};
+use paddock_types::Generation;
+use paddock_wire::Fence;
+
+use crate::subject::Subject;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Detached(Role),
+    /// Proposed to replace this generation. Until the view is past it, the event may still be ordered.
+    Attaching(Role, Generation),
+    Serving(Fence),
+    /// Proposed to attach anew: a write must fail (R5), or a guest has come to a caretaker.
+    Renewing(Fence),
+    /// Something is to be proposed as soon as the last operation has ended.
+    Draining(Fence),
+    /// Said that this generation has drained, and so must write nothing more in it.
+    Sealing(Fence),
+    Detaching(Fence),
+}
+
+/// What the gateway is to a disk that it does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Outsider,
+    /// It is to adopt the disk for its upkeep.
+    Caretaker,
+    /// The disk is migrating here, and may be read under its holder's generation.
+    Visitor(Fence),
+    /// It had the disk, and a caretaker has it now. The clients wait until it has been taken back.
+    Displaced(Fence),
+}
+
+impl Stage {
+    /// What the clients' I/O is about. Without that, there are no clients.
+    pub(super) fn subject(self) -> Option<Subject> {
+        match self {
+            Self::Detached(role) | Self::Attaching(role, _) => match role {
+                Role::Outsider | Role::Caretaker => None,
+                Role::Visitor(fence) | Role::Displaced(fence) => Some(Subject::Visit(fence)),
+            },
+            Self::Serving(fence)
+            | Self::Renewing(fence)
+            | Self::Draining(fence)
+            | Self::Sealing(fence)
+            | Self::Detaching(fence) => Some(Subject::Disk(fence)),
+        }
+    }
+
+    pub(super) fn role(self) -> Option<Role> {
+        match self {
+            Self::Detached(role) | Self::Attaching(role, _) => Some(role),
+            _ => None,
+        }
+    }
+
+    pub(super) fn may_write(self) -> bool {
+        matches!(self, Self::Serving(_) | Self::Renewing(_) | Self::Draining(_))
+    }
+
+    /// The stage that follows from what the view says of the disk.
+    pub(super) fn observe(self, me: Attachment, disk: &Disk, has_guests: bool) -> Self {
+        let fence = Fence { disk: disk.id, generation: disk.generation };
+        let (is_mine, was_mine) = (disk.attachment == Some(me), self.role().is_none());
+        let is_expected = !was_mine && disk.migration.is_some_and(|migration| migration.to == me.gateway);
+        let role = |otherwise| match otherwise {
+            _ if self.subject().is_some() && disk.displaced == Some(me) => Role::Displaced(fence),
+            Role::Caretaker if !(is_expected && has_guests) => Role::Caretaker,
+            _ if is_expected => Role::Visitor(fence),
+            _ => Role::Outsider,
+        };
+        match self {
+            Self::Detached(earlier) => Self::Detached(role(earlier)),
+            Self::Attaching(earlier, replaces) if replaces == disk.generation => {
+                Self::Attaching(role(earlier), replaces)
+            }
+            _ if !is_mine => Self::Detached(role(Role::Outsider)),
+            _ if self.subject() == Some(Subject::Disk(fence)) => self,
+            _ => Self::Serving(fence),
+        }
+    }
+}
