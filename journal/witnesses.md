@@ -71,6 +71,10 @@ history stops. That need not be the better one, but it is loud, and nothing is o
   consensus would not have helped with shrinking to a seat that is then destroyed, and it would have doubled what R3 must reason about.
   A sole seat can safely seat two at once, because what it has written is committed. The reverse is not safe, so three now
   stay three, and a removed node keeps its seat until there is a successor. A cluster of two nodes could store nothing anyway.
+  One more seed then showed two histories: the founder was wiped 12 ms after it had seated the others, before they had its last
+  eleven entries, and the operator vouched. A sole seat's disk cannot be lost without loss, so the simulator now waits until another
+  has that entry. But it showed that the founder stayed alone for as long as only one other node ran, although two nodes of three
+  can hold data. It now seats an absent node rather than wait.
 - **Gone within its lease** (seed 783735). Two of three seats acknowledged a fourth, were cut off before they heard that it was
   committed, and renewed each other's leases. After the next change, the other two were a majority. The leader had only remembered how
   *many* seats there had been. It now remembers *which*, for a lease.

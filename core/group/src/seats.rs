@@ -54,12 +54,17 @@ enum Prospect {
 
 impl Seating {
     pub(crate) fn plan(state: &State, fitness: impl Fn(NodeId) -> Fitness) -> Self {
+        let is_ready = |node, member| {
+            fitness(node) == Fitness::Ready && prospect(member, Fitness::Ready) == Prospect::Staying
+        };
+        // Two nodes of three can hold data, so the log must not stay on one disk while the third is away.
+        let takes_absent = state.seats().len() == 1
+            && state.members().any(|(node, member)| !state.is_seat(node) && is_ready(node, member));
         let mut zones = BTreeMap::new();
         let mut candidates = Vec::new();
         for (node, member) in state.members() {
-            let (seated, fitness) = (state.is_seat(node), fitness(node));
-            let prospect = prospect(member, fitness);
-            if seated || (prospect == Prospect::Staying && fitness == Fitness::Ready) {
+            let (seated, prospect) = (state.is_seat(node), prospect(member, fitness(node)));
+            if seated || is_ready(node, member) || (takes_absent && member.state == MemberState::Away) {
                 let next = zones.len();
                 candidates.push(Candidate {
                     node,

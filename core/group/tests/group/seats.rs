@@ -97,6 +97,21 @@ fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_seats_takes_no_quorum_wi
 }
 
 #[test]
+fn the_log_leaves_the_founder_s_disk_as_soon_as_two_nodes_of_three_can_hold_data() {
+    let mut cluster = Cluster::of(2, 2);
+    cluster.stop([1]);
+    let third = cluster.add_node(2);
+    cluster.start([third]);
+    cluster.wait(seconds(1), "there are three seats", |cluster| cluster.seats().len() == 3);
+    cluster.create_disk(0, "kept");
+    cluster.kill([0]);
+    cluster.hosts[0].file.clear();
+    cluster.start([0, 1]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("kept").is_some());
+}
+
+#[test]
 fn removing_a_seat_just_as_another_is_destroyed_takes_no_quorum_with_it() {
     for (removed, destroyed) in (0..3).flat_map(|host| [(host, (host + 1) % 3), (host, (host + 2) % 3)]) {
         let mut cluster = Cluster::of(3, 3);

@@ -240,7 +240,11 @@ impl Nemesis {
         world.review_rot();
         let is_member =
             world.head().member(world.host(host).node()?).is_some() && !world.retired.contains(&host);
-        let may_take_log = !world.has_lost_a_log() && world.head().seats().len() >= 3;
+        // The founder orders the seating of the others alone, so for a moment longer its disk is the only one.
+        let knows_of_seats = |other| matches!(paddock_group::recorded_view(&world.host(other).media.file), Ok(Some(view)) if view.seats().len() >= 3);
+        let may_take_log = !world.has_lost_a_log()
+            && world.head().seats().len() >= 3
+            && world.all().any(|other| other != host && knows_of_seats(other));
         (is_member && (self.reckless || !world.has_losses())).then_some(may_take_log)
     }
 
