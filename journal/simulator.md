@@ -149,3 +149,51 @@ wait for a download. Of the 10, 7 then passed, and 3 still stalled.
 
 Not fixed: in 3 runs the seats became two, one of them a node just destroyed. In 6, a
 fold or flattening never ended; in the two that were read, it met a block that was damaged on its holders.
+
+## The last 25 of the million
+
+On 0ac3705, 25 seeds still failed. Eight were the seats' ([group-layer.md](group-layer.md)). None of the other 17 lost data
+or gave a wrong answer, and my first guess was wrong for two kinds.
+
+**A fold met a block with no good copy (8).** It asked again for ever. There were three ways out.
+
+- *Leave the block out.* The layer below would show through: older data, returned as current. This is now a mutant.
+- *Keep the layer, and stop.* Safe, but one bad block would then block every later fold of that disk, and its space.
+- *Copy the damaged stamp.* It hides what is below, and a write replaces it. This was chosen.
+
+The catch is that copying it deletes the origin, and with it any hope. A guest's read gives up once every holder has
+answered or is `Out`, which is right for an error that can be retried. A fold waits for the `Out` one too.
+
+Reading that code found two more. A clone failed a read because of a damaged block in its base that it had itself
+overwritten. And a sweep never ended if a dead writer's write and the one before it were both lost. All three had one cause:
+the tally treated damage as the end of a read. It is now a version like any other, and the read decides what it means.
+
+None of these eight runs was meant to have two losses. The simulator took rot for repaired once the guests' *newest* blocks read
+back, so it struck again while the first still lay in a snapshot. It now reads every layer.
+
+**Nobody was told.** Status showed no lost block, and `paddock scrub` said that it had repaired them. A count in each
+heartbeat would have been least work, but it names no disk, and heartbeats cannot grow during an upgrade. So a node
+proposes its list of the blocks that repairs left damaged, 64 at most, and status names those that every running holder
+lists. The simulator checks each list against the device. That check failed at once, for another reason: **a scrub did
+not see the journal.** An idle node kept its last 4 MiB there, read them from memory, and found no damage until it
+restarted. A scrub now begins with a checkpoint.
+
+**Grace was cut short (2), and seemed to be (2).** We had put all four down to the check. In two the steward was at fault: it
+is not polled while an entry is in flight, so a node that came and went between two readings was charged for the time between,
+at most two ticks. Only an unbroken absence counts now.
+
+**The checks that were wrong (7).** Each has a commit that says why.
+
+| Seeds | What happened | The check now |
+| --- | --- | --- |
+| 165371, 935460 | A drained node was retired, and its intent changed in the same entry. | Goes by the events, and so also covers a node that is being removed. |
+| 442694, 785182 | A second holder left during the trial beside a paused node, for a cause in the storm. | Waits for goodbyes. If another node leaves even so, the trial is made once more, with no excuse. |
+| 1000020713, 1000042798 | Over 120 moves, at the two a lease that the seed allowed. | Adds the set pace of the moves that were really made. |
+| 1000046867 | A dead writer's write rotted on its only holder, and nobody had the disk open. | The operator opens such a disk. Three equal copies are still demanded. |
+
+For the last, a caretaker could have swept every undrained disk. That would take the disk from each gateway that is merely
+cut off, to tidy a block that no guest can read, so it was not done.
+
+**Aimed rot.** A million seeds had failed only 659 reads as damaged. Half of all rot now picks a stored block, and in a reckless
+run its other copies too. Drawing `disk attach` and `detach` found, in 2 of the first 1,000 seeds, that a caretaker's late
+`Attach` made it the holder of a detached disk.
