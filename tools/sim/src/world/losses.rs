@@ -49,6 +49,15 @@ enum Harm {
     Destruction,
 }
 
+impl Loss {
+    /// Whether this is rot, and its bytes are there.
+    fn is_on(&self, device: &MemoryDevice) -> bool {
+        self.rotten
+            .as_ref()
+            .is_some_and(|(page, rotten)| device.page(*page).iter().any(|now| rotten.contains(now)))
+    }
+}
+
 impl World {
     pub(crate) fn is_hurt(&self, host: HostId) -> bool {
         self.open_losses().any(|loss| loss.host == host)
@@ -94,6 +103,10 @@ impl World {
         media.device = older.device;
         if whole {
             media.file = older.file;
+        }
+        // An old disk brings back the rot that it had.
+        for loss in self.losses.iter_mut().filter(|loss| loss.host == host) {
+            loss.made_good &= !loss.is_on(&media.device);
         }
         self.record(host, harm, whole);
         true
@@ -165,13 +178,9 @@ impl World {
     /// Looks for rot that has been repaired since. This reads whole stores, so it is done only on demand.
     pub(crate) fn review_rot(&mut self) {
         for at in 0..self.losses.len() {
-            let Loss { host, made_good: false, rotten: Some((page, ref rotten)), .. } = self.losses[at]
-            else {
-                continue;
-            };
+            let Loss { host, made_good: false, harm: Harm::Rot, .. } = self.losses[at] else { continue };
             // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
-            let is_gone = self.host(host).media.device.page(page).iter().all(|now| !rotten.contains(now));
-            if is_gone && self.is_sound(host) {
+            if !self.losses[at].is_on(&self.host(host).media.device) && self.is_sound(host) {
                 self.losses[at].made_good = true;
             }
         }
@@ -278,7 +287,9 @@ impl World {
         }
         let life = self.host(host).life();
         let (returned, judged, made_good, compounded, rotten) = Default::default();
-        let slots = self.host(host).node().into_iter().flat_map(|node| self.head().slots_of(node)).collect();
+        let (head, node) = (self.head(), self.host(host).node().expect("only nodes lose data"));
+        let arriving = head.moves().filter(|(_, moving)| moving.newcomer == node).map(|(slot, _)| slot);
+        let slots = head.slots_of(node).chain(arriving).collect();
         self.losses.push(Loss {
             host,
             harm,
