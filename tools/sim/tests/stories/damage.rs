@@ -70,9 +70,6 @@ fn a_sweep_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_los
     let holders = cluster.holders(block);
     let merges = cluster.hold_all(Traffic::Merges);
     strand_tuesday(&mut cluster, old, block, &holders[..1]);
-    // Rot in the very last commit may pass for a torn write, so the store is made to commit once more.
-    cluster.stop(holders[0], Ending::Kill);
-    cluster.start(holders[0]);
     rot(&mut cluster, &holders, block, |cluster| cluster.lose(merges));
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -100,7 +97,12 @@ fn rot_everywhere(cluster: &mut Cluster, block: Block) {
 /// No copy is repaired until all have rotted, and `meanwhile` has happened.
 fn rot(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
     let repairs = cluster.hold_all(Traffic::MergeData);
-    nodes.iter().for_each(|&node| cluster.rot_block(node, block));
+    for &node in nodes {
+        // Rot in the very last commit may pass for a torn write, so the store is made to commit once more.
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+        cluster.rot_block(node, block);
+    }
     meanwhile(cluster);
     cluster.lose(repairs);
 }
