@@ -197,3 +197,7 @@ cut off, to tidy a block that no guest can read, so it was not done.
 **Aimed rot.** A million seeds had failed only 659 reads as damaged. Half of all rot now picks a stored block, and in a reckless
 run its other copies too. Drawing `disk attach` and `detach` found, in 2 of the first 1,000 seeds, that a caretaker's late
 `Attach` made it the holder of a detached disk.
+
+**The patrol never reached the high slots (1 in the next 620,000).** A visit waited until the last had no slot left in the
+queue. But a late peer sends all of them out of the queue to wait, the next visit began, and its low slots went first. With
+many slots and a lossy link a copy stayed behind for ever. The patrol now goes on from where it was.

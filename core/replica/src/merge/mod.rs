@@ -138,7 +138,7 @@ impl Merge {
     /// Does all that is due. Says whether this node can now vouch for more than before.
     pub(crate) fn run(&mut self, cx: &mut Context) -> bool {
         if self.patrol.due <= cx.now && self.work.has_queued_patrols() {
-            // The next visit's low slots would overtake this one's high slots, and could do so for ever.
+            // One visit at a time, so that few links are open.
             self.patrol.due = cx.now + cx.tuning.patrol_step;
         } else if self.patrol.due <= cx.now {
             for (peer, slot) in self.patrol.visit(cx) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
+use std::ops::Bound;
 use std::time::Duration;
 
 use paddock_store::OpError;
@@ -29,6 +30,8 @@ pub(super) struct Work {
     /// Goals that wait for a source, or for space, and when they are all queued again.
     parked: BTreeSet<Scope>,
     unpark_at: Option<Time>,
+    /// Where the patrol began its last pass.
+    patrolled: Option<Scope>,
     passes: BTreeMap<PassId, Pass>,
     sources: Sources,
     pace: Pace,
@@ -205,11 +208,14 @@ impl Work {
             running().filter(|pass| !self.sources.is_late(cx, pass.source)).count() < cx.tuning.passes
                 && running().count() < cx.tuning.passes * LATE_PASS_FACTOR
         };
-        self.queued
-            .iter_mut()
-            .find(|(queue, scopes)| !scopes.is_empty() && has_room(queue.urgency))?
-            .1
-            .pop_first()
+        let (queue, scopes) =
+            self.queued.iter_mut().find(|(queue, scopes)| !scopes.is_empty() && has_room(queue.urgency))?;
+        // The patrol goes on from where it was. Otherwise each visit's low slots could overtake the high ones
+        // that a late peer has held up, for ever.
+        let last = self.patrolled.filter(|_| queue.is_patrol);
+        let next = last.and_then(|last| scopes.range((Bound::Excluded(last), Bound::Unbounded)).next());
+        let scope = *next.or(scopes.first())?;
+        scopes.take(&scope)
     }
 
     fn pursue(&mut self, cx: &mut Context, scope: Scope) {
@@ -219,6 +225,9 @@ impl Work {
             Some(Next::Pass(source)) => {
                 let id = PassId(cx.new_request_id().0);
                 goal.running.push((source, id));
+                if let Aim::Patrol(_) = goal.aim {
+                    self.patrolled = Some(scope);
+                }
                 let mut pass = Pass::begin(cx, id, scope, goal.aim, source, goal.tenure);
                 pass.copies_damage = goal.copies_damage;
                 self.passes.insert(id, pass);

@@ -73,6 +73,33 @@ fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
 }
 
 #[test]
+fn a_patrol_reaches_the_last_slot_although_its_peers_are_late_again_and_again() {
+    let tick = Duration::from_millis(5);
+    let mut cluster = Sim::new()
+        .tune(|tunings| {
+            let replica = &mut tunings.replica;
+            (replica.passes, replica.late, replica.retry) = (1, tick, tick / 5);
+            (replica.patrol_step, replica.patrol_rest) = (tick, tick);
+        })
+        .start();
+    let disks = Vec::from_iter((0..60).map(|number| cluster.create_disk(&format!("disk-{number}"))));
+    let block = disks.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
+    let ([reached, other, _], guest) = (cluster.holders(block), cluster.open(cluster.gateway(1), block));
+    cluster.write(guest, block, "monday");
+    cluster.run_for(tick);
+    let mut merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, guest, block, &[reached]);
+
+    for _ in 0..100 {
+        cluster.run_for(tick * 4);
+        cluster.release(merges);
+        cluster.run_for(tick);
+        merges = cluster.hold_all(Traffic::Merges);
+    }
+    assert_eq!(cluster.copy_on(other, block), Some("tuesday"));
+}
+
+#[test]
 fn a_patrol_that_never_rests_does_not_hold_up_a_rebuild() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
         tunings.replica.passes = 1;
