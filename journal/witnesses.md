@@ -74,7 +74,10 @@ history stops. That need not be the better one, but it is loud, and nothing is o
   One more seed then showed two histories: the founder was wiped 12 ms after it had seated the others, before they had its last
   eleven entries, and the operator vouched. A sole seat's disk cannot be lost without loss, so the simulator now waits until another
   has that entry. But it showed that the founder stayed alone for as long as only one other node ran, although two nodes of three
-  can hold data. It now seats an absent node rather than wait.
+  can hold data. It now seats an absent node rather than wait, and makes no disk until then. Of 620,000 seeds on the first
+  version, 13 were of that kind. Another 17 stalled: both new seats lost power before their files said that they were whole, and
+  so looked wiped. A node is now offered a seat only once that is written. And in 2, a removed node that kept its seat did not
+  notice that it was wanted again.
 - **Gone within its lease** (seed 783735). Two of three seats acknowledged a fourth, were cut off before they heard that it was
   committed, and renewed each other's leases. After the next change, the other two were a majority. The leader had only remembered how
   *many* seats there had been. It now remembers *which*, for a lease.

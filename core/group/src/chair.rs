@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Departure, Event, Proposal, ProposalId, Reports, State, Steward};
+use paddock_membership::{Command, Departure, Event, Proposal, ProposalId, Reports, State, Steward};
 use paddock_types::{NodeId, Time};
 
 use crate::Tuning;
@@ -143,7 +143,16 @@ impl Chair {
         let dues =
             self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event, members));
         let epoch_due = dues.min().unwrap_or(Time::NEVER);
-        let mut proposals = self.take(|event| now >= epoch_due || !makes_epoch(event));
+        // No guest's data may rest on events that only the founder's disk has. It is about to seat two more.
+        let is_growing = || {
+            let joins = self.queue.iter().any(|(_, proposal)| matches!(proposal.event, Event::Arrive(_)));
+            joins || table.state.placement().zones() >= 3
+        };
+        let holds_disks = table.state.seats().len() == 1 && is_growing();
+        let mut proposals = self.take(|event| match event {
+            Event::Command(Command::CreateDisk { .. }) => !holds_disks,
+            _ => now >= epoch_due || !makes_epoch(event),
+        });
         proposals.extend(seat_change.into_iter().map(|event| Proposal { id: table.ids.draw(), event }));
         if proposals.is_empty() {
             self.wake_at = self.wake_at.min(epoch_due);

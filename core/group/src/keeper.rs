@@ -26,6 +26,8 @@ pub(crate) struct Keeper {
     /// As of the last write that was begun.
     written: Written,
     durable: SeatMark,
+    /// Whether a restart would find the file whole.
+    is_whole: bool,
     /// `None` if the next write must replace the file.
     appended_bytes: Option<usize>,
     compact_at_bytes: usize,
@@ -58,6 +60,7 @@ impl Keeper {
             has_file: config.node().is_some(),
             written: Written { ballot: order.ballot(), whole, committed: order.committed() },
             durable: order.mark(),
+            is_whole: whole,
             appended_bytes,
             compact_at_bytes,
             in_flight: None,
@@ -68,6 +71,10 @@ impl Keeper {
 
     pub(crate) fn durable(&self) -> SeatMark {
         self.durable
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.is_whole
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -105,7 +112,9 @@ impl Keeper {
             return;
         }
         self.due = self.due.min(now + LAZINESS);
-        let urgent = wish.at_once || (promises && (order.has_seat() || !self.held.is_empty()));
+        let urgent = wish.at_once
+            || current.whole != self.written.whole
+            || (promises && (order.has_seat() || !self.held.is_empty()));
         if self.in_flight.is_some() || !(urgent || now >= self.due) {
             return;
         }
@@ -123,7 +132,7 @@ impl Keeper {
 
     pub(crate) fn persisted(&mut self) {
         let write = self.in_flight.as_mut().expect("a write is outstanding");
-        (write.is_durable, self.durable) = (true, write.mark);
+        (write.is_durable, self.durable, self.is_whole) = (true, write.mark, self.written.whole);
     }
 
     /// The witnesses know of the durable mark, so the seat may act on it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Arrival, Departure, Event, Outcome, ProposalId, Refusal, State};
+use paddock_membership::{Arrival, Departure, Event, Intent, Outcome, ProposalId, Refusal, State};
 use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Time};
 
 use crate::output::Outbox;
@@ -84,8 +84,11 @@ impl Presence {
         // once more: the seats that order the answer know for good that they no longer need it.
         let seated = self.config.node().is_some_and(|me| state.is_seat(me));
         self.asked_from_seat |= seated;
-        self.refusal
-            .take_if(|refusal| matches!(refusal, Refusal::Removed { .. }) && self.asked_from_seat && !seated);
+        // The operator may also have thought better of it meanwhile.
+        let member = self.config.node().and_then(|me| state.member(me));
+        let is_wanted = member.is_some_and(|member| member.intent != Intent::Remove);
+        let asks_again = is_wanted || (self.asked_from_seat && !seated);
+        self.refusal.take_if(|refusal| matches!(refusal, Refusal::Removed { .. }) && asks_again);
         if self.open.is_some() || self.refusal.is_some() {
             return None;
         }

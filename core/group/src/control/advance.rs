@@ -170,7 +170,8 @@ impl Control {
 
     fn notify_pulse(&mut self) {
         let standing = Standing {
-            cleared: self.order.is_cleared(),
+            // If new seats lost power before their files said so, they would look wiped.
+            cleared: self.order.is_cleared() && (self.order.has_seat() || self.keeper.is_whole()),
             leaving: self.presence.is_leaving(),
             mark: self.order.has_seat().then(|| self.keeper.durable()),
         };

@@ -3,7 +3,7 @@
 use paddock_group::Exit;
 use paddock_membership::{Command, Event, Intent, Refusal};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, creation};
 use crate::{LEASE, millis, seconds};
 
 /// How many seats each zone that has any holds, most first.
@@ -109,6 +109,43 @@ fn the_log_leaves_the_founder_s_disk_as_soon_as_two_nodes_of_three_can_hold_data
     cluster.start([0, 1]);
     cluster.settle(seconds(3));
     assert!(cluster.newest.disk_named("kept").is_some());
+}
+
+#[test]
+fn a_cold_start_just_as_the_first_seats_are_given_needs_no_operator() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "there are more seats", |cluster| cluster.seats().len() > 1);
+    cluster.power_off(cluster.all());
+    cluster.start(cluster.all());
+    cluster.settle(seconds(3));
+}
+
+#[test]
+fn no_disk_is_made_while_the_founder_is_the_only_seat() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "all have joined", |cluster| cluster.newest.members().len() == 3);
+    cluster.tell(0, |process, now| process.control.propose(now, creation("first")));
+    cluster.cut_off(&[0]);
+    cluster.run_for(seconds(2));
+    assert!(cluster.newest.disk_named("first").is_none());
+    cluster.cuts.clear();
+    cluster.wait(seconds(3), "it is made", |cluster| cluster.newest.disk_named("first").is_some());
+}
+
+#[test]
+fn a_removed_node_that_still_has_its_seat_can_be_put_back_in_service() {
+    let mut cluster = Cluster::of(3, 3);
+    for intent in [Intent::Remove, Intent::Serve] {
+        cluster
+            .order(0, Event::Command(Command::SetIntent { node: cluster.id(1), intent }), seconds(1))
+            .unwrap();
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.newest.is_present(cluster.id(1)), intent == Intent::Serve);
+    }
 }
 
 #[test]
