@@ -116,6 +116,8 @@ impl Follower {
     pub(crate) fn piece(&mut self, now: Time, from: NodeId, piece: &Piece) -> Option<Snapshot> {
         let bytes = self.download.as_mut()?.add(now, from, piece)?;
         self.download = None;
+        // Only that node has kept the entries that follow.
+        self.pull.offered(now, from);
         self.source.renew(now);
         postcard::from_bytes(&bytes).ok()
     }
