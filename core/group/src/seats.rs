@@ -78,7 +78,12 @@ impl Seating {
             candidates.iter().copied().filter(|each| each.prospect < Prospect::Lost).collect();
         let wanted = (3..=MOST_SEATS).rev().step_by(2).find_map(|seats| choose(&hopeful, seats));
         let as_it_is = || candidates.iter().copied().filter(|each| each.seated).collect();
-        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).unwrap_or_else(as_it_is) }
+        // The limit on zones may pass over the node that runs, and two absent ones would be a majority.
+        let has_quorum = |wanted: &Vec<Candidate>| {
+            let mut first_two = wanted.iter().filter(|each| !each.seated).take(2);
+            !takes_absent || first_two.any(|each| each.prospect == Prospect::Staying)
+        };
+        Self { wanted: wanted.or_else(|| choose(&candidates, 3)).filter(has_quorum).unwrap_or_else(as_it_is) }
     }
 
     pub(crate) fn wants(&self, node: NodeId) -> bool {

@@ -149,6 +149,20 @@ fn a_removed_node_that_still_has_its_seat_can_be_put_back_in_service() {
 }
 
 #[test]
+fn the_founder_never_gives_a_majority_to_absent_nodes() {
+    let mut cluster = Cluster::of(2, 2);
+    cluster.stop([1]);
+    let (brief, neighbour) = (cluster.add_node(2), cluster.add_node(0));
+    cluster.start([brief]);
+    cluster.wait(seconds(1), "it has joined", |cluster| cluster.newest.members().len() == 3);
+    cluster.power_off([brief]);
+    cluster.run_for(LEASE * 2);
+    cluster.start([neighbour]);
+    cluster.run_for(seconds(3));
+    cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+}
+
+#[test]
 fn removing_a_seat_just_as_another_is_destroyed_takes_no_quorum_with_it() {
     for (removed, destroyed) in (0..3).flat_map(|host| [(host, (host + 1) % 3), (host, (host + 2) % 3)]) {
         let mut cluster = Cluster::of(3, 3);
