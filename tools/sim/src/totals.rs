@@ -35,6 +35,7 @@ pub enum Work {
     Expiries,
     MovesOpened,
     Handovers,
+    HandoverBatches,
     SlotsRebuilt,
     SeatChanges,
     Messages,

@@ -197,5 +197,7 @@ fn count(earlier: &State, later: &View, totals: &mut Totals) {
     let handed_over = |&(slot, moving): &(SlotId, paddock_membership::Move)| {
         later.slot(slot).is_some_and(|slot| slot.is_old_holder(moving.newcomer))
     };
-    totals.did(Work::Handovers, earlier.moves().filter(handed_over).count());
+    let handovers = earlier.moves().filter(handed_over).count();
+    totals.did(Work::Handovers, handovers);
+    totals.did(Work::HandoverBatches, usize::from(handovers > 0));
 }

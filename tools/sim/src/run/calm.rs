@@ -30,6 +30,7 @@ impl Run {
             self.read_while_full()?;
             self.world.setup.capacity_bytes = AMPLE_BYTES;
             self.world.all().for_each(|host| self.world.stop(host, Ending::Kill));
+            self.has_vouched = false;
         }
         self.mend()?;
         self.serve_beside_a_hung_node()?;
@@ -207,13 +208,13 @@ impl Run {
     fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let lease = self.world.lease();
         let mut limit = self.world.now() + lease * PATIENCE + self.world.setup.settings.grace;
-        let handovers = self.world.totals.count(Work::Handovers);
+        let before = [Work::Handovers, Work::HandoverBatches].map(|work| self.world.totals.count(work));
         self.scrub_rot();
         while !self.wait(lease * VISIT, |run| waiting(run).is_none())? {
             trace!(self.world, Events, "the operator finds that {}", waiting(self).unwrap_or_default());
             if self.intervene()? {
                 limit = limit.max(self.world.now() + lease * PATIENCE);
-            } else if self.world.now() >= limit + self.paced_since(handovers) {
+            } else if self.world.now() >= limit + self.paced_since(before) {
                 return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
             }
         }
@@ -221,27 +222,25 @@ impl Run {
     }
 
     /// How long the steward's own pace has made the handovers since then take. No slot needs more than three.
-    fn paced_since(&self, handovers: u64) -> Duration {
+    fn paced_since(&self, [handovers, batches]: [u64; 2]) -> Duration {
         let steward = self.world.setup.tunings.group.steward;
         let needed = 3 * self.world.head().slots().count() as u64;
         let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
-        let batches = made / steward.moves_into_node.min(steward.moves_in_all) as u64;
+        let most_batches = made / steward.moves_into_node.min(steward.moves_in_all) as u64;
+        let batches = most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches);
         steward.pace * u32::try_from(batches).expect("there are few slots")
     }
 
     /// Takes a last resort that is called for, once. Says whether there was one.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
-        self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
+        self.archive.iter_mut().for_each(|archive| archive.keep_disks_free(&mut self.world));
         self.open_damaged_disks()?;
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
         let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
-        // Larger stores take one more cold start.
-        let count = |work| world.totals.work.get(&work).copied().unwrap_or_default();
-        let may_vouch =
-            count(Work::StallsForVouching) <= count(Work::FullStoreTrials) + count(Work::StallsForRoom);
-        if awaits_vouching(world) && may_vouch {
+        if awaits_vouching(world) && !self.has_vouched {
+            self.has_vouched = true;
             world.totals.did(Work::StallsForVouching, 1);
             world.hand(through, Input::Control(ToControl::Vouch));
         } else if world.head().placement().zones() < 3 && is_complete(world) {

@@ -71,6 +71,8 @@ struct Run {
     archive: Option<Archive>,
     nemesis: Nemesis,
     storm: Duration,
+    /// The operator vouches once in the calm, and once more after the cold start that larger stores take.
+    has_vouched: bool,
 }
 
 impl Run {
@@ -95,7 +97,7 @@ impl Run {
             workload.impose_limits();
         }
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
-        Ok(Self { world, workload, archive: None, nemesis, storm })
+        Ok(Self { world, workload, archive: None, nemesis, storm, has_vouched: false })
     }
 
     fn storm(&mut self) -> Result<(), Violation> {

@@ -119,7 +119,8 @@ fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_
 
 #[test]
 fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
-    let (mut cluster, guest, block, [roomy, first, second]) = two_small_holders(without_warning());
+    let unwarned = Sim::new().tune(|tunings| tunings.replica.plenty_bytes = 0);
+    let (mut cluster, guest, block, [roomy, first, second]) = two_small_holders(unwarned);
     cluster.hold_all(Traffic::Merges);
     cluster.hold_all(Traffic::Sweeps);
     let refused = fill(&mut cluster, guest, block);

@@ -41,6 +41,8 @@ pub(super) struct Archive {
     due: Time,
     /// A loss was accepted or entries were missed, after which anything may be read.
     given_up: bool,
+    /// The operator has opened every disk to every gateway again.
+    are_free: bool,
 }
 
 struct Client {
@@ -77,6 +79,7 @@ impl Archive {
             gap,
             due,
             given_up: false,
+            are_free: false,
         }
     }
 
@@ -234,6 +237,7 @@ impl Archive {
 
     /// Opens one of its disks anywhere, and does nothing with it.
     pub(super) fn visit(&mut self, world: &mut World, disk: &Disk) -> Option<ClientId> {
+        self.free(world, disk);
         let host = self.dice.any(world.running().filter(|&host| world.takes_guests(host)))?;
         disk.name.starts_with('a').then(|| self.open(world, &disk.name, host))
     }

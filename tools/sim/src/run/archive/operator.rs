@@ -61,11 +61,24 @@ impl Archive {
         self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
     }
 
-    /// Lets any gateway have any disk again.
+    /// Lets any gateway have any disk again. Not before their upkeep has ended, which must need no such help.
     pub(in crate::run) fn free_disks(&mut self, world: &mut World) {
+        self.are_free = true;
+        self.keep_disks_free(world);
+    }
+
+    /// A command from the storm may be ordered at any time.
+    pub(in crate::run) fn keep_disks_free(&mut self, world: &mut World) {
+        if self.are_free {
+            world.head().clone().disks().for_each(|disk| self.free(world, disk));
+        }
+    }
+
+    pub(super) fn free(&mut self, world: &mut World, disk: &Disk) {
         let nodes = world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host));
-        let (Some(through), head) = (self.dice.any(nodes), world.head().clone()) else { return };
-        for disk in head.disks().filter(|disk| disk.access != Access::Anyone) {
+        if disk.access != Access::Anyone
+            && let Some(through) = self.dice.any(nodes)
+        {
             world.command(through, Command::SetAccess { disk: disk.id, access: Access::Anyone });
         }
     }
