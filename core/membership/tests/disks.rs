@@ -147,6 +147,25 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
 }
 
 #[test]
+fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_next() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let [source, destination, next] = ["g1", "g2", "g3"].map(|name| hello(&mut cluster, name, 1));
+    let disk = cluster.disk("d1").id;
+    set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
+    attach(&mut cluster, source).unwrap();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    let claim = Event::Claim { disk, by: destination, since: cluster.state.position() };
+    set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
+    assert!(cluster.disk("d1").is_open_to(destination.gateway), "repeating a command changes nothing");
+
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    set_access(&mut cluster, Access::Only(next.gateway)).unwrap();
+    attach(&mut cluster, next).unwrap();
+    assert_eq!(cluster.order(claim), Err(Refusal::Stale));
+    assert!(!cluster.disk("d1").is_open_to(destination.gateway));
+}
+
+#[test]
 fn a_caretaker_that_replaces_its_attachment_gets_no_disk_that_was_detached_meanwhile() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (disk, guest) = (cluster.disk("d1").id, hello(&mut cluster, "g1", 1));

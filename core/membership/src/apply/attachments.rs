@@ -90,6 +90,7 @@ impl Change<'_> {
                 return Err(Refusal::AttachedElsewhere { name, gateway });
             }
         }
+        let stays = disk.attached_to().is_some_and(|source| access.allows(source));
         // A gateway that is thought to be gone may be only cut off, so it is fenced like any other.
         let guest = disk.attachment.filter(|_| !disk.caretaken).or(disk.displaced);
         if guest.is_some_and(|guest| !access.allows(guest.gateway)) {
@@ -97,7 +98,8 @@ impl Change<'_> {
             self.fence(id);
         }
         let disk = self.disk_mut(id);
-        disk.migration.take_if(|_| access == Access::Nobody);
+        // Otherwise a migration that was left behind could take the disk from whoever gets it next.
+        disk.migration.take_if(|migration| !stays && !access.allows(migration.to));
         disk.access = access;
         Ok(())
     }
