@@ -201,3 +201,26 @@ run its other copies too. Drawing `disk attach` and `detach` found, in 2 of the 
 **The patrol never reached the high slots (1 in the next 620,000).** A visit waited until the last had no slot left in the
 queue. But a late peer sends all of them out of the queue to wait, the next visit began, and its low slots went first. With
 many slots and a lossy link a copy stayed behind for ever. The patrol now goes on from where it was.
+
+## A second review
+
+Someone who wrote none of it read every change to a test or check since 0ac3705, declared or not. None hides a wrong answer.
+
+| The change | Verdict |
+| --- | --- |
+| Removal told from expiry by the events; rot looked for in every layer; a read or a whole zeroing may no longer fail as full | Stricter. |
+| The trial beside a paused node is made again | Right. It lasts less than a lease, so the pause cannot have caused the second departure. |
+| The limit grows with the pace of moves | The old limit was wrong, but this took every batch for the smallest. **Tightened** to the batches that there were. |
+| The operator opens a closed disk whose dead write has rotted | Looser, and right by R8. The copies must still become equal. |
+| Half of all rot is aimed at blocks | A change of load, made to find more. Pages of stamps now rot half as often. |
+| The operator frees detached disks whenever the calm drags on | Too loose: a fold that could not run on a detached disk would have passed. **Tightened:** upkeep must end first. |
+| One more vouch when the stores are made larger | Looser than it meant to be, since both could follow one cold start. **Tightened** to one for each. |
+| The founder's log is taken only once another node has the seating | Right: until then it is a sole seat, which was always spared. It hid that a disk could be made by then, and the system was changed. Its old file is put back again, which is stricter. |
+| Rot on a newcomer, and rot that an old disk brings back | Right. Both were losses that the books had missed. |
+| `a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read` | It needs holders that give no warning, or no write is left behind. It did not need late hedging, which is **undone**. Its mutant is still caught. |
+| `a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count` writes once first | As strict: its mutant is still caught. |
+| Stories about rot restart the node first | Right. They are not about the last commit, where rot looks like a torn write. |
+| The group's tests of two seats | Right, since there are never two now. The old disk is tried with four. |
+| The upgrade's format, the package's link, the rig's wait for gateways | They follow the product, and assert as much or more. |
+| The audit's shared steps for `forgetful_*` and `random_mix` | The same faults, waits and checks. |
+| The soak keeps one snapshot open, and does not count the kernel's workers | Changed after short runs had failed, and sound: both counts were the test's or the kernel's doing, and a leaked ring still shows as a descriptor. No limit changed. A soak of a few minutes may still fail while buffers fill. |
