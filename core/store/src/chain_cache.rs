@@ -1,5 +1,5 @@
 //! Remembers which layer of a long chain has each block's highest version, so that a read looks
-//! at two tables however many snapshots there are.
+//! at two entries for each block, however many snapshots there are.
 //!
 //! The top layer is left out. The others are sealed, so what is remembered seldom goes stale.
 
@@ -27,6 +27,9 @@ struct Chain {
     winners: Box<[u8]>,
 }
 
+/// Layers, each with the blocks to look for in it.
+pub(crate) type Runs = SmallVec<[(LayerId, BlockRange); 2]>;
+
 /// The layers under the top one, at one object's place.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Below<'a> {
@@ -47,20 +50,22 @@ impl ChainCache {
         Self { chains: LruCache::unbounded_with_hasher(FxBuildHasher), most }
     }
 
-    /// The layers that win some block of the range, if that is known.
-    pub(crate) fn winners(&mut self, below: Below, range: BlockRange) -> Option<SmallVec<[LayerId; 2]>> {
+    /// Which layer wins each run of the range's blocks, if that is known.
+    pub(crate) fn winners(&mut self, below: Below, range: BlockRange) -> Option<Runs> {
         let chain = self.chains.get(&(below.slot, below.index))?;
         if *chain.layers != *below.layers || parts_of(range).any(|part| chain.parts & (1 << part) == 0) {
             return None;
         }
-        let mut winners = SmallVec::new();
-        for block in range.iter() {
-            let layer = chain.layers[usize::from(chain.winners[usize::from(block)])];
-            if !winners.contains(&layer) {
-                winners.push(layer);
-            }
-        }
-        Some(winners)
+        let (winners, mut start) = (&chain.winners[range.start.into()..range.end.into()], range.start);
+        let run = |winners: &[u8]| {
+            let run = BlockRange::new(
+                start,
+                start + u16::try_from(winners.len()).expect("it is part of the range"),
+            );
+            start = run.end;
+            (chain.layers[usize::from(winners[0])], run)
+        };
+        Some(winners.chunk_by(u8::eq).map(run).collect())
     }
 
     /// The range is made of whole table pages. A block that no layer has written has no winner.

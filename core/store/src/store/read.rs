@@ -1,12 +1,14 @@
 //! Finds each block's highest version among the layers.
 
+use std::collections::BTreeSet;
+
 use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::Attempt;
 use super::Store;
 use crate::OpError;
-use crate::chain_cache::Below;
+use crate::chain_cache::{Below, Runs};
 use crate::index::Record;
 use crate::layout::Extent;
 use crate::table::{Entry, whole_parts};
@@ -59,7 +61,7 @@ impl Store {
             self.done.push_back((token, Err(OpError::LostStamps)));
             return Attempt::Over;
         }
-        match self.deciding_layers(read).and_then(|layers| self.find(read, &layers, read.range)) {
+        match self.deciding_runs(read).and_then(|runs| self.find(read, &runs, read.range)) {
             Ok(finding) => self.deliver(token, finding, read.with_data),
             Err(Obstacle::Loading) => return Attempt::Later,
             Err(Obstacle::Rotten(object)) => return self.lose(object, Some(token)),
@@ -68,37 +70,48 @@ impl Store {
     }
 
     pub(super) fn fetch_for(&mut self, read: &Read) {
-        let winners = self.chains.winners(read.below(), read.range);
-        for &layer in read.layers.iter().take(1).chain(winners.as_deref().unwrap_or(read.below().layers)) {
-            self.fetch(read.object(layer), read.range);
+        let (top, below) = (&read.layers[..read.layers.len().min(1)], read.below());
+        let below =
+            self.chains.winners(below, read.range).unwrap_or_else(|| throughout(below.layers, read.range));
+        for (layer, run) in throughout(top, read.range).into_iter().chain(below) {
+            self.fetch(read.object(layer), run);
         }
     }
 
-    /// The top layer, and those of the others that the answer can come from.
-    fn deciding_layers(&mut self, read: &Read) -> Result<SmallVec<[LayerId; 2]>, Obstacle> {
+    /// The top layer, and those parts of the others that the answer can come from.
+    fn deciding_runs(&mut self, read: &Read) -> Result<Runs, Obstacle> {
         let below = read.below();
         if !below.is_worth_remembering() {
-            return Ok(read.layers.clone());
+            return Ok(throughout(&read.layers, read.range));
         }
         loop {
-            if let Some(mut layers) = self.chains.winners(below, read.range) {
-                layers.push(read.layers[0]);
-                return Ok(layers);
+            if let Some(mut runs) = self.chains.winners(below, read.range) {
+                // A table is checked against its record when it is read in full, so a whole object's are.
+                if read.range == BlockRange::OBJECT {
+                    runs = throughout(
+                        &Vec::from_iter(BTreeSet::from_iter(runs.iter().map(|run| run.0))),
+                        read.range,
+                    );
+                }
+                runs.push((read.layers[0], read.range));
+                return Ok(runs);
             }
-            let Finding { range, winners, .. } = self.find(read, below.layers, whole_parts(read.range))?;
+            let range = whole_parts(read.range);
+            let Finding { winners, .. } = self.find(read, &throughout(below.layers, range), range)?;
             let written =
                 |winner: &Winner| (winner.entry.version != Version::UNWRITTEN).then_some(winner.object.layer);
             self.chains.learn(below, range, winners.iter().map(written));
         }
     }
 
-    fn find(&mut self, read: &Read, layers: &[LayerId], range: BlockRange) -> Result<Finding, Obstacle> {
+    fn find(&mut self, read: &Read, runs: &Runs, range: BlockRange) -> Result<Finding, Obstacle> {
         let mut records: SmallVec<[_; 2]> = SmallVec::new();
         let (mut sequence, mut is_loading) = (0, false);
-        for object in layers.iter().map(|&layer| read.object(layer)) {
-            sequence = self.unsettled.last_change(object, range).max(sequence);
-            match self.fetch(object, range) {
-                (record, Presence::Present) => records.extend(record.map(|record| (object, record))),
+        for &(layer, run) in runs {
+            let object = read.object(layer);
+            sequence = self.unsettled.last_change(object, run).max(sequence);
+            match self.fetch(object, run) {
+                (record, Presence::Present) => records.extend(record.map(|record| (object, record, run))),
                 (_, Presence::Absent) => is_loading = true,
                 (_, Presence::Rotten) => return Err(Obstacle::Rotten(object)),
             }
@@ -107,12 +120,12 @@ impl Store {
             return Err(Obstacle::Loading);
         }
         let mut winners: SmallVec<[Winner; 1]> = smallvec![Winner::default(); range.count().into()];
-        for (object, record) in records {
-            let entries = self.contents.entries(record, range);
-            if !agree(object, record, range, &entries) {
+        for (object, record, run) in records {
+            let entries = self.contents.entries(record, run);
+            if !agree(object, record, run, &entries) {
                 return Err(Obstacle::Rotten(object));
             }
-            for (winner, entry) in winners.iter_mut().zip(entries) {
+            for (winner, entry) in winners[usize::from(run.start - range.start)..].iter_mut().zip(entries) {
                 if entry.version > winner.entry.version {
                     *winner = Winner { object, extent: record.extent, entry };
                 }
@@ -120,6 +133,10 @@ impl Store {
         }
         Ok(Finding { range, winners, sequence })
     }
+}
+
+fn throughout(layers: &[LayerId], range: BlockRange) -> Runs {
+    layers.iter().map(|&layer| (layer, range)).collect()
 }
 
 /// If the device loses a write, an old table page with sound checksums stays. Only the record can tell.
