@@ -257,7 +257,9 @@ impl Reading {
             }
             // In a move, the two holders that stay are a write quorum by themselves.
             let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
-            ranked.push((promptness, role, load, turn % 3, node));
+            // Many clones read one image, whose few slots fall unevenly on the nodes. One that has several is spared.
+            let wear = if let Target::Sealed(_) = question.target { links.sealed_reads(node) } else { 0 };
+            ranked.push((promptness, role, wear, load, turn % 3, node));
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()

@@ -2,6 +2,8 @@
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub reads: u64,
+    /// Those of the reads that were of a snapshot, or of the image under a clone.
+    pub snapshot_reads: u64,
     pub writes: u64,
     pub stale_epoch_refusals: u64,
     pub merge_received_bytes: MergeBytes,

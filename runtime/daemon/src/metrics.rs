@@ -184,6 +184,11 @@ impl Page<'_> {
         self.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
         self.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
         self.counter("replica_reads", "Reads served to gateways", counters.reads)?;
+        self.counter(
+            "replica_snapshot_reads",
+            "Reads served of snapshots and of clones' images",
+            counters.snapshot_reads,
+        )?;
         self.counter("replica_writes", "Writes stored for gateways", counters.writes)?;
         self.counter(
             "stale_epoch_refusals",

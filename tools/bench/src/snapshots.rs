@@ -55,7 +55,7 @@ pub(crate) struct Args {
 #[derive(Debug, Serialize)]
 pub(crate) struct Results {
     chain: Vec<Pair>,
-    /// For each image, the reads that each node served.
+    /// For each image, how many reads of it each node served. Those of the clones' own slots carry no data, and are left out.
     crowds: Vec<Vec<u64>>,
 }
 
@@ -107,9 +107,14 @@ impl Args {
                 paddock.run(&format!("disk clone {image}@clean {export}"))?;
                 Ok(Client::open(&Uri { export, ..uri.clone() }, interrupt::PATIENCE)?)
             })?;
-            let before = paddock.reads_served()?;
+            let before = paddock.snapshot_reads_served()?;
             read_at_once(clients)?;
-            Ok(paddock.reads_served()?.iter().zip(before).map(|(after, before)| after - before).collect())
+            Ok(paddock
+                .snapshot_reads_served()?
+                .iter()
+                .zip(before)
+                .map(|(after, before)| after - before)
+                .collect())
         };
         images.iter().enumerate().map(crowd).collect()
     }

@@ -87,6 +87,8 @@ pub(super) fn admit(
         cx.guest_seen = Some(cx.now);
         *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
     }
+    cx.counters.snapshot_reads +=
+        u64::from(matches!(request.ask, Ask::Read { target: Target::Sealed(_), .. }));
     cx.submit(Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape }), op);
     Ok(())
 }

@@ -107,9 +107,12 @@ impl Paddock {
     }
 
     /// By each node, since it started.
-    pub(crate) fn reads_served(&self) -> Result<Vec<u64>, Error> {
+    pub(crate) fn snapshot_reads_served(&self) -> Result<Vec<u64>, Error> {
         let nodes = self.cluster.manifest()?.nodes;
-        nodes.iter().map(|node| gauge(&node.process.metrics, "paddock_replica_reads_total")).collect()
+        nodes
+            .iter()
+            .map(|node| gauge(&node.process.metrics, "paddock_replica_snapshot_reads_total"))
+            .collect()
     }
 
     fn status(&self) -> Result<Status, Error> {
