@@ -99,7 +99,7 @@ impl Gateway {
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`. Attaches the disk, if need be, and answers with [`Output::Opened`].
     pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
         self.cx.now = now;
-        self.scheduler.join(client, name, limits_of(&self.cx.view, name));
+        self.scheduler.join(now, client, name, limits_of(&self.cx.view, name));
         self.strangers.push((name.to_owned(), Opener { client, since: now, knocked: None }));
         self.greet_strangers();
     }

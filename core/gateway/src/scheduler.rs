@@ -5,11 +5,10 @@
 //!
 //! - Every disk may always have a small *window* of work under way.
 //! - The disks that want more, the *deep* ones, get equal parts of a *spare*.
-//! - Going beyond the window spends a disk's *savings*, which grow back while it stays within. So a
-//!   popular disk can work off a hiccup, and only one that is deep for good runs out.
-//! - A disk without savings *gives way* while another is *quiet*: it keeps to its window, and its
-//!   large requests are cut into slices. When all disks are deep, nobody would gain from that.
+//! - A *busy* disk *gives way* while another is *quiet*: it keeps to its window, and its large requests
+//!   are cut into slices. When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
 
+mod habit;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -21,6 +20,7 @@ use paddock_membership::Limits;
 use paddock_types::Time;
 use slab::Slab;
 
+use self::habit::Habit;
 use self::throttle::Throttle;
 use crate::ClientId;
 
@@ -45,11 +45,15 @@ pub(crate) struct Scheduler<T> {
 pub struct Fairness {
     pub window: u64,
     pub spare: u64,
-    /// The most that a disk saves, and how long that takes it.
-    pub savings: u64,
-    pub saving_time: Duration,
-    /// A disk is quiet if it has not been deep for this long, and counts as such for `quiet_memory` after each answer.
-    pub quiet_after: Duration,
+    /// More work than this outstanding is a crowd. A disk that has none for an eighth of a period keeps up,
+    /// and one that has none for seven eighths is in light use.
+    pub crowd: u64,
+    pub period: Duration,
+    pub first_savings: u64,
+    pub most_savings: u64,
+    /// How much work a quiet disk may do, other than lightly, and remain one.
+    pub grace: u64,
+    /// Busy disks give way for this long after each answer to a quiet one.
     pub quiet_memory: Duration,
     pub slice_blocks: u16,
 }
@@ -75,10 +79,7 @@ struct Flow<T> {
     under_way: u64,
     /// What is under way or waits.
     load: u64,
-    savings: u64,
-    /// Up to here, time within the window has been turned into savings.
-    saved_at: Time,
-    quiet_from: Time,
+    habit: Habit,
 }
 
 impl Default for Fairness {
@@ -86,9 +87,11 @@ impl Default for Fairness {
         Self {
             window: 12,
             spare: 1024,
-            savings: 16_000,
-            saving_time: Duration::from_secs(1),
-            quiet_after: Duration::from_millis(100),
+            crowd: 32,
+            period: Duration::from_millis(50),
+            first_savings: 16_000,
+            most_savings: 250_000,
+            grace: 8000,
             quiet_memory: Duration::from_millis(250),
             slice_blocks: 16,
         }
@@ -110,9 +113,9 @@ impl<T> Scheduler<T> {
         }
     }
 
-    pub(crate) fn join(&mut self, client: ClientId, export: &str, limits: Limits) {
+    pub(crate) fn join(&mut self, now: Time, client: ClientId, export: &str, limits: Limits) {
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
-            FlowId(self.flows.insert(Flow::new(export.clone(), limits, self.fairness.savings)))
+            FlowId(self.flows.insert(Flow::new(export.clone(), limits, Habit::new(now, &self.fairness))))
         });
         self.flows[id.0].clients += 1;
         self.by_client.insert(client, id);
@@ -137,9 +140,13 @@ impl<T> Scheduler<T> {
         }
     }
 
-    /// The most blocks for one piece of a request of this weight, if it is to give way.
-    pub(crate) fn slice_blocks(&self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
-        self.gives_way(now, id, weight).then_some(self.fairness.slice_blocks)
+    /// Hears of a request of this weight. If it is to give way, says how many blocks each of its pieces may have.
+    pub(crate) fn expect(&mut self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
+        let flow = &mut self.flows[id.0];
+        if flow.load + weight > self.fairness.spare {
+            flow.habit.overreached();
+        }
+        self.gives_way(now, id).then_some(self.fairness.slice_blocks)
     }
 
     pub(crate) fn push(&mut self, now: Time, id: FlowId, job: Job<T>) {
@@ -152,10 +159,10 @@ impl<T> Scheduler<T> {
     /// or its being [`due`](Self::due) can change that.
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
         let flow = self.flows.get(id.0)?;
-        let &Job { weight, fare, .. } = flow.waiting.front()?;
+        let fare = flow.waiting.front()?.fare;
         // One piece may pass the bound, or a large one would never start.
         if let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window)
-            && (borrowed * self.deep_flows >= self.fairness.spare || self.gives_way(now, id, weight))
+            && (borrowed * self.deep_flows >= self.fairness.spare || self.gives_way(now, id))
         {
             return None;
         }
@@ -163,17 +170,16 @@ impl<T> Scheduler<T> {
             self.timers.insert((ready_at, id));
             return None;
         }
-        self.pop_at_once(id)
+        self.pop_at_once(now, id)
     }
 
     /// The flow's next piece, whatever the limits and the neighbours.
-    pub(crate) fn pop_at_once(&mut self, id: FlowId) -> Option<T> {
+    pub(crate) fn pop_at_once(&mut self, now: Time, id: FlowId) -> Option<T> {
         let flow = self.flows.get_mut(id.0)?;
+        flow.count_time(now, &self.fairness);
         let Job { weight, piece, .. } = flow.waiting.pop_front()?;
         self.waiting_jobs -= 1;
         flow.under_way += weight;
-        let beyond_window = flow.under_way.saturating_sub(self.fairness.window).min(weight);
-        flow.savings = flow.savings.saturating_sub(beyond_window);
         Some(piece)
     }
 
@@ -181,7 +187,8 @@ impl<T> Scheduler<T> {
         self.set_load(now, id, self.flows[id.0].load - weight);
         let flow = &mut self.flows[id.0];
         flow.under_way -= weight;
-        if now >= flow.quiet_from {
+        flow.habit.worked(now, weight, &self.fairness);
+        if flow.habit.is_quiet() {
             let until = now + self.fairness.quiet_memory;
             let other = self.quiet[usize::from(self.quiet[0].1 == Some(id))];
             self.quiet = [(until, Some(id)), other];
@@ -210,20 +217,16 @@ impl<T> Scheduler<T> {
         self.quiet_elsewhere = until;
     }
 
-    fn gives_way(&self, now: Time, id: FlowId, weight: u64) -> bool {
+    fn gives_way(&self, now: Time, id: FlowId) -> bool {
         let is_quiet_neighbour = |&(until, flow): &(Time, _)| now < until && flow != Some(id);
-        self.flows[id.0].savings < weight
+        self.flows[id.0].habit.is_busy()
             && (now < self.quiet_elsewhere || self.quiet.iter().any(is_quiet_neighbour))
     }
 
     fn set_load(&mut self, now: Time, id: FlowId, load: u64) {
         let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
         let (was_deep, is_deep) = (flow.load > fairness.window, load > fairness.window);
-        if was_deep {
-            (flow.saved_at, flow.quiet_from) = (now, now + fairness.quiet_after);
-        } else if is_deep {
-            flow.save(now, fairness);
-        }
+        flow.count_time(now, fairness);
         flow.load = load;
         self.deep_flows = self.deep_flows + u64::from(is_deep) - u64::from(was_deep);
     }
@@ -237,7 +240,7 @@ impl<T> Scheduler<T> {
 }
 
 impl<T> Flow<T> {
-    fn new(export: String, limits: Limits, savings: u64) -> Self {
+    fn new(export: String, limits: Limits, habit: Habit) -> Self {
         Self {
             export,
             clients: 0,
@@ -245,16 +248,12 @@ impl<T> Flow<T> {
             waiting: VecDeque::new(),
             under_way: 0,
             load: 0,
-            savings,
-            saved_at: Time::ZERO,
-            quiet_from: Time::ZERO,
+            habit,
         }
     }
 
-    fn save(&mut self, now: Time, fairness: &Fairness) {
-        let micros = |span| (Time::ZERO + span).as_micros();
-        let saved = fairness.savings * micros((now - self.saved_at).min(fairness.saving_time));
-        self.savings = (self.savings + saved / micros(fairness.saving_time)).min(fairness.savings);
-        self.saved_at = now;
+    /// Comes before every change. What waits here may stand for much more in the client's socket.
+    fn count_time(&mut self, now: Time, fairness: &Fairness) {
+        self.habit.count(now, self.load > fairness.crowd || !self.waiting.is_empty());
     }
 }

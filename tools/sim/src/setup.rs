@@ -105,9 +105,11 @@ impl Tunings {
         self.gateway.fairness = paddock_gateway::Fairness {
             window: dice.pick(&[2, 2, 4, 12]),
             spare: dice.pick(&[1, 8, 64]),
-            savings: dice.pick(&[0, 0, 16]),
-            saving_time: lease,
-            quiet_after: lease / 100,
+            crowd: dice.pick(&[1, 4, 32]),
+            period: lease / 10,
+            first_savings: dice.pick(&[0, 16]),
+            most_savings: dice.pick(&[0, 0, 16]),
+            grace: 64,
             quiet_memory: lease,
             slice_blocks: dice.pick(&[1, 4, 16]),
         };

@@ -40,7 +40,7 @@ impl Gateway {
     pub fn hurry(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;
         if let Some(flow) = self.scheduler.flow_of(client) {
-            self.start_each(|scheduler| scheduler.pop_at_once(flow));
+            self.start_each(|scheduler| scheduler.pop_at_once(now, flow));
         }
     }
 
@@ -79,7 +79,7 @@ impl Gateway {
         }
         let size = subject.size(&self.cx.view).ok_or(IoError::Fenced)?;
         let flow = self.scheduler.flow_of(client).expect("a client joins as it opens");
-        let slice_blocks = self.scheduler.slice_blocks(now, flow, io.weight(io.length()));
+        let slice_blocks = self.scheduler.expect(now, flow, io.weight(io.length()));
         let mut request = GuestRequest::new(client, tag, flow, io);
         let pieces = request.split(io, size, slice_blocks.unwrap_or(MAX_DATA_BLOCKS))?;
         self.submitted += 1;

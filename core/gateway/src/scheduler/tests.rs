@@ -21,7 +21,8 @@ struct Seen {
 /// Runs for two seconds, and reports on the second.
 fn run(guests: &[Guest]) -> Vec<Seen> {
     let mut scheduler = Scheduler::new(Fairness::default());
-    (0..guests.len() as u64).for_each(|it| scheduler.join(ClientId(it), &it.to_string(), Limits::default()));
+    (0..guests.len() as u64)
+        .for_each(|it| scheduler.join(Time::ZERO, ClientId(it), &it.to_string(), Limits::default()));
     let (mut seen, mut answers, mut free_at) = (vec![Seen::default(); guests.len()], VecDeque::new(), 0);
     for micros in (0..2 * SECOND).step_by(10) {
         let (now, counts) = (Time::from_micros(micros), micros >= SECOND);
@@ -37,6 +38,7 @@ fn run(guests: &[Guest]) -> Vec<Seen> {
         for (guest, &(depth, weight)) in guests.iter().enumerate() {
             while seen[guest].outstanding < depth(micros) {
                 seen[guest].outstanding += 1;
+                scheduler.expect(now, FlowId(guest), weight);
                 scheduler.push(now, FlowId(guest), Job { weight, fare: Some(0), piece: micros });
             }
             while let Some(asked) = scheduler.pop(now, FlowId(guest)) {
@@ -68,19 +70,38 @@ fn busy_disks_among_themselves_keep_the_server_busy_and_share_it_evenly() {
 }
 
 #[test]
-fn a_disk_never_gives_way_to_its_own_quiet_past() {
-    let mut scheduler = Scheduler::<()>::new(Fairness { savings: 0, ..Fairness::default() });
-    scheduler.join(ClientId(0), "vm", Limits::default());
-    scheduler.push(Time::ZERO, FlowId(0), Job { weight: 1, fare: None, piece: () });
-    scheduler.pop(Time::ZERO, FlowId(0));
-    scheduler.end(Time::ZERO, FlowId(0), 1);
-    assert_eq!(scheduler.slice_blocks(Time::ZERO, FlowId(0), 100), None);
-    scheduler.join(ClientId(1), "other", Limits::default());
-    assert!(scheduler.slice_blocks(Time::ZERO, FlowId(1), 100).is_some());
-}
-
-#[test]
 fn a_disk_that_is_deep_only_in_bursts_is_never_held_back() {
     let bursts = |micros| if micros % 50_000 < 2000 { 200 } else { 4 };
     assert!(!run(&[QUIET, (&bursts, 1)])[1].held_back);
+}
+
+#[test]
+fn a_popular_disk_works_off_a_long_hiccup_at_full_depth() {
+    let behind = |micros| if (SECOND..SECOND * 3 / 2).contains(&micros) { 200 } else { 24 };
+    assert!(!run(&[QUIET, (&behind, 1)])[1].held_back);
+}
+
+#[test]
+fn a_request_larger_than_the_spare_gives_way_at_once_but_not_to_its_own_disk() {
+    let (mut scheduler, now) = (Scheduler::new(Fairness::default()), Time::ZERO);
+    let [first, second] = [0, 1].map(|it| {
+        scheduler.join(now, ClientId(it), &it.to_string(), Limits::default());
+        scheduler.flow_of(ClientId(it)).unwrap()
+    });
+    scheduler.push(now, first, Job { weight: 1, fare: None, piece: () });
+    scheduler.pop(now, first);
+    scheduler.end(now, first, 1);
+    assert_eq!(scheduler.expect(now, second, 1000), None);
+    assert_eq!(scheduler.expect(now, second, 2000), Some(16));
+    assert_eq!(scheduler.expect(now, first, 2000), None);
+}
+
+#[test]
+fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_to() {
+    let piles_up = |micros| if micros < SECOND * 9 / 10 { 1 } else { 40 };
+    let mut guests: Vec<Guest> = vec![(&|_| 200, 12); 50];
+    guests.push((&piles_up, 1));
+    // The spare would come on top of the neighbours' windows.
+    let Fairness { window, spare, .. } = Fairness::default();
+    assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + spare / 2));
 }
