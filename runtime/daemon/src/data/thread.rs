@@ -163,11 +163,14 @@ impl DataThread<'_> {
         while performed {
             (hub, performed) = self.crew.step(hub, |driver, store| driver.tend(store, &mut slice))?;
         }
-        Ok(if slice.is_spent() || hub.replica.store().has_done() {
-            Time::ZERO
-        } else {
-            hub.deadline(self.me)
-        })
+        if !slice.is_spent() {
+            return Ok(if hub.replica.store().has_done() { Time::ZERO } else { hub.deadline(self.me) });
+        }
+        drop(hub);
+        // A reply may have woken a thread of this machine on this very processor, in the belief that this one
+        // is about to sleep. It would wait there for the whole checkpoint, or for milliseconds.
+        thread::yield_now();
+        Ok(Time::ZERO)
     }
 
     fn deliver(&mut self) {
