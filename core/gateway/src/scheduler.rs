@@ -85,7 +85,7 @@ struct Flow<T> {
 impl Default for Fairness {
     fn default() -> Self {
         Self {
-            window: 12,
+            window: 8,
             spare: 1024,
             crowd: 32,
             period: Duration::from_millis(50),
@@ -93,7 +93,7 @@ impl Default for Fairness {
             most_savings: 250_000,
             grace: 8000,
             quiet_memory: Duration::from_millis(250),
-            slice_blocks: 16,
+            slice_blocks: 8,
         }
     }
 }

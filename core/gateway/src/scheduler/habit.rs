@@ -59,7 +59,9 @@ impl Habit {
             return;
         }
         let eighth = (now - began) / 8;
-        self.savings = match crowded_for <= eighth * 7 {
+        // A disk that gives way has gaps, in which the data of its next request arrives.
+        let keeps_up = crowded_for <= eighth * if self.is_busy() { 4 } else { 7 };
+        self.savings = match keeps_up {
             true => (self.savings + work).min(fairness.most_savings),
             false => self.savings.saturating_sub(work),
         };
@@ -76,5 +78,25 @@ impl Habit {
 impl Period {
     fn new(now: Time) -> Self {
         Self { began: now, counted: now, crowded_for: Duration::ZERO, work: 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_disk_needs_more_than_short_gaps_to_be_busy_no_longer() {
+        let (fairness, mut millis) = (Fairness::default(), 0);
+        let mut habit = Habit::new(Time::ZERO, &fairness);
+        let mut is_busy_after_a_second = |crowded_tenths| {
+            for _ in 0..1000 {
+                millis += 1;
+                habit.count(Time::from_micros(millis * 1000), millis % 10 < crowded_tenths);
+                habit.worked(Time::from_micros(millis * 1000), 50, &fairness);
+            }
+            habit.is_busy()
+        };
+        assert_eq!([10, 7, 4, 7].map(&mut is_busy_after_a_second), [true, true, false, false]);
     }
 }

@@ -92,14 +92,14 @@ fn a_request_larger_than_the_spare_gives_way_at_once_but_not_to_its_own_disk() {
     scheduler.pop(now, first);
     scheduler.end(now, first, 1);
     assert_eq!(scheduler.expect(now, second, 1000), None);
-    assert_eq!(scheduler.expect(now, second, 2000), Some(16));
+    assert_eq!(scheduler.expect(now, second, 2000), Some(8));
     assert_eq!(scheduler.expect(now, first, 2000), None);
 }
 
 #[test]
 fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_to() {
     let piles_up = |micros| if micros < SECOND * 9 / 10 { 1 } else { 40 };
-    let mut guests: Vec<Guest> = vec![(&|_| 200, 12); 50];
+    let mut guests: Vec<Guest> = vec![(&|_| 200, 8); 50];
     guests.push((&piles_up, 1));
     // The spare would come on top of the neighbours' windows.
     let Fairness { window, spare, .. } = Fairness::default();

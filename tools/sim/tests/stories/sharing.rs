@@ -50,7 +50,9 @@ fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
 
 #[test]
 fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
-    let (mut cluster, busy, block) = monday(Sim::new().tune(|it| it.gateway.fairness.most_savings = 0));
+    let (mut cluster, busy, block) = monday(
+        Sim::new().tune(|it| (it.gateway.fairness.first_savings, it.gateway.fairness.most_savings) = (0, 0)),
+    );
     let other = cluster.create_disk("web-2");
     let quiet = cluster.open(busy.gateway, other);
     let [holder, others @ ..] = cluster.holders(block);
@@ -67,7 +69,7 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     };
 
     cluster.read(quiet, other);
-    assert_eq!(started_of_fifty(&mut cluster, "tuesday"), 6);
+    assert_eq!(started_of_fifty(&mut cluster, "tuesday"), 4);
     cluster.run_for(MOMENT);
     assert_eq!(started_of_fifty(&mut cluster, "wednesday"), 50);
 }
