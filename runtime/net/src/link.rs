@@ -76,7 +76,13 @@ impl LinkError {
 
     /// Whether this is more than a process or a network going down, so that trying again will not mend it.
     pub(crate) fn needs_an_operator(&self) -> bool {
-        !matches!(self, Self::Socket(_) | Self::Closed | Self::Silent | Self::NoAddress | Self::Overflow)
+        use io::ErrorKind::{AddrInUse, AddrNotAvailable};
+        match self {
+            // This host has no port left to dial from, or has lost its address.
+            Self::Socket(error) => matches!(error.kind(), AddrInUse | AddrNotAvailable),
+            Self::Closed | Self::Silent | Self::NoAddress | Self::Overflow => false,
+            _ => true,
+        }
     }
 }
 

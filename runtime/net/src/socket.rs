@@ -4,6 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::Lane;
@@ -30,6 +31,9 @@ pub(crate) fn dial(
     const EINPROGRESS: i32 = 115;
     let socket = open(address)?;
     if let Some(source) = source {
+        // A port chosen by `bind` serves one connection, and is lost for a minute after that. One chosen
+        // by `connect` serves one for each peer. A host that dials 600 nodes again and again would run out.
+        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
         socket.bind(&SocketAddr::new(source, 0).into())?;
     }
     tune(&SockRef::from(&socket), lane)?;
@@ -47,4 +51,27 @@ pub(crate) fn tune(socket: &SockRef<'_>, lane: Lane) -> io::Result<()> {
 
 fn open(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn links_to_different_peers_share_ports_so_that_a_host_does_not_run_out() {
+        let listener = listen(([0, 0, 0, 0], 0).into()).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let peers = (0..4).flat_map(|high| (1..=225).map(move |low| ([127, 78, high, low], port).into()));
+        let (mut open, mut ports) = (Vec::new(), BTreeSet::new());
+
+        // The kernel draws among some 14,000 ports, so about 28 of these 900 are drawn twice.
+        let mut links = peers.map(|peer| dial(Some([127, 78, 9, 1].into()), peer, Lane::Data).unwrap());
+        assert!(links.any(|link| {
+            let is_shared = !ports.insert(link.local_addr().unwrap().port());
+            open.push(link);
+            is_shared
+        }));
+    }
 }
