@@ -75,6 +75,7 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Parts<T> {
             }
             (state.withdrawn, state.damage) = (withdrawn, damage);
         }
+        state.find_crowded_slots();
         Ok(Encoded(state, rest))
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use paddock_types::{NodeId, SlotId};
+use rustc_hash::FxHashMap;
 
 use crate::{Disk, Intent, Member, MemberState, State, Step, Unsafe};
 
@@ -96,7 +97,34 @@ impl State {
                 _ => {}
             }
         }
-        self.check_quorums_without(wave)
+        // Every node makes this check just before the wave's epoch, and must not go through all slots for it.
+        if self.has_three_copies_in_three_zones() { Ok(()) } else { self.check_quorums_without(wave) }
+    }
+
+    /// Whether every slot would have, if the nodes that are away came back.
+    fn has_three_copies_in_three_zones(&self) -> bool {
+        self.crowded.is_empty()
+            && self.distrusted.is_empty()
+            && self
+                .members()
+                .all(|(node, member)| member.state != MemberState::Out || self.held_by(node) == 0)
+    }
+
+    /// Goes through all slots. Only a change of a holder's zone can crowd one.
+    pub(crate) fn find_crowded_slots(&mut self) {
+        let mut numbers = BTreeMap::new();
+        let mut number = |zone| {
+            let next = numbers.len();
+            *numbers.entry(zone).or_insert(next)
+        };
+        let zones: FxHashMap<_, _> =
+            self.members().map(|(node, member)| (node, number(&member.zone))).collect();
+        let crowded = self.slots().filter(|(_, holders)| has_twins(holders.map(|node| zones.get(&node))));
+        self.crowded = crowded.map(|(slot, _)| slot).collect();
+    }
+
+    pub(crate) fn is_crowded(&self, slot: SlotId) -> bool {
+        self.slots.nodes(slot).is_some_and(|holders| has_twins(holders.map(|node| &self.known(node).zone)))
     }
 
     fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
@@ -123,6 +151,10 @@ impl State {
     fn is_accepted(&self, slot: SlotId) -> bool {
         self.loss_accepted.contains(&slot)
     }
+}
+
+fn has_twins<T: Eq>([a, b, c]: [T; 3]) -> bool {
+    a == b || a == c || b == c
 }
 
 pub(crate) fn two_of(holders: [NodeId; 3], counts: impl Fn(NodeId) -> bool) -> bool {

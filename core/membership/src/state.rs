@@ -24,6 +24,9 @@ pub struct State {
     /// Only old holders: a newcomer that returns loses its move instead.
     pub(crate) distrusted: OrdSet<(NodeId, SlotId)>,
     pub(crate) loss_accepted: OrdSet<SlotId>,
+    /// The slots with two holders in one zone. It follows from the rest.
+    #[serde(skip)]
+    pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
     pub(crate) layers: OrdMap<LayerId, Layer>,
     /// The disks whose history needs a gateway's work.
@@ -79,6 +82,7 @@ impl State {
             slots: Slots::default(),
             distrusted: OrdSet::new(),
             loss_accepted: OrdSet::new(),
+            crowded: OrdSet::new(),
             disks: Disks::default(),
             layers: OrdMap::new(),
             upkeep: OrdSet::new(),

@@ -82,3 +82,16 @@ fn a_reserved_node_is_given_no_slot() {
     cluster.run_for(seconds(60));
     assert!(cluster.moves_opened() > 0 && cluster.state.held_by(id("n4")) == 0);
 }
+
+#[test]
+fn a_wave_is_refused_while_a_change_of_zone_leaves_two_copies_in_it() {
+    let mut cluster = Cluster::new(12, 4).with_disks(16);
+    cluster.command(Command::SetZone { node: id("n4"), zone: "z1".into() }).unwrap();
+    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), Unsafe::LosesQuorum { .. }));
+
+    cluster.state = postcard::from_bytes(&postcard::to_stdvec(&cluster.state).unwrap()).unwrap();
+    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), Unsafe::LosesQuorum { .. }));
+
+    cluster.run_for(seconds(30));
+    cluster.command(begin(&["n1", "n2", "n3", "n4"])).unwrap();
+}

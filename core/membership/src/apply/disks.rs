@@ -84,6 +84,7 @@ impl Change<'_> {
             for node in self.state.slots.release(slot).into_iter().flatten() {
                 self.state.distrusted.remove(&(node, slot));
                 self.state.loss_accepted.remove(&slot);
+                self.state.crowded.remove(&slot);
             }
         }
         Ok(())

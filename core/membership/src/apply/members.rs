@@ -149,7 +149,9 @@ impl Change<'_> {
 
     pub(super) fn set_zone(&mut self, node: NodeId, zone: &str) -> Outcome {
         check_name(zone)?;
-        self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))
+        self.reconfigure(node, "changed zone", |member| zone.clone_into(&mut member.zone))?;
+        self.state.find_crowded_slots();
+        Ok(())
     }
 
     fn reconfigure(&mut self, node: NodeId, deed: &'static str, change: impl FnOnce(&mut Member)) -> Outcome {

@@ -63,6 +63,9 @@ impl Change<'_> {
     pub(super) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {
         self.state.slots.replace(slot, leaver, newcomer);
         self.state.distrusted.remove(&(leaver, slot));
+        if self.state.crowded.contains(&slot) && !self.state.is_crowded(slot) {
+            self.state.crowded.remove(&slot);
+        }
     }
 
     /// Always safe: every acknowledged write is on two of the old holders too.
