@@ -6,9 +6,15 @@
 use std::collections::BTreeMap;
 use std::iter::zip;
 
+use multiversion::multiversion;
 use paddock_types::{NodeId, SlotId};
 
 use crate::draw::{cost, draw, keys};
+
+/// The podium is nearly always among this many of the lowest draws.
+const SHORTLIST: u32 = 12;
+/// Nodes draw so many at a time, in vector code.
+const LANES: usize = 32;
 
 /// The nodes that may hold slots, laid out for ranking.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,9 +35,15 @@ pub struct Candidate<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Class {
     weight: u32,
-    first_keys: Vec<u32>,
-    second_keys: Vec<u32>,
+    squads: Vec<Squad>,
     nodes: Vec<(NodeId, usize)>,
+}
+
+/// The keys of consecutive nodes. The last squad is filled up with keys that are nobody's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Squad {
+    first_keys: [u32; LANES],
+    second_keys: [u32; LANES],
 }
 
 impl Placement {
@@ -42,10 +54,7 @@ impl Placement {
         for Candidate { node, zone, weight } in candidates.into_iter().filter(|node| node.weight > 0) {
             let next = zones.len();
             let class = classes.entry(weight).or_insert_with(|| Class { weight, ..Class::default() });
-            let (first_key, second_key) = keys(node);
-            class.first_keys.push(first_key);
-            class.second_keys.push(second_key);
-            class.nodes.push((node, *zones.entry(zone).or_insert(next)));
+            class.add(node, *zones.entry(zone).or_insert(next));
         }
         Self { classes: classes.into_values().collect(), zones: zones.len() }
     }
@@ -73,24 +82,39 @@ impl Placement {
 }
 
 impl Class {
-    fn podium(&self, slot: SlotId) -> Podium {
-        const LANES: usize = 64;
-        let mut podium = Podium::EMPTY;
-        let mut draws = [0; LANES];
-        let keys = zip(self.first_keys.chunks(LANES), self.second_keys.chunks(LANES));
-        for ((first_keys, second_keys), nodes) in zip(keys, self.nodes.chunks(LANES)) {
-            // Two loops, because the first has no branch and so becomes vector code.
-            for (drawn, (&first, &second)) in zip(&mut draws, zip(first_keys, second_keys)) {
-                *drawn = draw(slot, first, second);
-            }
-            for (&draw, &(node, zone)) in zip(&draws, nodes) {
-                if draw <= podium.0[2].draw {
-                    podium.offer(Rank { cost: 0, draw, node, zone });
-                }
-            }
-        }
-        podium
+    fn add(&mut self, node: NodeId, zone: usize) {
+        let (squad, lane) = (self.nodes.len() / LANES, self.nodes.len() % LANES);
+        self.squads.resize_with(squad + 1, Squad::default);
+        let Squad { first_keys, second_keys } = &mut self.squads[squad];
+        (first_keys[lane], second_keys[lane]) = keys(node);
+        self.nodes.push((node, zone));
     }
+
+    /// Drawing is cheap and ranking is not, so only the low draws are ranked, if those fill the podium.
+    fn podium(&self, slot: SlotId) -> Podium {
+        let nodes = u32::try_from(self.nodes.len()).unwrap_or(u32::MAX);
+        let likely = podium_of_draws_up_to((u32::MAX / nodes).saturating_mul(SHORTLIST), self, slot);
+        if likely.0[2] == Rank::LAST { podium_of_draws_up_to(u32::MAX, self, slot) } else { likely }
+    }
+}
+
+/// The baseline of x86-64 cannot multiply vectors of 32 bits. The result is the same on every processor.
+#[multiversion(targets("x86_64+avx2"))]
+fn podium_of_draws_up_to(limit: u32, class: &Class, slot: SlotId) -> Podium {
+    let mut podium = Podium::EMPTY;
+    for (Squad { first_keys, second_keys }, nodes) in zip(&class.squads, class.nodes.chunks(LANES)) {
+        let (limit, mut low_lanes) = (limit.min(podium.0[2].draw), 0_u32);
+        for lane in 0..LANES {
+            low_lanes |= u32::from(draw(slot, first_keys[lane], second_keys[lane]) <= limit) << lane;
+        }
+        while let lane = low_lanes.trailing_zeros() as usize
+            && let Some(&(node, zone)) = nodes.get(lane)
+        {
+            podium.offer(Rank { cost: 0, draw: draw(slot, first_keys[lane], second_keys[lane]), node, zone });
+            low_lanes &= low_lanes - 1;
+        }
+    }
+    podium
 }
 
 /// Lower is better.
