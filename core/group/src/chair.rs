@@ -20,9 +20,10 @@ use crate::seats::Seating;
 const GATHER: Duration = Duration::from_millis(5);
 /// An operation ends only if its answers share an epoch. The more nodes, the longer an epoch takes to reach
 /// the last, and the more events there are to make one, so the gaps between epochs grow with the cluster.
-const RETURN_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
+/// That before a return grows only up to the one before a join.
+const RETURN_GAP_PER_MEMBER: Duration = Duration::from_micros(250);
 /// For events that no I/O waits for.
-const LEISURELY_GAP_PER_MEMBER: Duration = Duration::from_micros(1500);
+const LEISURELY_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
 /// Without a leader, proposals are kept this long. Their proposers retry anyway.
 const KEEP: Duration = Duration::from_secs(2);
 const REVIEW_GAP: Duration = Duration::from_millis(20);
@@ -34,7 +35,8 @@ pub(crate) struct Chair {
     queue: VecDeque<(Time, Proposal)>,
     /// Those in the queue or in the entry in flight.
     known: BTreeSet<ProposalId>,
-    last_epoch_at: Option<Time>,
+    /// When paced events last went into an entry, or anything made an epoch.
+    last_batch_at: Option<Time>,
     office: Option<Office>,
     wake_at: Time,
 }
@@ -62,7 +64,7 @@ pub(crate) struct Table<'a> {
 impl Chair {
     pub(crate) fn new(me: NodeId, tuning: Tuning) -> Self {
         let (queue, known) = Default::default();
-        Self { me, tuning, queue, known, last_epoch_at: None, office: None, wake_at: Time::NEVER }
+        Self { me, tuning, queue, known, last_batch_at: None, office: None, wake_at: Time::NEVER }
     }
 
     pub(crate) fn submit(&mut self, now: Time, proposal: Proposal) {
@@ -77,7 +79,7 @@ impl Chair {
 
     pub(crate) fn installed(&mut self, now: Time, new_epoch: bool, new_seats: bool) {
         if new_epoch {
-            self.last_epoch_at = Some(now);
+            self.last_batch_at = Some(now);
         }
         if let Some(office) = &mut self.office {
             (office.steward_due, office.review_due) = (true, true);
@@ -141,8 +143,11 @@ impl Chair {
         }
         let members = u32::try_from(table.state.members().len()).unwrap_or(u32::MAX);
         let dues =
-            self.queue.iter().filter_map(|(at, proposal)| self.epoch_due(*at, &proposal.event, members));
-        let epoch_due = dues.min().unwrap_or(Time::NEVER);
+            self.queue.iter().filter_map(|(at, proposal)| self.batch_due(*at, &proposal.event, members));
+        let batch_due = dues.min().unwrap_or(Time::NEVER);
+        if now >= batch_due {
+            self.last_batch_at = Some(now);
+        }
         // No guest's data may rest on events that only the founder's disk has. It is about to seat two more.
         let is_growing = || {
             let joins = self.queue.iter().any(|(_, proposal)| matches!(proposal.event, Event::Arrive(_)));
@@ -151,29 +156,28 @@ impl Chair {
         let holds_disks = table.state.seats().len() == 1 && is_growing();
         let mut proposals = self.take(|event| match event {
             Event::Command(Command::CreateDisk { .. }) => !holds_disks,
-            _ => now >= epoch_due || !makes_epoch(event),
+            _ => now >= batch_due || !is_paced(event),
         });
         proposals.extend(seat_change.into_iter().map(|event| Proposal { id: table.ids.draw(), event }));
         if proposals.is_empty() {
-            self.wake_at = self.wake_at.min(epoch_due);
+            self.wake_at = self.wake_at.min(batch_due);
         } else {
             table.order.append(proposals);
             self.wake_at = Time::NEVER;
         }
     }
 
-    /// When an event that came at `at` may make its epoch; `None` if it makes none.
-    fn epoch_due(&self, at: Time, event: &Event, members: u32) -> Option<Time> {
+    /// When an event that came at `at` may be ordered; `None` if it need not wait.
+    fn batch_due(&self, at: Time, event: &Event, members: u32) -> Option<Time> {
         let Tuning { epoch_gap, join_gap, .. } = self.tuning;
         let gap = match event {
             Event::Arrive(arrival) if arrival.follows.is_none() => join_gap,
-            Event::Arrive(_) => epoch_gap.max(RETURN_GAP_PER_MEMBER * members),
+            Event::Arrive(_) => epoch_gap.max(join_gap.min(RETURN_GAP_PER_MEMBER * members)),
             // A node that says goodbye waits only a second for it.
             Event::Leave { .. } => epoch_gap,
             _ => epoch_gap.max(LEISURELY_GAP_PER_MEMBER * members),
         };
-        makes_epoch(event)
-            .then(|| (at + GATHER).max(self.last_epoch_at.map_or(Time::ZERO, |last| last + gap)))
+        is_paced(event).then(|| (at + GATHER).max(self.last_batch_at.map_or(Time::ZERO, |last| last + gap)))
     }
 
     /// Takes one batch of the proposals that are `ready`, in order.
@@ -186,13 +190,15 @@ impl Chair {
     }
 }
 
-/// The events that come in crowds and make epochs. An operator's rare commands need no pacing.
-fn makes_epoch(event: &Event) -> bool {
+/// The events that come in crowds and make epochs, or only lead to them: each entry wakes every process.
+/// An operator's rare commands need no pacing.
+fn is_paced(event: &Event) -> bool {
     matches!(
         event,
         Event::Arrive(_)
             | Event::Leave { .. }
             | Event::CaughtUp { .. }
+            | Event::Filled { .. }
             | Event::Rebalance(_)
             | Event::Retire { .. }
     )

@@ -52,7 +52,7 @@ fn main() {
 fn rebalance(cluster: &mut Cluster) {
     let (start, epoch, copies) = (cluster.now, cluster.state.epoch(), cluster.state.slots().count() * 3);
     let (mut longest_poll, mut longest_apply, mut end) = (Duration::ZERO, Duration::ZERO, start);
-    while cluster.now - start < seconds(60) {
+    while cluster.now - start < seconds(120) {
         let clock = Instant::now();
         let mut events = cluster.steward.poll(cluster.now, &cluster.state, &cluster.reports);
         longest_poll = longest_poll.max(clock.elapsed());

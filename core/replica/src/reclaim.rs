@@ -11,6 +11,9 @@ use crate::job::Job;
 /// The search goes in slices, with room between them for guests.
 const SLOTS_PER_SLICE: usize = 128;
 const BETWEEN_SLICES: Duration = Duration::from_millis(2);
+/// Most events free nothing, so after a search the next waits in proportion to what that one cost.
+const REST_PER_SLOT: Duration = Duration::from_millis(2);
+const LONGEST_REST: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub(crate) struct Reclaim {
@@ -19,12 +22,13 @@ pub(crate) struct Reclaim {
     /// An event has come since this search began.
     wanted: bool,
     due: Option<Time>,
+    rested_at: Time,
 }
 
 impl Reclaim {
     pub(crate) fn install(&mut self, cx: &Context) {
         self.wanted = true;
-        self.due.get_or_insert(cx.now + cx.tuning.reclaim_delay);
+        self.due.get_or_insert(self.next_search(cx));
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -38,16 +42,21 @@ impl Reclaim {
         }
         if self.slots.is_empty() {
             (self.slots, self.wanted) = (cx.store.slots().map(|(slot, _)| slot).collect(), false);
+            let slots = u32::try_from(self.slots.len()).unwrap_or(u32::MAX);
+            self.rested_at = cx.now + LONGEST_REST.min(REST_PER_SLOT * slots);
         }
         for slot in self.slots.drain(self.slots.len().saturating_sub(SLOTS_PER_SLICE)..) {
             reclaim(cx, slot);
         }
-        let wait = if self.slots.is_empty() {
-            self.wanted.then_some(cx.tuning.reclaim_delay)
+        self.due = if self.slots.is_empty() {
+            self.wanted.then(|| self.next_search(cx))
         } else {
-            Some(BETWEEN_SLICES)
+            Some(cx.now + BETWEEN_SLICES)
         };
-        self.due = wait.map(|wait| cx.now + wait);
+    }
+
+    fn next_search(&self, cx: &Context) -> Time {
+        self.rested_at.max(cx.now + cx.tuning.reclaim_delay)
     }
 }
 

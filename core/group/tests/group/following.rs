@@ -7,16 +7,21 @@ use crate::cluster::{Cluster, creation};
 use crate::{millis, seconds};
 
 #[test]
-fn a_join_storm_is_a_few_epochs() {
+fn a_join_storm_is_a_few_epochs_and_no_joiner_waits_a_fifth_of_a_second() {
     let mut cluster = Cluster::of(20, 5);
-    let epoch = cluster.newest.epoch();
-    for joiner in 0..60 {
-        let host = cluster.add_node(joiner % 5);
-        cluster.start([host]);
+    let (epoch, mut started) = (cluster.newest.epoch(), Vec::new());
+    for step in 0..75 {
+        if step < 60 {
+            let host = cluster.add_node(step % 5);
+            cluster.start([host]);
+            started.push((host, cluster.now));
+        }
         cluster.run_for(millis(16));
+        let mut overdue = started.iter().filter(|&&(_, at)| cluster.now - at >= millis(200));
+        assert!(overdue.all(|&(host, _)| cluster.newest.is_present(cluster.id(host))));
     }
     cluster.settle(seconds(1));
-    assert!(cluster.newest.epoch().0 - epoch.0 <= 4);
+    assert!(cluster.newest.epoch().0 - epoch.0 <= 8);
     assert!(
         cluster
             .all()

@@ -15,7 +15,7 @@ use paddock_types::{Epoch, Position, Time};
 use self::mover::Mover;
 use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
-use crate::{Event, MemberState, Reports, State};
+use crate::{Event, Member, MemberState, Reports, State};
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
 #[derive(Clone, Debug)]
@@ -24,7 +24,8 @@ pub struct Steward {
     absences: Stopwatches<Epoch>,
     reservations: Stopwatches<Position>,
     mover: Mover,
-    marks_checked: Option<Time>,
+    marks_checked: Time,
+    all_marks_checked: Option<Time>,
     marks_due: Time,
     raise_not_before: Time,
 }
@@ -71,7 +72,8 @@ impl Steward {
             absences: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
             mover: Mover::new(tuning),
-            marks_checked: None,
+            marks_checked: Time::ZERO,
+            all_marks_checked: None,
             marks_due: Time::ZERO,
             raise_not_before: Time::ZERO,
         }
@@ -128,20 +130,27 @@ impl Steward {
     }
 
     /// Logs the marks that have moved. The first after a return is logged at once: until then, a
-    /// cold start could not tell the node's store from the one that it came back with.
+    /// cold start could not tell the node's store from the one that it came back with. The others wait
+    /// their turn, since to send every node's mark to every node costs the square of their number.
     fn marks(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
         let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
         let interval = self.tuning.mark_interval * members.div_ceil(100).max(1);
-        let just_returned = state
-            .members()
-            .any(|(_, member)| member.state.is_present() && member.mark.boot != member.return_epoch);
-        let wait = if just_returned { self.tuning.tick } else { interval };
-        self.marks_due = *self.marks_checked.get_or_insert(now) + wait;
+        let just_returned =
+            |member: &Member| member.state.is_present() && member.mark.boot != member.return_epoch;
+        let all_due = *self.all_marks_checked.get_or_insert(now) + interval;
+        let is_urgent = state.members().any(|(_, member)| just_returned(member));
+        self.marks_due = if is_urgent { all_due.min(self.marks_checked + self.tuning.tick) } else { all_due };
         if now < self.marks_due {
             return None;
         }
-        (self.marks_checked, self.marks_due) = (Some(now), now + wait);
-        let news = state.members().filter_map(|(node, member)| {
+        self.marks_checked = now;
+        self.marks_due = now + if is_urgent { self.tuning.tick.min(interval) } else { interval };
+        let takes_all = now >= all_due;
+        if takes_all {
+            self.all_marks_checked = Some(now);
+        }
+        let wanted = state.members().filter(|(_, member)| takes_all || just_returned(member));
+        let news = wanted.filter_map(|(node, member)| {
             store_of(reports, node).filter(|store| member.is_news(store.mark)).map(|store| (node, store.mark))
         });
         let marks: Vec<_> = news.collect();

@@ -14,6 +14,10 @@ use crate::{Move, Rebalance, State, Step};
 /// finished, and a copy gained, soon after it is begun.
 const BYTES_INTO_NODE: u64 = 32 << 30;
 const FEWEST_MOVES_INTO_NODE: usize = 4;
+/// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step.
+/// So the more nodes, the fewer moves one round opens, and the fewer it hands over.
+const MOVES_TIMES_MEMBERS: usize = 1 << 16;
+const FEWEST_MOVES_IN_ROUND: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(super) struct Round {
@@ -24,13 +28,15 @@ pub(super) struct Round {
     incoming: BTreeMap<NodeId, usize>,
     open: usize,
     opened: BTreeSet<SlotId>,
+    most_moves: usize,
 }
 
 impl Round {
     pub(super) fn begin(state: &State) -> Self {
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
+        let most_moves = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(FEWEST_MOVES_IN_ROUND);
         for (slot, Move { epoch, leaver, newcomer, filled }) in state.moves() {
-            if filled {
+            if filled && steps.hand_over.len() < most_moves {
                 steps.hand_over.push((slot, epoch));
             } else if state.is_lost(slot) || !state.is_wanted(Step { slot, leaver, newcomer }) {
                 steps.call_off.push((slot, epoch));
@@ -39,7 +45,7 @@ impl Round {
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new() }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves }
     }
 
     /// Looks at a slice of the wants, and forgets those that are met. Returns whether the round is complete.
@@ -60,6 +66,7 @@ impl Round {
             let incoming = self.incoming.get(&want.newcomer).copied().unwrap_or(0);
             // Most wants wait for their newcomer, and passing over one costs too little to count.
             if self.open < tuning.moves_in_all * leeway
+                && self.opened.len() < self.most_moves
                 && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
             {
                 budget -= 1;
