@@ -30,6 +30,7 @@ mod process;
 mod pulse;
 mod renewal;
 mod systemd;
+mod thrift;
 mod turns;
 mod views;
 

@@ -26,7 +26,9 @@ use crate::handle::Shared;
 use crate::pulse::PulseThread;
 use crate::turns::Turns;
 use crate::views::Views;
-use crate::{AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metrics, renewal, systemd};
+use crate::{
+    AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metrics, renewal, systemd, thrift,
+};
 
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 const GOODBYE_LIMIT: Duration = Duration::from_secs(2);
@@ -169,6 +171,7 @@ impl<'a> Process<'a> {
         }
         let file = self.config.credential.clone();
         tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
+        tokio::spawn(thrift::trim_when_idle(shared.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }
