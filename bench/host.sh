@@ -13,8 +13,9 @@ On host 0:
 On storage hosts, numbered from 0:
   enrol FIRST LAST               set up this host's nodes FIRST to LAST, with the token on standard input
   start FIRST LAST               start them
-  stop FIRST LAST                stop them, with SIGTERM
-  wave SECONDS FIRST LAST        stop them, and start them again after so long
+  stop FIRST LAST [SIGNAL]       stop them, with TERM unless another is given
+  wave SECONDS FIRST LAST [SIGNAL]
+                                 stop them, and start them again after so long
 On load hosts, numbered from 0:
   gateway                        set up and start a gateway, with the token on standard input
   load LABEL COUNT [OPTION...]   load the disks load-HOST-1 to load-HOST-COUNT, with options of paddock bench load
@@ -94,12 +95,12 @@ start() {
 stop() {
     local files
     mapfile -t files < <(seq -f "$WORK/h${HOST}n%.0f/pid" "$1" "$2")
-    mark stop
-    end TERM "${files[@]}"
+    mark "${3:-TERM}"
+    end "${3:-TERM}" "${files[@]}"
 }
 
 wave() {
-    stop "$2" "$3"
+    stop "${@:2}"
     sleep "$1"
     start "$2" "$3"
 }

@@ -4,7 +4,7 @@
 import json
 import re
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from datetime import datetime
 from pathlib import Path
 from statistics import median
@@ -49,20 +49,30 @@ def moment(line):
 
 def epochs(root):
     """The hosts' clocks must agree. Only a process that was running already counts, not one that catches up."""
-    installs = defaultdict(list)
+    installs, requests, states = defaultdict(list), defaultdict(list), defaultdict(Counter)
     for path in root.glob("*/*.log"):
-        is_in = False
+        is_in, asked = False, None
         for line in path.read_text().splitlines():
-            epoch = re.search(r"installed an epoch epoch=(\d+)", line)
-            if epoch and is_in:
-                installs[int(epoch[1])].append(moment(line))
-            if "has started" in line or "this node is away" in line:
-                is_in = False
-            is_in |= "this node is up" in line
-    timeline = [
-        (min(times), f"epoch {epoch} reached {len(times)} nodes in {(max(times) - min(times)).total_seconds() * 1000:.0f} ms")
-        for epoch, times in installs.items()
-    ]
+            if "asks for an epoch" in line:
+                asked = moment(line)
+            is_in &= "has started" not in line
+            if not (found := re.search(r"(?:installed an epoch|this node is (.*)) epoch=(\d+)", line)):
+                continue
+            state, epoch = found[1], int(found[2])
+            if is_in:
+                installs[epoch].append(moment(line))
+            # A node that was killed first learns that it is away, which is old news.
+            if state and (is_in or state != "away"):
+                states[epoch][state] += 1
+                requests[epoch] += [asked] if asked else []
+                is_in, asked = state != "away", None
+    timeline = []
+    for epoch, times in installs.items():
+        since = lambda first: f"{(max(times) - first).total_seconds() * 1000:.0f} ms"
+        what = f"epoch {epoch} reached {len(times)} nodes in {since(min(times))}"
+        what += "".join(f"; {count} {state}" for state, count in states[epoch].items())
+        what += f"; {since(min(requests[epoch]))} after the first request" if requests[epoch] else ""
+        timeline.append((min(times), what))
     for path in root.glob("*/marks"):
         timeline += [(moment(line), f"{path.parent.name}: {line.split()[1]}") for line in path.read_text().splitlines()]
     for at, what in sorted(timeline):

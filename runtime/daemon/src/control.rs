@@ -113,13 +113,19 @@ impl ControlThread {
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
             }
-            Mail::Return { found, lost } => self.control.request_return(now, found, lost),
+            Mail::Return { found, lost } => {
+                debug!("asks for an epoch, to arrive");
+                self.control.request_return(now, found, lost);
+            }
             Mail::Offer(entries) => self.control.offer(now, &entries),
             Mail::Behind { position, hint } => self.control.behind(now, position, hint),
             Mail::Census(answer) => self.next_census.push(answer),
             Mail::Epochs(answer) => _ = answer.send(self.control.epochs()),
             Mail::Vouch => self.control.vouch(now),
-            Mail::Goodbye => self.control.goodbye(now, self.shared.reports().store.map(|store| store.mark)),
+            Mail::Goodbye => {
+                debug!("asks for an epoch, to leave");
+                self.control.goodbye(now, self.shared.reports().store.map(|store| store.mark));
+            }
         }
     }
 
