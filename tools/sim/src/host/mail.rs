@@ -139,18 +139,20 @@ impl Packet {
         }
     }
 
-    /// The packet as its receiver would decode it.
-    pub(crate) fn through_encoding(self) -> Self {
+    /// The packet as its receiver would decode it. The group layer's are counted in `control_bytes`.
+    pub(crate) fn through_encoding(self, control_bytes: &mut usize) -> Self {
         const SOUND: &str = "whatever a core sends must decode";
         let mut head = Vec::new();
         match self {
             Self::Message(message) => {
                 message.encode(&mut head);
                 assert!(head.len() <= paddock_group::MAX_MESSAGE_BYTES, "a message is too long");
+                *control_bytes += head.len();
                 Self::Message(Message::decode(&head).expect(SOUND))
             }
             Self::Beat(beat) => {
                 beat.encode(&mut head);
+                *control_bytes += head.len();
                 Self::Beat(Beat::decode(&head).expect(SOUND))
             }
             Self::Request(link, request) => {

@@ -27,6 +27,8 @@ pub(crate) struct Host {
     pub(crate) powered: bool,
     /// One for each process that has run here.
     pub(crate) sessions: Vec<Session>,
+    /// All that their group layers have sent, in a world that encodes messages.
+    pub(crate) control_bytes: usize,
 }
 
 impl Host {
@@ -35,7 +37,7 @@ impl Host {
             Role::Node { .. } => Peer::Node(NodeId::of(&name)),
             Role::Gateway => Peer::Gateway(GatewayId::of(&name)),
         };
-        Self { name, role, peer, media, process: None, powered: true, sessions: Vec::new() }
+        Self { name, role, peer, media, process: None, powered: true, sessions: Vec::new(), control_bytes: 0 }
     }
 
     pub(crate) fn node(&self) -> Option<NodeId> {

@@ -60,8 +60,12 @@ impl Cluster {
 
     /// Returns once the process has ended.
     pub fn stop(&mut self, host: HostId, ending: Ending) {
-        self.world.stop(host, ending);
-        self.wait_until(|cluster| !cluster.world.host(host).is_running());
+        self.stop_all(&[host], ending);
+    }
+
+    pub fn stop_all(&mut self, hosts: &[HostId], ending: Ending) {
+        hosts.iter().for_each(|&host| self.world.stop(host, ending));
+        self.wait_until(|cluster| hosts.iter().all(|&host| !cluster.world.host(host).is_running()));
     }
 
     /// Does not wait for the process to do anything.
@@ -74,10 +78,12 @@ impl Cluster {
     #[track_caller]
     pub fn start(&mut self, node: HostId) {
         self.launch(node);
-        self.wait_until(|cluster| {
-            let process = cluster.world.host(node).process.as_ref();
-            process.and_then(|process| process.replica.as_ref()).is_some_and(|replica| replica.is_admitted())
-        });
+        self.wait_until(|cluster| cluster.takes_requests(node));
+    }
+
+    pub fn takes_requests(&self, node: HostId) -> bool {
+        let process = self.world.host(node).process.as_ref();
+        process.and_then(|process| process.replica.as_ref()).is_some_and(|replica| replica.is_admitted())
     }
 
     /// Restarts a node with a store of this size.

@@ -95,6 +95,12 @@ impl Sim {
         Self(Setup { tiny_stores: true, ..self.0 })
     }
 
+    /// An audit recovers the holders' stores, which is too slow for every write of a long story.
+    #[must_use]
+    pub fn auditing_one_write_in(self, audit_gap: u32) -> Self {
+        Self(Setup { audit_gap, ..self.0 })
+    }
+
     #[must_use]
     pub fn tune(mut self, change: impl FnOnce(&mut Tunings)) -> Self {
         change(&mut self.0.tunings);
@@ -174,6 +180,16 @@ impl Cluster {
     pub fn counters(&self, node: HostId) -> Counters {
         let process = self.world.host(node).process.as_ref();
         process.and_then(|process| process.replica.as_ref()).expect("the node runs").counters()
+    }
+
+    /// The events and heartbeats that the host has ever sent, in bytes.
+    pub fn control_bytes(&self, host: HostId) -> usize {
+        self.world.host(host).control_bytes
+    }
+
+    /// The size of the file in which the node keeps the events and the epochs.
+    pub fn log_bytes(&self, node: HostId) -> usize {
+        self.world.host(node).media.file.len()
     }
 
     pub fn slot_id(&self, block: Block) -> SlotId {

@@ -36,7 +36,8 @@ impl World {
 
     pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
         let Some(packet) = self.pass_dams(from, to, packet) else { return };
-        let packet = if self.setup.encode { packet.through_encoding() } else { packet };
+        let sent = &mut self.hosts[from.0].control_bytes;
+        let packet = if self.setup.encode { packet.through_encoding(sent) } else { packet };
         let fate = self.network.fate(from, to, packet.lane(), &mut self.dice);
         self.totals.did(Work::Messages, 1);
         let delay = match (fate, &packet) {

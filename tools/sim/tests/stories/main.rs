@@ -8,6 +8,7 @@ mod moving;
 mod reading;
 mod returning;
 mod sharing;
+mod size;
 mod writing;
 
 use std::time::Duration;
