@@ -90,7 +90,7 @@ impl Latencies {
 impl Ranking {
     const PLACES: usize = 5;
 
-    pub fn iter(&self) -> impl Iterator<Item = (DiskId, u32)> {
+    pub fn iter(&self) -> impl Iterator<Item = (DiskId, u32)> + use<> {
         self.0.into_iter().flatten()
     }
 }

@@ -192,3 +192,14 @@ fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     assert_eq!((&state, more), (&cluster.state, "more"));
     assert_eq!([6, 7, 8].map(|serial| state.is_token_withdrawn(serial)), [false, true, false]);
 }
+
+#[test]
+fn status_names_a_disk_that_only_its_gateway_knows_to_be_waiting() {
+    let mut cluster = Cluster::new(6, 3).with_disks(2);
+    let waiting = [(cluster.state.disk_named("d2").unwrap().id, 1500)].into_iter().collect();
+    let heard = cluster.reports.get_mut(&paddock_types::Peer::Node(id("n1"))).unwrap();
+    heard.report.gateway.traffic = Some(Traffic { waiting, ..Traffic::default() });
+
+    let [exception] = &cluster.health().exceptions[..] else { panic!("{:?}", cluster.codes()) };
+    assert_eq!((exception.code, &exception.nodes[..]), (Code::DisksWaiting, &["d2".to_owned()][..]));
+}

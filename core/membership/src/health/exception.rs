@@ -5,7 +5,7 @@ use std::fmt;
 use paddock_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Health, Level};
+use super::{Findings, Health, Level, running};
 use crate::report::store_of;
 use crate::space::Space;
 use crate::words::{count, list, span};
@@ -19,7 +19,7 @@ pub struct Exception {
     pub message: String,
     /// What the operator should do, if anything.
     pub next: String,
-    /// All the nodes concerned. The message names only a few.
+    /// All the nodes concerned, or the disks that wait. The message names only a few.
     pub nodes: Vec<String>,
 }
 
@@ -63,6 +63,7 @@ codes! {
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
     RecoveryPaused = "RECOVERY_PAUSED", Warning, "paddock recovery resume";
+    DisksWaiting = "DISKS_WAITING", Ok, "nothing if it passes; if not, look at their limits and their gateway's network";
     Rebalancing = "REBALANCING", Ok, "nothing; to follow it, paddock recovery watch";
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
     Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";
@@ -85,6 +86,7 @@ pub(super) fn find(
     let mut found = Found { state, list: Vec::new() };
     found.in_slots(health, findings);
     found.in_blocks();
+    found.in_guests(reports, health);
     found.in_members();
     found.in_space(reports, space, findings);
     found.in_formats(reports);
@@ -129,6 +131,15 @@ impl Found<'_> {
         self.note(Code::BlocksLost, !places.is_empty(), || {
             format!("no good copy is left of {}: {}", count(places.len(), "block"), list(&places))
         });
+    }
+
+    /// Only its gateway knows that a disk waits although enough of its copies are thought to be running.
+    fn in_guests(&mut self, reports: &Reports, health: &Health) {
+        let traffic = running(self.state).filter_map(|peer| reports.get(&peer)?.report.gateway.traffic);
+        let waiting = traffic.flat_map(|traffic| traffic.waiting.iter());
+        let names = waiting.filter_map(|(disk, _)| Some(self.state.disk(disk)?.name.clone()));
+        let unexplained = names.filter(|name| health.stalled_disks.binary_search(name).is_err());
+        self.names(Code::DisksWaiting, "a request has waited over a second on", unexplained.collect());
     }
 
     fn in_members(&mut self) {
