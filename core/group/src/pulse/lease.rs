@@ -43,6 +43,10 @@ impl Lease {
         self.until
     }
 
+    pub(super) fn has_all_marks(&self) -> bool {
+        self.has_all_marks
+    }
+
     pub(super) fn is_answered_by(&self, seat: NodeId) -> bool {
         self.answered.contains_key(&seat)
     }

@@ -12,7 +12,7 @@ use paddock_types::{NodeId, Peer, Time};
 use super::beat::{Answer, Heartbeat, Stay};
 use super::grantors::Grantors;
 use super::roll::{Record, Roll};
-use super::{BEATS_A_LEASE, beat_gap, with_margin};
+use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
 
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
@@ -113,6 +113,7 @@ impl Listener {
         }
         deaf.retain(|_, seats| self.grantors.are_met_by(now, state, seats));
         let gone = deaf.into_keys().collect();
-        Roll { taken: now, recent, records: self.records.clone(), gone }
+        let spared = beat_gap(state) * spared_beats(state);
+        Roll { taken: now, recent, spared, records: self.records.clone(), gone }
     }
 }

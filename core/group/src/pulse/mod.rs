@@ -24,6 +24,10 @@ pub(crate) use self::roll::Roll;
 use crate::Config;
 
 const BEATS_A_LEASE: u32 = 8;
+/// A seat hears everybody. For every so many running processes, those without a seat leave out one more beat
+/// after each that is answered. They leave out two at most, so that the lease never runs below a half.
+const PROCESSES_PER_SPARED_BEAT: usize = 400;
+const MOST_SPARED_BEATS: u32 = 2;
 /// A process that has just started tries again after this long, then twice as long, until it has a lease.
 const FIRST_GAP: Duration = Duration::from_millis(40);
 /// News for control is gathered for this long, since each costs a copy of the roll.
@@ -31,6 +35,12 @@ const GATHER: Duration = Duration::from_millis(10);
 
 pub(crate) fn beat_gap(state: &State) -> Duration {
     state.settings().lease / BEATS_A_LEASE
+}
+
+fn spared_beats(state: &State) -> u32 {
+    let running = state.gateways().filter(|(_, gateway)| gateway.live).count();
+    u32::try_from(running / PROCESSES_PER_SPARED_BEAT)
+        .map_or(MOST_SPARED_BEATS, |beats| beats.min(MOST_SPARED_BEATS))
 }
 
 /// How long to wait for another process to have counted `span`, since clocks run at different rates.
@@ -49,6 +59,8 @@ pub struct Pulse {
     lease: Lease,
     listener: Listener,
     beat_at: Time,
+    /// When the last beat was sent to all seats, and how many may still be left out after it.
+    beaten: (Time, u32),
     early_gap: Duration,
     roll_at: Time,
     last_awake: Time,
@@ -98,6 +110,7 @@ impl Pulse {
             lease: Lease::default(),
             listener: Listener::default(),
             beat_at: Time::NEVER,
+            beaten: (now, 0),
             early_gap: FIRST_GAP,
             roll_at: Time::NEVER,
             last_awake: now,
@@ -153,7 +166,7 @@ impl Pulse {
                     view.seats().filter(|&seat| !before.is_seat(seat) && !self.lease.is_answered_by(seat));
                 self.beat(now, &new_seats.collect::<Vec<_>>(), &[]);
             }
-            _ => self.beat_at = now,
+            _ => (self.beat_at, self.beaten.1) = (now, 0),
         }
         self.renew_lease(now, &view);
     }
@@ -209,6 +222,9 @@ impl Pulse {
         self.early_gap *= 2;
         self.listener.follow_seats(now, state);
         self.listener.tidy(now, state);
+        if self.spares_beat(now, state) {
+            return;
+        }
         let mut silent = Vec::new();
         if self.standing.votes() {
             silent = self.listener.silent(now, state);
@@ -217,6 +233,14 @@ impl Pulse {
         if self.standing.mark.is_some() {
             self.roll_at = now;
         }
+    }
+
+    fn spares_beat(&mut self, now: Time, state: &State) -> bool {
+        let (sent, spare) = self.beaten;
+        let was_answered = self.lease.until() >= sent + state.settings().lease && self.lease.has_all_marks();
+        let spares = spare > 0 && was_answered && self.standing.mark.is_none();
+        self.beaten = if spares { (sent, spare - 1) } else { (now, spared_beats(state)) };
+        spares
     }
 
     fn beat(&mut self, now: Time, seats: &[NodeId], silent: &[Stay]) {

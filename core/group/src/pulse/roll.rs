@@ -14,6 +14,8 @@ pub(crate) struct Roll {
     pub(super) taken: Time,
     /// For how long a heartbeat, and the roll itself, is recent.
     pub(super) recent: Duration,
+    /// How much longer for a process without a seat, which may leave beats out.
+    pub(super) spared: Duration,
     pub(super) records: BTreeMap<Peer, Record>,
     /// Those that a majority of seats have not heard for longer than the lease.
     pub(super) gone: Vec<Stay>,
@@ -74,9 +76,8 @@ impl Roll {
     }
 
     fn standing(&self, peer: Peer) -> Option<Standing> {
-        self.records
-            .get(&peer)
-            .filter(|record| self.taken - record.at < self.recent)
-            .map(|record| record.standing)
+        let &Record { at, standing, .. } = self.records.get(&peer)?;
+        let spared = if standing.mark.is_some() { Duration::ZERO } else { self.spared };
+        (self.taken - at < self.recent + spared).then_some(standing)
     }
 }

@@ -20,6 +20,36 @@ fn a_cut_off_node_loses_its_lease_before_it_is_reported_gone() {
 }
 
 #[test]
+fn in_a_large_cluster_a_node_sends_half_the_heartbeats_until_one_goes_unanswered() {
+    let sent_in_ten_seconds = |cluster: &mut Cluster, host: usize| {
+        let (before, end) = (cluster.hosts[host].sent_bytes, cluster.now + seconds(10));
+        while cluster.now < end {
+            cluster.run_for(millis(50));
+            assert!(cluster.process(host).lease > cluster.now + LEASE * 7 / 10);
+        }
+        cluster.hosts[host].sent_bytes - before
+    };
+    let [(_, _, in_small), (mut cluster, victim, in_large)] = [20, 410].map(|nodes| {
+        let mut cluster = Cluster::of(nodes, 10);
+        cluster.run_for(LEASE);
+        let host = cluster.all().find(|host| !cluster.seats().contains(host)).unwrap();
+        let sent = sent_in_ten_seconds(&mut cluster, host);
+        (cluster, host, sent)
+    });
+    assert!(in_large < in_small * 6 / 10, "{in_large} bytes against {in_small}");
+
+    cluster.cut_off(&[victim]);
+    cluster.run_for(LEASE * 6 / 10);
+    cluster.cuts.clear();
+    let (epoch, end) = (cluster.newest.epoch(), cluster.process(victim).lease);
+    cluster.wait(end - cluster.now, "the lease is renewed in time", |cluster| {
+        cluster.process(victim).lease > end
+    });
+    cluster.run_for(LEASE);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
 fn a_lease_that_the_former_seats_granted_runs_out_before_anyone_is_reported_gone() {
     let mut cluster = Cluster::of(4, 4);
     cluster.run_for(LEASE * 2);
