@@ -14,11 +14,11 @@ use paddock_membership::*;
 fn main() {
     let mut cluster = timed("join 600 nodes", || Cluster::new(600, 20));
     let before = resident_mib();
-    timed("create 40,000 disks, 320 an entry, keeping the last view", || {
-        for first in (0..40_000).step_by(320) {
+    timed("create 40,000 disks, 1,000 an entry, keeping the last view", || {
+        for first in (0..40_000).step_by(1000) {
             let _view = cluster.state.clone();
             let create = |i| Event::Command(Command::CreateDisk { name: format!("vm-{i}"), size: 50 * GIB });
-            cluster.order_all((first..first + 320).map(create).collect());
+            cluster.order_all((first..first + 1000).map(create).collect());
             cluster.log.clear();
         }
     });

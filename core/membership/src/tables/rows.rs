@@ -1,12 +1,12 @@
 //! A map from slots to their holders, which every request reads and every node keeps whole.
 //!
-//! Rows lie in pages of one size, and pages in books, so a lookup is three steps. A change copies the pages
-//! that it touches and shares the rest, and the allocator can reuse each old page for the next copy, so the
-//! heap does not fragment.
+//! Rows lie in pages, so a lookup is two steps. A change copies the pages that it touches and shares the rest.
+//! A page holds only the rows in use, so a small cluster's are small. A large cluster's span several of the
+//! system's pages, so the room that their old copies leave can be given back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::{fmt, iter, ptr};
+use std::{array, fmt, iter};
 
 use paddock_placement::SLOT_COUNT;
 use paddock_types::{Epoch, NodeId, SlotId};
@@ -14,24 +14,28 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// With its reference counts a page fits 512 bytes. Were it larger, one entry that creates many disks or moves
-/// many slots would copy most of the table, and the heap would stay as large as both copies.
-const PAGE_ROWS: usize = 12;
-const BOOK_PAGES: usize = 62;
-const BOOKS: usize = (SLOT_COUNT as usize).div_ceil(PAGE_ROWS * BOOK_PAGES);
+const PAGE_SLOTS: u32 = 512;
+const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Rows {
-    /// A book or a page that would be empty is absent.
-    books: Arc<[Option<Arc<Book>>; BOOKS]>,
+    /// A page that would be empty is absent.
+    pages: Arc<[Option<Arc<Page>>; PAGES]>,
     len: usize,
 }
 
-type Book = [Option<Arc<Page>>; BOOK_PAGES];
-type Page = [Row; PAGE_ROWS];
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Page {
+    used: Places,
+    /// One for each place that is used, in order.
+    rows: Vec<Row>,
+}
 
-/// The default row stands for a slot that is not in use.
+/// Some of a page's slots, a bit for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Places([u64; (PAGE_SLOTS / u64::BITS) as usize]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
@@ -41,7 +45,7 @@ pub(super) struct Row {
 
 impl Default for Rows {
     fn default() -> Self {
-        Self { books: Arc::new([const { None }; BOOKS]), len: 0 }
+        Self { pages: Arc::new([const { None }; PAGES]), len: 0 }
     }
 }
 
@@ -51,68 +55,86 @@ impl Rows {
     }
 
     pub(super) fn get(&self, slot: SlotId) -> Option<&Row> {
-        Some(&self.page(slot)?[slot.0 as usize % PAGE_ROWS]).filter(|row| row.users > 0)
+        let page = self.pages.get(page_of(slot))?.as_ref()?;
+        page.used.has(slot).then(|| &page.rows[page.used.before(slot)])
     }
 
     /// A row with no users is removed.
     pub(super) fn set(&mut self, slot: SlotId, row: Row) {
-        let (book, page, place) = locate(slot);
-        let book = &mut Arc::make_mut(&mut self.books)[book];
-        let pages = Arc::make_mut(book.get_or_insert_with(|| Arc::new([const { None }; BOOK_PAGES])));
-        let rows = Arc::make_mut(pages[page].get_or_insert_default());
-        self.len = self.len + usize::from(row.users > 0) - usize::from(rows[place].users > 0);
-        rows[place] = row;
-        if row.users == 0 {
-            rows[place] = Row::default();
-            pages[page].take_if(|rows| rows.iter().all(|row| row.users == 0));
-            book.take_if(|pages| pages.iter().all(Option::is_none));
+        let page = &mut Arc::make_mut(&mut self.pages)[page_of(slot)];
+        let Page { used, rows } = Arc::make_mut(page.get_or_insert_default());
+        let (index, was_used, is_used) = (used.before(slot), used.has(slot), row.users > 0);
+        match (was_used, is_used) {
+            (true, true) => rows[index] = row,
+            (true, false) => _ = rows.remove(index),
+            (false, true) => {
+                if rows.len() == rows.capacity() {
+                    // Doubling would waste a third of the table.
+                    rows.reserve_exact(1 + rows.len() / 16);
+                }
+                rows.insert(index, row);
+            }
+            (false, false) => {}
         }
+        used.set(slot, is_used);
+        self.len = self.len + usize::from(is_used) - usize::from(was_used);
+        page.take_if(|page| page.rows.is_empty());
     }
 
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &Row)> {
-        let pages = present(&self.books[..])
-            .skip_while(move |&(book, _)| book < locate(slot).0)
-            .flat_map(|(book, pages)| present(pages).map(move |(page, rows)| (first_slot(book, page), rows)));
-        let rows = pages.flat_map(|(first, rows)| iter::zip(slots_from(first), rows));
-        rows.filter(move |&(other, row)| row.users > 0 && other >= slot)
+        let pages = iter::zip(0.., &self.pages[..]).skip(page_of(slot));
+        let pages = pages.filter_map(|(number, page)| Some((number, page.as_deref()?)));
+        let rows = pages.flat_map(|(number, page)| iter::zip(page.used.slots(number), &page.rows));
+        rows.filter(move |&(other, _)| other >= slot)
     }
 
-    /// The slots of the pages that differ, in order. Shared parts of the two maps are skipped unread.
+    /// The slots of the pages that differ, in order. Pages that the two maps share are skipped unread.
     pub(super) fn near_changes_since(&self, earlier: &Self) -> impl Iterator<Item = SlotId> {
-        let book = |rows: &Self, book: usize| rows.books[book].as_ref().map(Arc::as_ptr);
-        let page = |rows: &Self, first| rows.page(first).map(ptr::from_ref);
-        let firsts =
-            (0..BOOKS).filter(move |&each| book(self, each) != book(earlier, each)).flat_map(pages_of);
-        firsts.filter(move |&first| page(self, first) != page(earlier, first)).flat_map(slots_from)
-    }
-
-    fn page(&self, slot: SlotId) -> Option<&Page> {
-        let (book, page, _) = locate(slot);
-        self.books.get(book)?.as_ref()?[page].as_deref()
+        let pairs = iter::zip(0.., iter::zip(&self.pages[..], &earlier.pages[..]));
+        let differing =
+            pairs.filter(|(_, (now, then))| now.as_ref().map(Arc::as_ptr) != then.as_ref().map(Arc::as_ptr));
+        differing.flat_map(|(number, (now, then))| {
+            let [now, then] =
+                [now, then].map(|page| page.as_ref().map_or_else(Places::default, |page| page.used));
+            Places(array::from_fn(|word| now.0[word] | then.0[word])).slots(number)
+        })
     }
 }
 
-/// The slot's book, its page in that, and its place on the page.
-fn locate(slot: SlotId) -> (usize, usize, usize) {
-    let page = slot.0 as usize / PAGE_ROWS;
-    (page / BOOK_PAGES, page % BOOK_PAGES, slot.0 as usize % PAGE_ROWS)
+impl Places {
+    fn has(&self, slot: SlotId) -> bool {
+        let (word, bit) = Self::locate(slot);
+        self.0[word] & bit != 0
+    }
+
+    fn set(&mut self, slot: SlotId, is_in: bool) {
+        let (word, bit) = Self::locate(slot);
+        self.0[word] = if is_in { self.0[word] | bit } else { self.0[word] & !bit };
+    }
+
+    /// How many come before the slot's.
+    fn before(&self, slot: SlotId) -> usize {
+        let (word, bit) = Self::locate(slot);
+        let whole_words: u32 = self.0[..word].iter().map(|bits| bits.count_ones()).sum();
+        (whole_words + (self.0[word] & (bit - 1)).count_ones()) as usize
+    }
+
+    /// Which slots they are on this page, in order.
+    fn slots(self, page: u32) -> impl Iterator<Item = SlotId> {
+        iter::zip(0.., self.0).flat_map(move |(word, bits): (u32, u64)| {
+            let first = page * PAGE_SLOTS + word * u64::BITS;
+            let rests = iter::successors(Some(bits), |rest| Some(rest & rest.wrapping_sub(1)));
+            rests.take_while(|&rest| rest != 0).map(move |rest| SlotId(first + rest.trailing_zeros()))
+        })
+    }
+
+    fn locate(slot: SlotId) -> (usize, u64) {
+        ((slot.0 % PAGE_SLOTS / u64::BITS) as usize, 1 << (slot.0 % u64::BITS))
+    }
 }
 
-fn first_slot(book: usize, page: usize) -> SlotId {
-    SlotId(((book * BOOK_PAGES + page) * PAGE_ROWS).try_into().expect("slots have 18 bits"))
-}
-
-/// The first slot of each.
-fn pages_of(book: usize) -> impl Iterator<Item = SlotId> {
-    (0..BOOK_PAGES).map(move |page| first_slot(book, page))
-}
-
-fn present<T>(parts: &[Option<Arc<T>>]) -> impl Iterator<Item = (usize, &T)> {
-    parts.iter().enumerate().filter_map(|(place, part)| Some((place, part.as_deref()?)))
-}
-
-fn slots_from(first: SlotId) -> impl Iterator<Item = SlotId> {
-    (first.0..).take(PAGE_ROWS).map(SlotId)
+fn page_of(slot: SlotId) -> usize {
+    (slot.0 / PAGE_SLOTS) as usize
 }
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
@@ -172,5 +194,38 @@ impl<'de> Visitor<'de> for Rows {
             next = slot.0 + 1;
         }
         Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_behave_as_a_map_and_a_copy_is_left_as_it_was() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut rows, mut model) = (Rows::default(), BTreeMap::new());
+        for _ in 0..200 {
+            let (earlier, earlier_model) = (rows.clone(), model.clone());
+            for _ in 0..random.usize(..40) {
+                let slot = SlotId(random.choice([0, 1000, SLOT_COUNT - 600]).unwrap() + random.u32(..600));
+                let row = Row {
+                    users: random.u32(..3),
+                    nodes: [NodeId(random.u32(..)); 3],
+                    tenures: [Epoch(1); 3],
+                };
+                rows.set(slot, row);
+                model.insert(slot, row);
+                model.retain(|_, row| row.users > 0);
+            }
+            let from = SlotId(random.u32(..2000));
+            assert!(rows.starting_at(from).eq(model.range(from..).map(|(&slot, row)| (slot, row))));
+            assert_eq!((rows.len(), rows.get(from)), (model.len(), model.get(&from)));
+            assert!(earlier_model.iter().all(|(&slot, row)| earlier.get(slot) == Some(row)));
+
+            let near: Vec<_> = rows.near_changes_since(&earlier).collect();
+            let mut all = model.keys().chain(earlier_model.keys());
+            assert!(all.all(|slot| model.get(slot) == earlier_model.get(slot) || near.binary_search(slot).is_ok()));
+        }
     }
 }
