@@ -8,7 +8,7 @@ usage: HOST=NUMBER ADDRESS=IP $0 COMMAND
 
 On host 0:
   found                          found the cluster, and print a token for nodes and one for gateways
-  disks PREFIX COUNT             create PREFIX1 to PREFIXCOUNT, of 50 GB each
+  disks COUNT PREFIX...          create PREFIX1 to PREFIXCOUNT for each prefix, of 50 GB each
   admin ARGUMENT...              run paddock as the cluster's admin
 On storage hosts, numbered from 0:
   enrol FIRST LAST               set up this host's nodes FIRST to LAST, with the token on standard input
@@ -16,6 +16,7 @@ On storage hosts, numbered from 0:
   stop FIRST LAST [SIGNAL]       stop them, with TERM unless another is given
   wave SECONDS FIRST LAST [SIGNAL]
                                  stop them, and start them again after so long
+  confine SECONDS                leave all this host's nodes only 40% of one core, for so long (as root)
 On load hosts, numbered from 0:
   gateway                        set up and start a gateway, with the token on standard input
   load LABEL COUNT [OPTION...]   load the disks load-HOST-1 to load-HOST-COUNT, with options of paddock bench load
@@ -56,7 +57,7 @@ end() {
     pids=$(cat "$@" 2>/dev/null) || true
     [[ -z $pids ]] || xargs kill "-$signal" <<<"$pids" || true
     for pid in $pids; do
-        while [[ $(cut -d' ' -f3 "/proc/$pid/stat" 2>/dev/null) =~ [RSD] ]]; do sleep 0.02; done
+        while [[ $(cut -d' ' -f3 "/proc/$pid"/task/*/stat 2>/dev/null) =~ [RSD] ]]; do sleep 0.02; done
     done
     rm -f "$@"
 }
@@ -73,9 +74,14 @@ found() {
     admin token create --role gateway --expires 1d 2>/dev/null
 }
 
+# One request makes a thousand.
 disks() {
-    seq -f "$1%.0f" "$2" |
-        xargs -P 32 -I{} "$PADDOCK" --config "$WORK/h0n1/admin.toml" disk create {} 50000297984 >/dev/null
+    local prefix credential=$WORK/h0n1/admin.pem
+    for prefix in "${@:2}"; do seq -f "{\"name\":\"$prefix%.0f\",\"size\":50000297984}" "$1"; done |
+        xargs -d '\n' -n 1000 | tr ' ' , | while read -r batch; do
+        curl --silent --show-error --fail --cert "$credential" --cacert "$credential" --json "[$batch]" \
+            --connect-to "node.paddock:443:$ADDRESS:7401" https://node.paddock/v1/disk-batches >/dev/null
+    done
 }
 
 enrol() {
@@ -105,6 +111,18 @@ wave() {
     start "$2" "$3"
 }
 
+# So that the nodes reach their limit well before the network does. A real-time process takes the rest of the core.
+confine() {
+    local core=$(($(nproc) - 1))
+    cat "$WORK"/*/pid | xargs -n 1 taskset --all-tasks --pid --cpu-list "$core" >/dev/null
+    chrt --fifo 1 taskset --cpu-list "$core" python3 -c "
+from time import monotonic, sleep
+start = monotonic()
+for period in range($1 * 400):
+    while monotonic() < start + period * 0.0025 + 0.0015: pass
+    sleep(max(0, start + (period + 1) * 0.0025 - monotonic()))"
+}
+
 gateway() {
     "$PADDOCK" join gateway --name "g$HOST" --dir "$WORK/g$HOST" --socket "$WORK/g$HOST/nbd.sock" \
         --metrics "$ADDRESS:7599" >/dev/null
@@ -131,7 +149,7 @@ clean() {
 }
 
 case ${1:-} in
-found | disks | admin | enrol | start | stop | wave | gateway | load | cpu | clean)
+found | disks | admin | enrol | start | stop | wave | confine | gateway | load | cpu | clean)
     mkdir -p "$WORK" "$LOGS"
     "$@"
     ;;

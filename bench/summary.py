@@ -20,6 +20,9 @@ def by_label(root, suffix):
 def loads(root):
     for label, paths in by_label(root, ".json"):
         runs = [json.loads(path.read_text()) for path in paths]
+        if failed := [run["error"] for run in runs if "error" in run]:
+            print(f"{label}: failed on {len(failed)} hosts: {failed[0]['message']}")
+            continue
         total = lambda name: sum(run.get(name, 0) for run in runs)
         spread = lambda name: f"{median(run[name] for run in runs):.1f} to {max(run[name] for run in runs):.1f} ms"
         wrong = sum(sum(run["violations"].values()) for run in runs)

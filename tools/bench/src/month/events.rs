@@ -98,7 +98,7 @@ impl<'a> Play<'a> {
         self.results.begin("1. random reboots");
         let victims = self.pick(self.stage.plan.nodes / self.stage.plan.zones, &[])?;
         self.stage.cluster.kill(&victims)?;
-        interrupt::sleep(self.stage.plan.outage)?;
+        interrupt::sleep(self.stage.plan.away)?;
         self.bring_back(&victims)
     }
 

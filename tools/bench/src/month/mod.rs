@@ -23,6 +23,8 @@ use crate::{Error, cores, interrupt};
 /// A disk's first objects lie in this many different slots, which are all that it has.
 const STRIPE_WIDTH: u64 = 16;
 const DISK_BYTES: u64 = 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES);
+/// A node is not at rest until its links for guests and merges have closed for being idle.
+const LINKS_CLOSING: Duration = Duration::from_secs(45);
 
 /// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start
 #[derive(Debug, clap::Args)]
@@ -44,7 +46,7 @@ pub(crate) struct Args {
     /// Operations a second [default: 10,000 for every 600 nodes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
-    /// How long the zone of the first wave is away
+    /// How long the zone of the first wave is away, and then the nodes picked at random
     #[arg(long, default_value = "4m", default_value_if("quick", "true", "7s"), value_parser = humantime::parse_duration)]
     away: Duration,
     /// How long the other absences last, and each measurement at rest
@@ -92,6 +94,9 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
         costs::rest(&stage, "at rest", &mut results)?;
         if !args.events.is_empty() {
             args.replay(&stage, &mut results)?;
+            if !args.quick {
+                interrupt::sleep(LINKS_CLOSING)?;
+            }
             costs::rest(&stage, "at rest afterwards", &mut results)?;
         }
         Ok(results)
