@@ -44,6 +44,8 @@ struct Link {
     unanswered_bytes: usize,
     /// When it last answered, or was asked something after owing nothing.
     heard_at: Time,
+    /// All that is asked at one time leaves in one batch.
+    asked_at: Time,
     /// It is unreachable or not serving, and gets only pings.
     down: bool,
     /// A request is overdue and nothing was answered since.
@@ -132,6 +134,7 @@ impl Links {
             link.heard_at = cx.now;
         }
         link.unanswered_bytes += bytes;
+        link.asked_at = cx.now;
         let id = self.next_id;
         self.next_id.0 += 1;
         self.sent.insert(id.0, Sent { node, at: cx.now, bytes, errand });
@@ -217,6 +220,11 @@ impl Links {
 
     pub(crate) fn sealed_reads(&self, node: NodeId) -> u32 {
         self.links.get(&node).map_or(0, |link| link.sealed_reads)
+    }
+
+    /// Whether a request for `node` would leave together with an earlier one.
+    pub(crate) fn has_batch(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.asked_at == now)
     }
 
     pub(crate) fn fate(&self, id: RequestId) -> Fate {

@@ -15,6 +15,9 @@ use crate::links::{Links, Promptness};
 use crate::round::Round;
 use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
 
+/// Waking a node costs more than a read of this size, so one goes to holders that are being asked anyway.
+const SMALL_BLOCKS: u16 = 4;
+
 #[derive(Debug)]
 pub(crate) struct Reading {
     pub round: Round,
@@ -259,7 +262,8 @@ impl Reading {
             let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
             // Many clones read one image, whose few slots fall unevenly on the nodes. One that has several is spared.
             let wear = if let Target::Sealed(_) = question.target { links.sealed_reads(node) } else { 0 };
-            ranked.push((promptness, role, wear, load, turn % 3, node));
+            let joins = question.range.count() <= SMALL_BLOCKS && links.has_batch(cx.now, node);
+            ranked.push((promptness, role, wear, !joins, load, turn % 3, node));
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()

@@ -19,6 +19,18 @@ fn a_read_does_not_wait_for_a_holder_that_has_stopped_dead() {
 }
 
 #[test]
+fn small_reads_that_come_together_wake_only_two_holders() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.settle();
+    for read in [(); 6].map(|()| cluster.begin_read(guest, block)) {
+        assert_eq!(cluster.finish(read), Ok("monday"));
+    }
+    let mut reads = cluster.holders(block).map(|holder| cluster.counters(holder).reads);
+    reads.sort_unstable();
+    assert_eq!(reads, [0, 6, 6]);
+}
+
+#[test]
 fn a_dead_writers_write_that_was_read_once_stays() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.holders(block);
