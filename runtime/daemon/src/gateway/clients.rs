@@ -306,8 +306,12 @@ impl Clients {
             .collect()
     }
 
-    pub(super) fn has_io(&self) -> bool {
-        self.work.requests().len() > 0
+    pub(super) fn requests(&self) -> usize {
+        self.work.requests().len()
+    }
+
+    pub(super) fn usual_latency(&self) -> Duration {
+        self.work.usual_latency
     }
 
     fn dismiss(&mut self, now: Time, core: &mut Gateway, key: usize) {

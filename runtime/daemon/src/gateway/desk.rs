@@ -1,6 +1,7 @@
 //! One client's way to the gateway core: what it is lent, and the requests that it has in flight.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::Registry;
 use paddock_gateway::{ClientId, Gateway, Io};
@@ -11,6 +12,9 @@ use slab::Slab;
 use super::admission::{Account, Loan, Pool, Share};
 use super::front::Port;
 use super::stats::{Kind, WorkerStats};
+
+/// About how many of the latest requests make the usual latency.
+const MEMORY: u32 = 64;
 
 /// The [`Port`] through which one client is served.
 pub(super) struct Desk<'a> {
@@ -26,6 +30,8 @@ pub(super) struct Work {
     pub(super) registry: Registry,
     pub(super) pool: Pool,
     pub(super) stats: Arc<WorkerStats>,
+    /// A running mean of how long requests take.
+    pub(super) usual_latency: Duration,
     /// The core knows each by its key, which is called its ticket.
     in_flight: Slab<InFlight>,
 }
@@ -48,7 +54,7 @@ struct InFlight {
 
 impl Work {
     pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, pool: Pool::default(), stats, in_flight: Slab::new() }
+        Self { registry, pool: Pool::default(), stats, usual_latency: Duration::ZERO, in_flight: Slab::new() }
     }
 
     /// Whose each request in flight is, and when it was taken.
@@ -75,7 +81,9 @@ impl Desk<'_> {
     /// Strikes off a request that the core has answered. Returns the front end's tag.
     pub(super) fn close(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
-        self.work.stats.record(kind, bytes, self.now - started, succeeded);
+        let latency = self.now - started;
+        self.work.stats.record(kind, bytes, latency, succeeded);
+        self.work.usual_latency = (self.work.usual_latency * (MEMORY - 1) + latency) / MEMORY;
         self.share.operations += 1;
         self.books.in_flight -= 1;
         tag

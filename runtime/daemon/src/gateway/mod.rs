@@ -13,6 +13,7 @@ mod front;
 mod listener;
 mod nbd;
 mod neighbours;
+mod rhythm;
 mod stats;
 mod vhost;
 mod window;

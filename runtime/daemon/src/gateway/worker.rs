@@ -18,6 +18,7 @@ use super::GatewayConfig;
 use super::clients::Clients;
 use super::front::Applicant;
 use super::neighbours::Neighbours;
+use super::rhythm::{Outlook, Rhythm};
 use super::stats::WorkerStats;
 use super::window::Window;
 use crate::mailbox::Mailbox;
@@ -87,17 +88,17 @@ impl Worker {
     /// Returns once it was asked to stop and every disk is detached.
     pub(super) fn run(mut self) {
         let mut events = Events::with_capacity(1024);
+        let mut rhythm = Rhythm::default();
         while !(self.clients.have_stopped() && self.core.is_idle()) {
-            let timeout = self.timeout();
-            super::wait(&mut self.poll, &mut events, timeout);
-            let now = self.handle.now();
+            let outlook = self.outlook();
+            let now = rhythm.wait(self.handle.clock(), &mut self.poll, &mut events, outlook);
             self.stopwatch.start(now);
             self.turn(now, &events);
             self.stopwatch.stop();
         }
     }
 
-    fn timeout(&self) -> Option<Duration> {
+    fn outlook(&self) -> Outlook {
         let now = self.handle.now();
         let deadline = self
             .core
@@ -105,7 +106,12 @@ impl Worker {
             .min(self.clients.deadline(now))
             .min(self.report_at)
             .min(self.window.deadline());
-        self.handle.clock().timeout(deadline, self.links.timeout())
+        Outlook {
+            requests: self.clients.requests(),
+            usual_latency: self.clients.usual_latency(),
+            quiet_until: self.core.quiet_until(),
+            timeout: self.handle.clock().timeout(deadline, self.links.timeout()),
+        }
     }
 
     fn turn(&mut self, now: Time, events: &Events) {
@@ -187,7 +193,7 @@ impl Worker {
                 &self.clients.take_activity(now),
                 &self.handle.view(),
             );
-        } else if self.clients.has_io() {
+        } else if self.clients.requests() > 0 {
             self.window.wake(now);
         }
         if now >= self.report_at {
