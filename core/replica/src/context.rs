@@ -73,6 +73,13 @@ impl Context {
         }
     }
 
+    /// The store keeps to its old format for as long as the cluster may go back to an older program.
+    pub(crate) fn follow_format(&mut self) {
+        if self.view.format() >= Format::ACCESS {
+            self.store.raise_format();
+        }
+    }
+
     pub(crate) fn submit(&mut self, job: Job, op: Op) {
         let bytes = JOB_BYTES
             + match &op {

@@ -51,6 +51,7 @@ pub enum Output {
 impl Replica {
     pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let mut cx = Context::new(me, store, view, now, tuning);
+        cx.follow_format();
         let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
         let (service, damage, reclaim) = Default::default();
         Self { cx, standing, service, merge: None, scrub, damage, reclaim }
@@ -59,6 +60,7 @@ impl Replica {
     pub fn install(&mut self, now: Time, view: Arc<View>) {
         assert!(view.position() >= self.cx.view.position(), "installed an older view");
         (self.cx.now, self.cx.view) = (now, view);
+        self.cx.follow_format();
         self.review_standing();
         if let Some(merge) = &mut self.merge {
             merge.install(&mut self.cx);

@@ -2,7 +2,7 @@
 //!
 //! A checkpoint only appends, however scattered the writes were. To keep the log short, a
 //! compaction copies a few living records behind each change; once it has been through them all,
-//! what came before its start is not needed.
+//! and the sweep through all pages with [`notes`](crate::notes), what came before its start is not needed.
 
 use std::io;
 use std::ops::{Bound, Range};
@@ -16,12 +16,15 @@ use crate::device::read_pages;
 use crate::frame::{self, HEADER_BYTES, Key};
 use crate::index::{Change, Index};
 use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES, Place};
+use crate::notes::{Found, Noted};
 use crate::space::Space;
 
 /// Each half of an extent holds one copy of this many pages.
 const COPY_PAGES: u64 = EXTENT_PAGES / 2;
 const TYPICAL_RECORD_BYTES: u64 = 36;
 const SLACK_PAGES: u64 = 8;
+/// A compaction writes every noted table page, so the more there are, the longer it is put off.
+const NOTED_PAGES_PER_SLACK_PAGE: u64 = 4;
 const COPIES_PER_CHANGE: usize = 4;
 const COPIES_PER_ROUND: usize = 64;
 const PAGES_PER_READ: u64 = 64;
@@ -70,13 +73,14 @@ impl Catalogue {
         Self { key, log, pending: Vec::new() }
     }
 
-    /// Builds the index, or None if both copies of a page are bad. Adds pages to rewrite to `repairs`.
+    /// Builds the index and finds the notes, or None if both copies of a page are bad.
+    /// Adds pages to rewrite to `repairs`.
     pub(crate) fn load(
         &self,
         device: &mut dyn Device,
         repairs: &mut Vec<(u64, Bytes)>,
-    ) -> io::Result<Option<Index>> {
-        let mut index = Index::default();
+    ) -> io::Result<Option<(Index, Found)>> {
+        let (mut index, mut notes) = (Index::default(), Found::new());
         let Range { mut start, end } = self.log.pages;
         while start < end {
             let numbers = start..end.min((start + 1).next_multiple_of(PAGES_PER_READ));
@@ -88,7 +92,7 @@ impl Catalogue {
                 let (key, copies) = (self.key.and(number), <[_; 2]>::from(copies));
                 let Some(body) = copies.iter().find_map(|copy| key.unwrap(copy)) else { return Ok(None) };
                 let Some(changes) = frame::split(body) else { return Ok(None) };
-                changes.iter().for_each(|change| index.apply(change, &mut Vec::new()));
+                changes.iter().for_each(|change| take_in(change, &mut index, &mut notes));
                 let bad = self
                     .log
                     .copies(number)
@@ -98,10 +102,10 @@ impl Catalogue {
                 repairs.extend(bad.map(|(page, _)| (page, key.wrap(body))));
             }
         }
-        Ok(Some(index))
+        Ok(Some((index, notes)))
     }
 
-    /// Notes a change that the index has just taken.
+    /// Records a change that the index has just taken.
     pub(crate) fn record(&mut self, change: &Change, index: &Index) {
         self.append(change);
         self.compact(index, COPIES_PER_CHANGE);
@@ -112,7 +116,12 @@ impl Catalogue {
     }
 
     /// Ends the round. Returns what to write where; once that is durable, [`Self::log`] describes it.
-    pub(crate) fn freeze(&mut self, space: &mut Space, freed: &mut Vec<Place>) -> Vec<(u64, Bytes)> {
+    pub(crate) fn freeze(
+        &mut self,
+        noted: &Noted,
+        space: &mut Space,
+        freed: &mut Vec<Place>,
+    ) -> Vec<(u64, Bytes)> {
         let mut writes = Vec::new();
         for body in std::mem::take(&mut self.pending) {
             let number = self.log.pages.end;
@@ -123,8 +132,10 @@ impl Catalogue {
             let frame = self.key.and(number).wrap(&body);
             writes.extend(self.log.copies(number).map(|page| (page, frame.clone())));
         }
-        if let Some(finished) =
-            self.log.compaction.take_if(|compaction| matches!(compaction.next, Cursor::End))
+        if let Some(finished) = self
+            .log
+            .compaction
+            .take_if(|compaction| matches!(compaction.next, Cursor::End) && !noted.is_lapping())
         {
             for _ in self.log.pages.start / COPY_PAGES..finished.first_page / COPY_PAGES {
                 freed.push(Place::Extent(self.log.extents.remove(0)));
@@ -135,10 +146,12 @@ impl Catalogue {
     }
 
     /// Starts a compaction if the log is twice what it needs to be.
-    pub(crate) fn begin_round(&mut self, index: &Index) {
+    pub(crate) fn begin_round(&mut self, index: &Index, noted: &mut Noted) {
         let needed = (index.objects.len() + index.tenures.len()) as u64 * TYPICAL_RECORD_BYTES / PAGE;
         let Range { start, end } = self.log.pages;
-        if self.log.compaction.is_none() && end - start > 2 * needed + SLACK_PAGES {
+        let slack = SLACK_PAGES + noted.len() / NOTED_PAGES_PER_SLACK_PAGE;
+        if self.log.compaction.is_none() && end - start > 2 * needed + slack {
+            noted.begin_lap();
             self.log.compaction =
                 Some(Compaction { first_page: end, next: Cursor::Tenures(Bound::Unbounded) });
             self.append(&Change::Boot(index.boot));
@@ -170,12 +183,24 @@ impl Catalogue {
         }
     }
 
-    fn append(&mut self, change: &Change) {
+    pub(crate) fn append(&mut self, change: &Change) {
         let mut body = self.pending.pop().unwrap_or_default();
         let fitting = body.len();
         frame::append(&mut body, change);
         let overflow = (HEADER_BYTES + body.len() > PAGE_BYTES).then(|| body.split_off(fitting));
         self.pending.push(body);
         self.pending.extend(overflow);
+    }
+}
+
+fn take_in(change: &Change, index: &mut Index, notes: &mut Found) {
+    match *change {
+        Change::Note(note) => {
+            let of_page = notes.entry(note.page).or_default();
+            of_page.retain(|older| older.block != note.block);
+            of_page.push(note);
+        }
+        Change::Swept(page) => _ = notes.remove(&page),
+        _ => index.apply(change, &mut Vec::new()),
     }
 }

@@ -11,7 +11,7 @@ use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
 use crate::frame::Kind;
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, LABELS, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
 use crate::space::Space;
 
 /// Keeps the device's queue short for the commits and reads that guests wait for.
@@ -21,6 +21,7 @@ const LONGEST_WRITE_PAGES: usize = 64;
 #[derive(Debug)]
 pub(crate) struct Checkpoint {
     pub(crate) seal: Seal,
+    label: Label,
     seal_frames: [Bytes; 2],
     root_frame: Bytes,
     /// The first is under way.
@@ -46,6 +47,8 @@ pub(crate) struct Root {
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
+    /// Only if the format has risen.
+    Label(usize),
     /// From here on the round's last commit has left traces, so recovery must not take it for torn.
     Seal(usize),
     Pages,
@@ -55,6 +58,8 @@ enum Step {
 }
 
 const STEPS: &[Step] = &[
+    Step::Label(0),
+    Step::Label(1),
     Step::Seal(0),
     Step::Seal(1),
     Step::Sync,
@@ -76,25 +81,28 @@ pub(crate) enum Saving {
 
 impl Checkpoint {
     pub(crate) fn begin(label: &Label, seal: Seal, contents: &mut Contents, space: &mut Space) -> Self {
-        let mut freed = std::mem::take(&mut contents.freed);
-        let catalogue = contents.catalogue.freeze(space, &mut freed);
-        let root =
-            Root { round: seal.round + 1, sequence: seal.sequence, log: contents.catalogue.log.clone() };
-        contents.freeze(catalogue);
+        let (log, freed) = contents.freeze(space);
+        let root = Root { round: seal.round + 1, sequence: seal.sequence, log };
         let root_frame = label.key(Kind::Root).encode(&root);
         assert!(root_frame.len() <= ROOT_PAGES * PAGE_BYTES, "the catalogue outgrew the root");
         let seal_frames = CHECKPOINT_SEALS.map(|page| label.key(Kind::Seal).and(page).encode(&seal));
         Self {
             seal,
+            label: *label,
             seal_frames,
             root_frame,
-            steps: STEPS,
+            steps: &STEPS[LABELS.len()..],
             in_flight: 0,
             pages: contents.frozen_pages(),
             next_data_page: 0,
             next_table_page: 0,
             freed,
         }
+    }
+
+    /// Has it begin by writing the label.
+    pub(crate) fn relabel(&mut self) {
+        self.steps = STEPS;
     }
 
     /// The share of an amount that matches the share of its pages that it has yet to write.
@@ -111,6 +119,7 @@ impl Checkpoint {
                     None => None,
                 },
                 _ if self.in_flight > 0 => return None,
+                Step::Label(copy) => Some(Action::write(LABELS[copy], self.label.frame())),
                 Step::Seal(copy) => {
                     Some(Action::write(CHECKPOINT_SEALS[copy], self.seal_frames[copy].clone()))
                 }

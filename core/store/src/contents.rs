@@ -10,12 +10,14 @@ use paddock_types::{BlockRange, ObjectId};
 use smallvec::SmallVec;
 
 use crate::Device;
-use crate::catalogue::Catalogue;
+use crate::catalogue::{Catalogue, Log};
 use crate::commit::Written;
 use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
 use crate::layout::{Place, TABLE_PAGES};
+use crate::notes::{MOST_NOTES_PER_WRITE, Note};
+use crate::space::Space;
 use crate::table::{self, Entry, TablePage};
 use crate::table_cache::{Presence, TableCache};
 
@@ -30,6 +32,8 @@ pub(crate) struct Contents {
     pub(crate) catalogue: Catalogue,
     pub(crate) tables: TableCache,
     table_key: Key,
+    /// Whether the label's format has notes.
+    pub(crate) takes_notes: bool,
     /// The pages of extents that this round has changed.
     dirty: BTreeMap<u64, Pending>,
     /// Those that the running checkpoint has yet to write.
@@ -54,6 +58,7 @@ impl Contents {
             catalogue,
             tables: TableCache::default(),
             table_key,
+            takes_notes: false,
             dirty,
             frozen,
             holes: 0,
@@ -64,6 +69,9 @@ impl Contents {
     pub(crate) fn change(&mut self, change: &Change) {
         self.index.apply(change, &mut self.freed);
         self.catalogue.record(change, &self.index);
+        if self.tables.noted.is_lapping() {
+            self.tables.sweep();
+        }
     }
 
     /// `data` has an item for each block with data: None if there is nothing to put in its place.
@@ -80,10 +88,12 @@ impl Contents {
             );
         }
         let mut data = data.into_iter();
+        let is_small = written.blocks().nth(MOST_NOTES_PER_WRITE).is_none();
         for (block, entry, _) in written.blocks() {
-            if let Some(page) = record.page(table::part_of(block)).and_then(|page| self.tables.get_mut(page))
+            if let Some(page) = record.page(table::part_of(block))
+                && self.tables.set(page, block, entry, is_small)
             {
-                page.set(block, entry);
+                self.change(&Change::Note(Note { object, page, block, entry }));
             }
             let Some(page) = record.extent.map(|extent| extent.page(block)) else { continue };
             if !entry.version.has_data() {
@@ -177,12 +187,29 @@ impl Contents {
     }
 
     /// Sets the round's pages aside for a checkpoint, and the catalogue's with them.
-    pub(crate) fn freeze(&mut self, catalogue: Vec<(u64, Bytes)>) {
+    /// Returns where the catalogue will then be, and the places that will be free.
+    pub(crate) fn freeze(&mut self, space: &mut Space) -> (Log, Vec<Place>) {
         assert!(self.frozen.is_empty(), "a checkpoint began before the last one ended");
+        let mut freed = std::mem::take(&mut self.freed);
+        self.freeze_tables(&freed);
+        let catalogue = self.catalogue.freeze(&self.tables.noted, space, &mut freed);
+        let log = self.catalogue.log.clone();
         self.frozen = std::mem::take(&mut self.dirty);
         self.frozen.extend(catalogue.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
-        self.tables.freeze();
         self.holes = 0;
-        self.catalogue.begin_round(&self.index);
+        self.catalogue.begin_round(&self.index, &mut self.tables.noted);
+        (log, freed)
+    }
+
+    fn freeze_tables(&mut self, freed: &[Place]) {
+        let tables = freed.iter().filter(|place| matches!(place, Place::Table(_)));
+        let forgotten: Vec<_> =
+            tables.flat_map(|table| table.pages()).filter(|&page| self.tables.forget(page)).collect();
+        self.tables.freeze();
+        if self.takes_notes {
+            for &page in forgotten.iter().chain(self.tables.frozen.keys()) {
+                self.catalogue.append(&Change::Swept(page));
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ use paddock_types::{Content, Digest, Epoch, LayerId, Losses, ObjectId, ObjectInd
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Extent, Place, Table};
+use crate::notes::Note;
 use crate::table::Entry;
 
 #[derive(Debug, Default)]
@@ -62,6 +63,10 @@ pub(crate) enum Change {
     Tenure(SlotId, Option<Epoch>),
     Boot(Epoch),
     Losses(Losses),
+    /// This and the next are only in the catalogue, and leave the index alone.
+    Note(Note),
+    /// The notes of this table page are void: the same checkpoint wrote it, or gave it up.
+    Swept(u64),
 }
 
 impl Change {
@@ -110,6 +115,7 @@ impl Index {
             Change::Tenure(slot, None) => _ = self.tenures.remove(&slot),
             Change::Boot(epoch) => self.boot = epoch,
             Change::Losses(ref losses) => self.losses = losses.clone(),
+            Change::Note(_) | Change::Swept(_) => {}
         }
     }
 

@@ -1,8 +1,9 @@
-//! What a store says about itself. It is written once, when the device is formatted.
+//! What a store says about itself. It is written when the device is formatted, and when the format rises.
 
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use paddock_types::StoreId;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,10 @@ use crate::frame::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, LARGEST_OP_PAGES, PAGE, PAGE_BYTES};
 use crate::{Action, Device, OpenError, Owner, Settings};
 
-const FORMAT: u32 = 1;
+/// A new store has this one, so that the program before can still open it.
+const FIRST_FORMAT: u32 = 1;
+/// The catalogue has notes. A program that knows none would take such a store for ruined.
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -29,7 +33,13 @@ impl Label {
     pub(crate) fn new(settings: &Settings, fixed_bytes: Option<u64>) -> Self {
         let backlog_bytes = settings.backlog_bytes.min(fixed_bytes.unwrap_or(settings.capacity_bytes) / 16);
         let backlog_pages = (backlog_bytes / PAGE).try_into().unwrap_or(u32::MAX).max(16);
-        Self { format: FORMAT, owner: settings.owner, store: settings.fresh_id, backlog_pages, fixed_bytes }
+        Self {
+            format: FIRST_FORMAT,
+            owner: settings.owner,
+            store: settings.fresh_id,
+            backlog_pages,
+            fixed_bytes,
+        }
     }
 
     pub(crate) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
@@ -39,7 +49,7 @@ impl Label {
             Key::LABEL.decode::<u32>(bytes).map(|format| (format, Key::LABEL.decode(bytes)))
         });
         match found {
-            Some((FORMAT, Some(label))) => Ok(label),
+            Some((FIRST_FORMAT..=FORMAT, Some(label))) => Ok(label),
             Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, known: FORMAT }),
             None if pages().all(|(_, bytes)| bytes == [0; PAGE_BYTES]) => Err(OpenError::Blank),
             _ => Err(OpenError::Foreign),
@@ -56,9 +66,21 @@ impl Label {
         }
     }
 
+    pub(crate) fn has_notes(&self) -> bool {
+        self.format >= FORMAT
+    }
+
+    pub(crate) fn raise_format(&mut self) {
+        self.format = FORMAT;
+    }
+
+    pub(crate) fn frame(&self) -> Bytes {
+        Key::LABEL.encode(self)
+    }
+
     /// Writes the copies that are missing or damaged. Each fits a sector, so it cannot tear.
     pub(crate) fn write(&self, device: &mut dyn Device) -> io::Result<()> {
-        let frame = Key::LABEL.encode(self);
+        let frame = self.frame();
         for page in LABELS {
             if read_pages(device, page, 1)? != frame {
                 device.perform(&Action::write(page, frame.clone()))?;

@@ -4,9 +4,10 @@
 //! mended, or shows as a damaged block, or is listed as a loss: it never gives wrong data.
 //!
 //! A write changes the [`contents`] in memory and joins the next commit of the [`journal`]. Later
-//! a [`checkpoint`] puts its data in the object's extent, its stamp in the object's [`table`] and
-//! its [`index`] record in the [`catalogue`]. The journal's share between two checkpoints is a
-//! *round*. [`layout`] says where each of these lies, and [`recovery`] reads them back.
+//! a [`checkpoint`] puts its data in the object's extent, its [`index`] record in the [`catalogue`],
+//! and its stamp in the object's [`table`] or, for now, among the catalogue's [`notes`]. The journal's
+//! share between two checkpoints is a *round*. [`layout`] says where each of these lies, and
+//! [`recovery`] reads them back.
 
 #![allow(rustdoc::private_intra_doc_links)]
 
@@ -24,6 +25,7 @@ mod journal;
 mod label;
 mod layout;
 mod memory;
+mod notes;
 mod op;
 mod parity;
 mod recovery;

@@ -1,4 +1,4 @@
-//! Reads a store back from its device: the root, the catalogue, then at most two rounds of the journal.
+//! Reads a store back from its device: the root, the catalogue and its notes, then at most two rounds of the journal.
 //!
 //! It reads no extent but to check the very last commit, and it writes nothing.
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use paddock_types::{Losses, ObjectId};
+use paddock_types::{BlockRange, Losses, ObjectId};
 
 use crate::catalogue::Catalogue;
 use crate::checkpoint::Root;
@@ -17,6 +17,7 @@ use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table};
+use crate::notes::{Found, Note};
 use crate::table::checksum;
 use crate::table_cache::Presence;
 use crate::{Device, OpenError, parity};
@@ -65,12 +66,28 @@ impl Recovered {
         let mut repairs = Vec::new();
         let root = read_root(device, label, &mut repairs)?.ok_or(OpenError::Ruined)?;
         let catalogue = Catalogue::new(label.key(Kind::Catalogue), root.log);
-        let index = catalogue.load(device, &mut repairs)?.ok_or(OpenError::Ruined)?;
+        let (index, notes) = catalogue.load(device, &mut repairs)?.ok_or(OpenError::Ruined)?;
         let end = Seal { round: root.round + 1, sequence: root.sequence };
         let mut recovered = Self::new(label, index, catalogue, end, repairs);
+        recovered.apply_notes(device, notes)?;
         recovered.replay(device, label, root.round)?;
         recovered.remove_rotten();
         Ok(recovered)
+    }
+
+    /// Leaves the pages dirty, so that the first checkpoint writes them, whole again if a sweep tore them.
+    fn apply_notes(&mut self, device: &mut dyn Device, notes: Found) -> io::Result<()> {
+        for (page, notes) in notes {
+            let Note { object, block, .. } = notes[0];
+            if self.contents.load(device, object, BlockRange::new(block, block + 1))? == Presence::Rotten {
+                self.rotten.push((object, self.contents.index.get(object).and_then(|record| record.table)));
+                self.contents.change(&Change::Swept(page));
+            }
+            for note in notes {
+                let _ = self.contents.tables.set(page, note.block, note.entry, false);
+            }
+        }
+        Ok(())
     }
 
     fn replay(&mut self, device: &mut dyn Device, label: &Label, round: u64) -> Result<(), OpenError> {

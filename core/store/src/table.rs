@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, BufMut, Bytes};
 use paddock_types::{BlockRange, Content, Generation, OBJECT_BLOCKS, ObjectId, Stamp, Version};
+use serde::{Deserialize, Serialize};
 
 use crate::frame::Key;
 use crate::layout::{PAGE_BYTES, SECTOR_BYTES, TABLE_PAGES};
@@ -28,7 +29,7 @@ pub(crate) struct TablePage {
     bytes: Box<[u8]>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub(crate) version: Version,
     pub(crate) checksum: u32,

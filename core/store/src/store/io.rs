@@ -127,7 +127,7 @@ impl Store {
 
     fn consider_checkpoint(&mut self) {
         let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, (self.label.backlog_pages / 2).into());
-        self.is_hastened &= self.backlog_pages() > 0;
+        self.is_hastened &= self.backlog_pages() + self.contents.tables.noted.len() > 0;
         let is_due =
             self.is_hastened || self.backlog_pages() >= enough || self.contents.has_space_to_give_back();
         if is_due && self.checkpoint.is_none() && !self.journal.is_gathering() {
@@ -135,16 +135,22 @@ impl Store {
         }
     }
 
-    /// Has the journal's writes put in their places soon. Until then they are read from memory, so nothing
-    /// would notice if they rotted on the device.
+    /// Has the journal's writes and the notes put in their places soon. Until then they are read from memory,
+    /// so nothing would notice if they rotted on the device.
     pub fn hasten_checkpoint(&mut self) {
         self.is_hastened = true;
     }
 
     pub(super) fn begin_checkpoint(&mut self) {
-        self.is_hastened = false;
+        if std::mem::take(&mut self.is_hastened) {
+            (0..self.contents.tables.noted.len()).for_each(|_| self.contents.tables.sweep());
+        }
         let seal = self.journal.end_round();
-        self.checkpoint = Some(Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space));
+        let mut checkpoint = Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space);
+        if std::mem::take(&mut self.must_relabel) {
+            checkpoint.relabel();
+        }
+        self.checkpoint = Some(checkpoint);
         self.queue.stirred = true;
     }
 

@@ -47,6 +47,8 @@ pub struct Store {
     checkpoint: Option<Checkpoint>,
     /// The next one is not to wait for more writes.
     is_hastened: bool,
+    /// The label on the device still has the older format.
+    must_relabel: bool,
     space: Space,
     promises: Promises,
     /// As of the operations submitted, which may still be in the queue.
@@ -137,6 +139,23 @@ impl Store {
         if self.space.limits.sparse {
             self.space.limits.room_bytes = self.used_bytes().saturating_add(bytes.saturating_sub(owed));
         }
+    }
+
+    /// Lets the store use its latest format, for good. Earlier programs will refuse it.
+    pub fn raise_format(&mut self) {
+        if !self.label.has_notes() {
+            self.label.raise_format();
+            self.must_relabel = true;
+            self.take_notes();
+        }
+    }
+
+    /// Noted pages count as part of the cache, and leave the rest of it for reads.
+    fn take_notes(&mut self) {
+        let most_pages =
+            (self.settings.cache_bytes / PAGE * 3 / 4).min(u64::from(self.label.backlog_pages) / 2);
+        self.contents.takes_notes = true;
+        self.contents.tables.noted.most_pages = most_pages;
     }
 
     fn reply_after(&mut self, sequence: u64, token: u64, result: Result<Done, OpError>) {

@@ -31,6 +31,9 @@ impl Store {
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         label.write(device)?;
         let mut store = Self::new(label, settings, limits, recovered);
+        if label.has_notes() {
+            store.take_notes();
+        }
         store.first_checkpoint(device)?;
         Ok(store)
     }
@@ -50,6 +53,7 @@ impl Store {
             checkpoint: None,
             is_hastened: false,
             promises: Promises::default(),
+            must_relabel: false,
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             deliveries: Slab::new(),

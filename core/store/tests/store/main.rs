@@ -3,17 +3,22 @@
 mod bench;
 mod crashes;
 mod model;
+mod notes;
 mod races;
 mod rot;
 mod stories;
 mod workload;
 
+/// From here up, the store's format is raised.
+const SEEDS_WITH_NOTES: u64 = 1_000_000_000;
+
 /// The seeds to try. `SEEDS=17` replays one, and `SEEDS=0..100000` tries many.
 fn for_each_seed(usual: u64, test: impl Fn(u64)) {
     let number = |text: &str| text.parse().expect("SEEDS is a number or a range");
-    let seeds = std::env::var("SEEDS").map_or(0..usual, |seeds| match seeds.split_once("..") {
-        Some((start, end)) => number(start)..number(end),
-        None => number(&seeds)..number(&seeds) + 1,
+    let usual = (0..usual).chain(SEEDS_WITH_NOTES..SEEDS_WITH_NOTES + usual).collect();
+    let seeds = std::env::var("SEEDS").map_or(usual, |seeds| match seeds.split_once("..") {
+        Some((start, end)) => (number(start)..number(end)).collect(),
+        None => vec![number(&seeds)],
     });
     for seed in seeds {
         let passed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| test(seed))).is_ok();

@@ -248,9 +248,9 @@ fn what_is_not_ours_is_refused_untouched() {
     assert!(matches!(refusal(&ext4, OWNER), OpenError::Foreign));
 
     let mut newer = MemoryDevice::new(1);
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[2], u64::from_le_bytes(*b"PDCKlabl"));
-    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[2]].concat());
-    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 2, known: 1 }));
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[3], u64::from_le_bytes(*b"PDCKlabl"));
+    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[3]].concat());
+    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 3, known: 2 }));
 }
 
 #[test]

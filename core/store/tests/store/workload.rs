@@ -6,6 +6,7 @@ use paddock_types::{
     Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
 };
 
+use crate::SEEDS_WITH_NOTES;
 use crate::bench::{Bench, MIB, settings, version};
 use crate::model::{build, object};
 
@@ -16,6 +17,7 @@ pub(crate) struct Workload {
     pub(crate) bench: Bench,
     pub(crate) history: Vec<(Op, Option<Result<Done, OpError>>)>,
     counter: u64,
+    raises_format_after: Option<u64>,
 }
 
 impl Workload {
@@ -26,18 +28,31 @@ impl Workload {
             1 => (MemoryDevice::new(seed), MIB / 2),
             _ => (MemoryDevice::new(seed), 1024 * MIB),
         };
-        let settings = match random.u8(..4) {
+        let mut settings = match random.u8(..4) {
             0 => settings(capacity),
             1 => Settings { backlog_bytes: MIB, cache_bytes: 0, ..settings(capacity).tiny() },
             _ => settings(capacity).tiny(),
         };
-        Self { random, bench: Bench::on(device, settings), history: Vec::new(), counter: 0 }
+        let raises_format_after = (seed >= SEEDS_WITH_NOTES).then(|| {
+            settings.cache_bytes = random.choice([8 << 10, 32 << 10, MIB, settings.cache_bytes]).unwrap();
+            random.choice([0, 0, 0, 40]).unwrap()
+        });
+        Self {
+            random,
+            bench: Bench::on(device, settings),
+            history: Vec::new(),
+            counter: 0,
+            raises_format_after,
+        }
     }
 
     /// Submits operations while the device finishes its own at a random pace.
     pub(crate) fn run(&mut self, operations: usize) -> std::io::Result<()> {
         let pace = 1 << self.random.u8(1..6);
         for _ in 0..operations {
+            if self.raises_format_after.is_some_and(|after| self.counter >= after) {
+                self.bench.store.raise_format();
+            }
             let op = self.draw();
             self.bench.store.submit(self.history.len() as u64, op.clone());
             self.history.push((op, None));
