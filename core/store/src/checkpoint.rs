@@ -14,8 +14,10 @@ use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, LABELS, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
 use crate::space::Space;
 
-/// Keeps the device's queue short for the commits and reads that guests wait for.
-const MOST_IN_FLIGHT: usize = 32;
+/// How many requests it has in flight when writes are about to wait for it.
+const MOST_DEPTH: u64 = 96;
+/// A long write takes the device as long as one more request for each so many pages.
+const PAGES_PER_DEPTH: u64 = 8;
 const LONGEST_WRITE_PAGES: usize = 64;
 
 #[derive(Debug)]
@@ -26,7 +28,8 @@ pub(crate) struct Checkpoint {
     root_frame: Bytes,
     /// The first is under way.
     steps: &'static [Step],
-    in_flight: usize,
+    /// The depth of what is in flight.
+    in_flight: u64,
     /// How many pages it had to write at its start.
     pages: u64,
     next_data_page: u64,
@@ -75,8 +78,20 @@ const STEPS: &[Step] = &[
 #[derive(Clone, Debug)]
 pub(crate) enum Saving {
     Data(Range<u64>),
+    Holes(Range<u64>),
     Tables(Range<u64>),
     Progress,
+}
+
+impl Saving {
+    fn depth(&self) -> u64 {
+        match self {
+            Self::Data(pages) | Self::Tables(pages) => 1 + (pages.end - pages.start) / PAGES_PER_DEPTH,
+            // A file system holds up all writes to the file while it punches one.
+            Self::Holes(_) => MOST_DEPTH,
+            Self::Progress => 1,
+        }
+    }
 }
 
 impl Checkpoint {
@@ -105,15 +120,23 @@ impl Checkpoint {
         self.steps = STEPS;
     }
 
-    /// The share of an amount that matches the share of its pages that it has yet to write.
-    pub(crate) fn outstanding_share(&self, amount: u64, contents: &Contents) -> u64 {
-        amount * contents.frozen_pages() / self.pages.max(1)
+    /// How much of the most that may pile up it keeps from the next round. Room opens with every page
+    /// and every step, so under overload each write waits a little, and none for all the rest.
+    pub(crate) fn withheld(&self, most: u64, contents: &Contents) -> u64 {
+        let for_pages = most * 3 / 4 * contents.frozen_pages() / self.pages.max(1);
+        for_pages + most / 8 * self.steps.len() as u64 / STEPS.len() as u64
     }
 
-    pub(crate) fn next(&mut self, contents: &Contents) -> Option<(Action, Saving)> {
+    /// The commits and reads that guests wait for stand in the device's queue behind its requests.
+    /// So it hurries only as the next round's backlog nears the room that is open to it.
+    pub(crate) fn depth(least: u64, backlog: u64, room: u64) -> u64 {
+        MOST_DEPTH.min(least + MOST_DEPTH * backlog / room)
+    }
+
+    pub(crate) fn next(&mut self, contents: &Contents, depth: u64) -> Option<(Action, Saving)> {
         let next = loop {
             let action = match *self.steps.first()? {
-                Step::Pages if self.in_flight >= MOST_IN_FLIGHT => return None,
+                Step::Pages if self.in_flight >= depth => return None,
                 Step::Pages => match self.next_data(contents).or_else(|| self.next_tables(contents)) {
                     Some(next) => break next,
                     None => None,
@@ -132,15 +155,17 @@ impl Checkpoint {
                 None => self.steps = &self.steps[1..],
             }
         };
-        self.in_flight += 1;
+        self.in_flight += next.1.depth();
         Some(next)
     }
 
     /// Says whether the checkpoint is over.
     pub(crate) fn finished(&mut self, saving: Saving, contents: &mut Contents) -> bool {
-        self.in_flight -= 1;
+        self.in_flight -= saving.depth();
         match saving {
-            Saving::Data(pages) => pages.for_each(|page| drop(contents.frozen.remove(&page))),
+            Saving::Data(pages) | Saving::Holes(pages) => {
+                pages.for_each(|page| drop(contents.frozen.remove(&page)))
+            }
             Saving::Tables(pages) => pages.for_each(|page| contents.tables.written(page)),
             Saving::Progress => self.steps = &self.steps[1..],
         }
@@ -150,15 +175,15 @@ impl Checkpoint {
     fn next_data(&mut self, contents: &Contents) -> Option<(Action, Saving)> {
         let (start, run) = adjacent(contents.frozen.range(self.next_data_page..))?;
         let mut run = run.peekable();
-        let (action, count) = if let Some(Pending::Hole) = run.peek() {
+        if let Some(Pending::Hole) = run.peek() {
             let holes = (0..EXTENT_PAGES).zip(run).take_while(|(_, page)| matches!(page, Pending::Hole));
             let count = holes.count() as u64;
-            (Action::discard(start..start + count), count)
-        } else {
-            let data = run
-                .map_while(|page| if let Pending::Data(bytes) = page { Some(bytes.clone()) } else { None });
-            write(start, data)
-        };
+            self.next_data_page = start + count;
+            return Some((Action::discard(start..start + count), Saving::Holes(start..start + count)));
+        }
+        let data =
+            run.map_while(|page| if let Pending::Data(bytes) = page { Some(bytes.clone()) } else { None });
+        let (action, count) = write(start, data);
         self.next_data_page = start + count;
         Some((action, Saving::Data(start..start + count)))
     }

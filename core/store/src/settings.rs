@@ -15,9 +15,11 @@ pub struct Settings {
     pub capacity_bytes: u64,
     /// A checkpoint starts once this much waits for one.
     pub checkpoint_bytes: u64,
+    /// How many requests a checkpoint keeps in flight while it is in no hurry. At least one.
+    pub checkpoint_depth: u64,
     /// Writes wait once this much has piled up behind a running checkpoint.
     pub backlog_bytes: u64,
-    /// Memory for the stamp tables that were used last. Long chains of layers may take a third more.
+    /// Memory for the stamp tables that were used last, or have notes. Long chains of layers may take a third more.
     pub cache_bytes: u64,
     /// Writes of this size skip the journal where they replace no data.
     pub large_write_bytes: u64,
@@ -38,6 +40,7 @@ impl Settings {
             fresh_id,
             capacity_bytes,
             checkpoint_bytes: 4 * MIB,
+            checkpoint_depth: 4,
             backlog_bytes: 64 * MIB,
             cache_bytes: 32 * MIB,
             large_write_bytes: 64 * KIB,

@@ -1,6 +1,6 @@
 //! Measures the store alone, on one thread and a real file, which it deletes afterwards.
 //!
-//! `cargo run --release -p paddock-device --example measure -- FOLDER io|cold|mixed|layers|objects [COUNT] [threads]`
+//! `cargo run --release -p paddock-device --example measure -- FOLDER io|cold|thin|mixed|layers|objects [COUNT] [threads]`
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -33,6 +33,7 @@ fn main() {
     match scenario.as_str() {
         "mixed" => mixed(node, count.unwrap_or(512), file.path()),
         "io" | "cold" => io(node, count.unwrap_or(512)),
+        "thin" => thin(node, count.unwrap_or(2048)),
         "layers" => layers(node, count.unwrap_or(64)),
         "objects" => objects(node, count.unwrap_or(2_500_000), file.path()),
         other => panic!("there is no scenario {other}"),
@@ -60,6 +61,17 @@ fn io(mut node: Loop, objects: u64) {
         measure(&mut node, "4 KiB read", depth, None, |_| {
             let (object, range) = anywhere();
             read(object, range, 1)
+        });
+    }
+}
+
+/// Small writes to blocks that were never written, and zeroes among them.
+fn thin(mut node: Loop, objects: u64) {
+    let (small, mut random) = (noise(4096), Rng::with_seed(1));
+    for (name, depth) in [("first touch", 4), ("first touch", 32), ("a tenth zeroes", 4)] {
+        measure(&mut node, name, depth, None, |nth| {
+            let data = if name != "first touch" && nth % 10 == 0 { Bytes::new() } else { small.clone() };
+            write(object(random.u64(..objects), 0), blocks(random.u64(..1024), 1), 1 + nth, data)
         });
     }
 }

@@ -19,6 +19,8 @@ const SLICE_BYTES: u64 = 256 << 10;
 const LONGEST_SLICE_BYTES: u64 = 4 << 20;
 /// What a batch reads is still in the processor's cache when its checksums are tested.
 const BATCH_BYTES: u64 = 512 << 10;
+/// Inline there is no queue for guests to wait in, and short batches only pass the lock about.
+const INLINE_DEPTH: u64 = 32;
 
 /// Connects a store to its file. After any error, both must be given up.
 pub struct Driver {
@@ -81,10 +83,12 @@ impl Driver {
         engine: Option<Engine>,
     ) -> Result<(Self, Store), FileError> {
         let mut file = StoreFile::open(path)?;
-        let mut store = Store::open(&mut file, settings)
+        let wanted = engine.unwrap_or(if file.is_in_memory() { Engine::Inline } else { Engine::Ring });
+        let checkpoint_depth =
+            if wanted == Engine::Inline { INLINE_DEPTH } else { settings.checkpoint_depth };
+        let mut store = Store::open(&mut file, Settings { checkpoint_depth, ..settings })
             .map_err(|cause| FileError::Refused { path: path.into(), cause })?;
         let file = Arc::new(file);
-        let wanted = engine.unwrap_or(if file.is_in_memory() { Engine::Inline } else { Engine::Ring });
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let (engine, queue) = start(wanted, &file).map_err(failed)?;
         let mut room = Room::new().map_err(failed)?;

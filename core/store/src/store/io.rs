@@ -155,6 +155,8 @@ impl Store {
     }
 
     fn next_of_checkpoint(&mut self) -> Option<(Action, Purpose)> {
+        let depth =
+            Checkpoint::depth(self.settings.checkpoint_depth, self.backlog_pages(), self.room_pages());
         let checkpoint = self.checkpoint.as_mut()?;
         // Nothing is overwritten before the journal can restore it, or while a read expects the old bytes.
         if self.journal.durable.sequence < checkpoint.seal.sequence
@@ -162,7 +164,7 @@ impl Store {
         {
             return None;
         }
-        checkpoint.next(&self.contents).map(|(action, saving)| (action, Purpose::Checkpoint(saving)))
+        checkpoint.next(&self.contents, depth).map(|(action, saving)| (action, Purpose::Checkpoint(saving)))
     }
 
     fn checkpoint_advanced(&mut self, saving: Saving) {

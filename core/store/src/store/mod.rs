@@ -11,6 +11,7 @@ mod write;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use bytes::BytesMut;
 use paddock_types::{Allowance, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Time};
 use slab::Slab;
 
@@ -58,6 +59,8 @@ pub struct Store {
     deliveries: Slab<Delivery>,
     ios: Ios,
     done: VecDeque<Reply>,
+    /// Where the next single block is copied to.
+    spare: BytesMut,
 }
 
 impl Store {

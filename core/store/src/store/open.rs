@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
+use bytes::BytesMut;
 use paddock_types::{Losses, StoreId};
 use slab::Slab;
 
@@ -59,6 +60,7 @@ impl Store {
             deliveries: Slab::new(),
             ios: Ios::default(),
             done: VecDeque::new(),
+            spare: BytesMut::new(),
         }
     }
 

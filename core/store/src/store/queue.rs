@@ -223,15 +223,14 @@ impl Store {
         self.journal.backlog_pages() + self.contents.backlog_pages()
     }
 
-    /// Room opens as the checkpoint advances. So under overload every write waits a little, instead
-    /// of all running free and then standing still until the checkpoint ends.
-    pub(super) fn has_room(&self) -> bool {
+    /// How much this round may pile up for now.
+    pub(super) fn room_pages(&self) -> u64 {
         let most = u64::from(self.label.backlog_pages);
-        let withheld = self
-            .checkpoint
-            .as_ref()
-            .map_or(0, |checkpoint| checkpoint.outstanding_share(most * 7 / 8, &self.contents));
-        self.journal.has_room_in_commit() && self.backlog_pages() + withheld < most
+        most - self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.withheld(most, &self.contents))
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.journal.has_room_in_commit() && self.backlog_pages() < self.room_pages()
     }
 
     fn remove(&mut self, objects: RangeInclusive<ObjectId>) {

@@ -1,6 +1,6 @@
 //! Works out which blocks a write replaces, finds space for them, and journals them.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, ObjectId, Stamp, Time, Version,
 };
@@ -183,13 +183,25 @@ impl Store {
         self.journal_runs(object, Record { table, extent, ..new }, &plan.runs, data);
     }
 
+    /// Single blocks share a buffer. They leave with the same checkpoint, and it spares the allocator.
+    fn copy_block(&mut self, block: &[u8]) -> Bytes {
+        if self.spare.capacity() == 0 {
+            self.spare = BytesMut::with_capacity(SHORTEST_KEPT_BYTES);
+        }
+        self.spare.extend_from_slice(block);
+        self.spare.split().freeze()
+    }
+
     fn journal_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
         let mut checksums = SmallVec::new();
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
         for &(run, data_at) in runs.iter().filter(|(run, _)| run.version.has_data()) {
             let slice = &data[data_at..][..run.range.bytes()];
-            let is_short = slice.len() < SHORTEST_KEPT_BYTES;
-            let bytes = if is_short { Bytes::copy_from_slice(slice) } else { data.slice_ref(slice) };
+            let bytes = match slice.len() {
+                BLOCK_BYTES => self.copy_block(slice),
+                ..SHORTEST_KEPT_BYTES => Bytes::copy_from_slice(slice),
+                _ => data.slice_ref(slice),
+            };
             checksums.extend(bytes.chunks(BLOCK_BYTES).map(checksum));
             pending.extend(
                 bytes.chunks(BLOCK_BYTES).map(|block| (!run.in_place).then(|| bytes.slice_ref(block))),

@@ -117,7 +117,11 @@ fn a_store_keeps_the_old_format_until_it_is_told_and_both_labels_say_so_before_t
     let mut bench = Bench::new(settings(64 * MIB).tiny());
     bench.apply(write(object(0, 0, 0), 0..1, version(1, Data)));
     bench.reopen();
-    assert_eq!(formats(&bench), [1, 1]);
+    let table = bench.first_table_offset();
+    let before = bench.device.page(table);
+    bench.apply(write(object(0, 0, 0), 1..2, version(1, Data)));
+    checkpoint(&mut bench);
+    assert!(formats(&bench) == [1, 1] && bench.device.page(table) != before);
 
     bench.store.raise_format();
     let root = bench.device.page(4096);

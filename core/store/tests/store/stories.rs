@@ -35,6 +35,32 @@ fn nobody_hears_of_a_write_before_it_is_durable() {
 }
 
 #[test]
+fn a_checkpoint_keeps_the_queue_short_until_writes_pile_up_behind_it() {
+    let mut bench = Bench::new(settings(1024 * MIB));
+    let scatter = |bench: &mut Bench, indexes: std::ops::Range<u32>| {
+        for index in indexes {
+            bench.store.submit(0, write(object(0, 0, index), 0..1, version(1, Data)));
+            while let Some(io) = bench.store.poll_io() {
+                bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
+            }
+        }
+    };
+    let handed_out =
+        |bench: &mut Bench| Vec::from_iter(std::iter::from_fn(|| bench.store.poll_background_io()));
+    scatter(&mut bench, 0..300);
+    let calm = loop {
+        let ios = handed_out(&mut bench);
+        if ios.len() > 2 {
+            break ios.len();
+        }
+        ios.into_iter().for_each(|io| bench.store.complete(io.id, bench.device.perform(&io.action).unwrap()));
+    };
+    scatter(&mut bench, 300..900);
+    let hurried = calm + handed_out(&mut bench).len();
+    assert!(calm < 16 && hurried > 64, "{calm} and then {hurried} in flight");
+}
+
+#[test]
 fn restarts_and_checkpoints_leave_the_mark_alone() {
     let mut bench = Bench::new(settings(64 * MIB).tiny());
     bench.apply(Op::Boot { epoch: Epoch(5) });
