@@ -67,15 +67,6 @@ impl Attached {
         matches!(self.stage, Stage::Detached(_)) && !self.has_guests()
     }
 
-    /// Makes this gateway the disk's caretaker, unless it has to do with the disk already.
-    pub(crate) fn take_care(&mut self) {
-        if let Stage::Detached(role @ Role::Outsider) | Stage::Attaching(role @ Role::Outsider, _) =
-            &mut self.stage
-        {
-            *role = Role::Caretaker;
-        }
-    }
-
     /// Asks for a new generation, unless this one is over.
     pub(crate) fn renew(&mut self, fence: Fence) {
         if self.stage.may_write() && self.subject() == Some(Subject::Disk(fence)) {
@@ -110,8 +101,7 @@ impl Attached {
     /// never takes the disk back by itself (R5).
     pub(crate) fn observe(&mut self, me: Attachment, disk: Option<&Disk>) -> bool {
         let earlier = self.subject();
-        self.stage = disk
-            .map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk, self.has_guests()));
+        self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
         let has_changed = self.subject() != earlier;
         self.knocked.take_if(|_| has_changed);
         has_changed
@@ -147,7 +137,7 @@ impl Attached {
     fn acquire(&mut self, cx: &mut Context, disk: &Disk, role: Role) -> Option<Event> {
         let (to, replaces) = (cx.me, disk.generation);
         let for_guest = self.has_guests();
-        let event = if role == Role::Caretaker && !for_guest && cx.view.may_adopt(disk) {
+        let event = if !for_guest && cx.view.is_ward_of(disk, to.gateway) {
             Event::Adopt { disk: disk.id, to, replaces }
         } else if for_guest && cx.view.may_attach(disk, to) {
             Event::Attach { disk: disk.id, to, replaces }

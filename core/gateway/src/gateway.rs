@@ -91,7 +91,7 @@ impl Gateway {
     pub fn adopt(&mut self, now: Time, name: &str) {
         self.cx.now = now;
         if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
-            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned())).take_care();
+            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
             self.tend(disk);
         }
     }

@@ -51,6 +51,12 @@ impl State {
         disks.filter(move |disk| self.may_adopt(disk) && self.caretaker(disk) == Some(node))
     }
 
+    /// Whether the disk is one of those, for the node that this gateway is part of.
+    pub fn is_ward_of(&self, disk: &Disk, gateway: GatewayId) -> bool {
+        let is_its_node = |node| GatewayId::of(&self.name_of(node)) == gateway;
+        self.may_adopt(disk) && self.caretaker(disk).is_some_and(is_its_node)
+    }
+
     /// Any rule would do that all nodes agree on and that spreads the work.
     fn caretaker(&self, disk: &Disk) -> Option<NodeId> {
         self.slot(disk.slot_of(ObjectIndex(0)))?.old_holders().into_iter().find(|&node| self.is_present(node))

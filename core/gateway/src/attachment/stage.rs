@@ -33,8 +33,6 @@ pub(super) enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     Outsider,
-    /// It is to adopt the disk for its upkeep.
-    Caretaker,
     /// The disk is migrating here, and may be read under its holder's generation.
     Visitor(Fence),
     /// It had the disk, and a caretaker has it now. The clients wait until it has been taken back.
@@ -46,7 +44,7 @@ impl Stage {
     pub(super) fn subject(self) -> Option<Subject> {
         match self {
             Self::Detached(role) | Self::Attaching(role, _) => match role {
-                Role::Outsider | Role::Caretaker => None,
+                Role::Outsider => None,
                 Role::Visitor(fence) | Role::Displaced(fence) => Some(Subject::Visit(fence)),
             },
             Self::Serving(fence)
@@ -69,22 +67,21 @@ impl Stage {
     }
 
     /// The stage that follows from what the view says of the disk.
-    pub(super) fn observe(self, me: Attachment, disk: &Disk, has_guests: bool) -> Self {
+    pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
         let fence = Fence { disk: disk.id, generation: disk.generation };
         let (is_mine, was_mine) = (disk.attachment == Some(me), self.role().is_none());
         let is_expected = !was_mine && disk.migration.is_some_and(|migration| migration.to == me.gateway);
-        let role = |otherwise| match otherwise {
-            _ if self.subject().is_some() && disk.displaced == Some(me) => Role::Displaced(fence),
-            Role::Caretaker if !(is_expected && has_guests) => Role::Caretaker,
-            _ if is_expected => Role::Visitor(fence),
-            _ => Role::Outsider,
+        let role = if self.subject().is_some() && disk.displaced == Some(me) {
+            Role::Displaced(fence)
+        } else if is_expected {
+            Role::Visitor(fence)
+        } else {
+            Role::Outsider
         };
         match self {
-            Self::Detached(earlier) => Self::Detached(role(earlier)),
-            Self::Attaching(earlier, replaces) if replaces == disk.generation => {
-                Self::Attaching(role(earlier), replaces)
-            }
-            _ if !is_mine => Self::Detached(role(Role::Outsider)),
+            Self::Detached(_) => Self::Detached(role),
+            Self::Attaching(_, replaces) if replaces == disk.generation => Self::Attaching(role, replaces),
+            _ if !is_mine => Self::Detached(role),
             _ if self.subject() == Some(Subject::Disk(fence)) => self,
             _ => Self::Serving(fence),
         }

@@ -29,11 +29,17 @@ impl Cluster {
 
     #[track_caller]
     pub fn try_open(&mut self, gateway: HostId, block: Block) -> Result<Guest, OpenError> {
+        let guest = self.begin_open(gateway, block);
+        self.wait_until(|cluster| cluster.opened.contains_key(&guest.client));
+        self.opened[&guest.client].clone().map(|()| guest)
+    }
+
+    /// Until it is answered, all that the guest can do is give up.
+    #[track_caller]
+    pub fn begin_open(&mut self, gateway: HostId, block: Block) -> Guest {
         let name = self.state().disk(block.disk).expect("the disk exists").name.clone();
         self.wait_until(|cluster| cluster.world.takes_guests(gateway));
-        let client = self.world.open(gateway, block.disk, &name);
-        self.wait_until(|cluster| cluster.opened.contains_key(&client));
-        self.opened[&client].clone().map(|()| Guest { client, gateway })
+        Guest { client: self.world.open(gateway, block.disk, &name), gateway }
     }
 
     /// Opens the disk by force. Whoever had it is not told, and finds out when it can.

@@ -9,6 +9,7 @@ mod reading;
 mod returning;
 mod sharing;
 mod size;
+mod upkeep;
 mod writing;
 
 use std::time::Duration;
