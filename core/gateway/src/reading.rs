@@ -91,6 +91,7 @@ impl Reading {
         };
         if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
             self.tally.record(node, blocks);
+            self.unmerged.retain(|earlier| *earlier != node);
             self.unmerged.extend(is_unmerged.then_some(node));
         }
     }
@@ -115,7 +116,7 @@ impl Reading {
                 if self.has_heard_every_copy(cx) {
                     return Some(Err(IoError::Damaged));
                 }
-                self.ask_for_data(cx, links, |_| false);
+                self.seek_good_copy(cx, links);
             }
             Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
             Verdict::Found(finding) => return Some(Ok(finding)),
@@ -210,6 +211,17 @@ impl Reading {
             self.ask(cx, links, node, self.question.with_data && !data_is_coming);
             if enough(self, links) {
                 break;
+            }
+        }
+    }
+
+    /// Asks the holders that have not answered, and now and then the others, whose copies may have been mended.
+    fn seek_good_copy(&mut self, cx: &mut Context, links: &mut Links) {
+        self.ask_for_data(cx, links, |_| false);
+        for node in self.round.slot.all_holders() {
+            if self.tally.has_heard(node) {
+                self.round.reopen_later(cx, node);
+                self.ask(cx, links, node, true);
             }
         }
     }

@@ -115,6 +115,15 @@ impl Round {
         }
     }
 
+    /// The same, but not before a while has passed.
+    pub(crate) fn reopen_later(&mut self, cx: &Context, node: NodeId) {
+        let call = self.call_mut(node);
+        if call.state == CallState::Answered {
+            let state = CallState::Refused { full: false, again_at: cx.now + cx.tuning.resend };
+            *call = Call { state, ..Call::new(node) };
+        }
+    }
+
     /// The reply's answer, if it counts in this round and `fits` the question.
     pub(crate) fn accept<T>(
         &mut self,

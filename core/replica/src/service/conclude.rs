@@ -26,7 +26,10 @@ pub(super) fn conclude(
     check_epoch(&cx.view, admitted.epoch)?;
     admitted.fence.map(|fence| check_generation(&cx.view, fence)).transpose()?;
     let merge = merge.as_deref_mut().ok_or(Halt::Refuse(Refusal::NotServing))?;
-    if let Done::Blocks(blocks) = &done {
+    // A peer's look at the versions finds nothing new. If it began a repair, two damaged holders would never stop.
+    let is_look =
+        matches!(admitted.shape, Shape::Query(Query::Runs { .. } | Query::Blocks { with_data: false, .. }));
+    if let (Done::Blocks(blocks), false) = (&done, is_look) {
         merge.mend(cx, admitted.slot, blocks);
     }
     Ok(match (admitted.shape, done) {

@@ -4,7 +4,7 @@ use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
-use crate::{minutes, monday, strand_tuesday};
+use crate::{MOMENT, minutes, monday, strand_tuesday};
 
 #[test]
 fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
@@ -13,6 +13,7 @@ fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
     cluster.write(guest, block, "tuesday");
     cluster.write(guest, block.plus(1), "neighbour");
     rot_everywhere(&mut cluster, block);
+    assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
 
     remove_snapshot(&mut cluster, block);
     cluster.wait_until(|cluster| is_kempt(cluster, block));
@@ -75,6 +76,36 @@ fn a_sweep_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_los
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.wait_until(|cluster| cluster.is_swept(block));
     assert_eq!(try_read(&mut cluster, new, block), Err(IoError::Damaged));
+}
+
+#[test]
+fn holders_with_different_damaged_copies_do_not_keep_each_other_repairing() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let holders = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &holders[..1]);
+    rot(&mut cluster, &holders, block, |cluster| cluster.lose(merges));
+    holders.into_iter().for_each(|node| cluster.scrub(node));
+
+    cluster.run_for(cluster.lease());
+    assert!(holders.iter().all(|&node| cluster.counters(node).damaged_blocks < 10));
+}
+
+#[test]
+fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, behind, silent] = cluster.holders(block);
+    let repairs = cluster.hold_all(Traffic::MergeData);
+    cluster.write_to(&[rotten, silent], guest, block, "tuesday");
+    cluster.hold(Traffic::Io, &[silent], &[guest.gateway]);
+    cluster.write_to(&[rotten, behind], guest, block.plus(1), "neighbour");
+    cluster.run_for(MOMENT);
+    cluster.rot_block(rotten, block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.release(repairs);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
 /// Returns a guest of the clone, and its first block.
