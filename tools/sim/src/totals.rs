@@ -43,7 +43,7 @@ pub enum Work {
     CopiesAudited,
     /// Runs in which I/O was shown to finish beside a holder that hung and was never reported.
     HungHolderTrials,
-    /// Runs in which a second node left during the trial beside a paused one, which was therefore made again.
+    /// Runs in which the trial beside a paused node was made again: a second node left, or an operation was large.
     TrialsRepeated,
     /// Runs in which every disk was read through before the stores were made larger.
     FullStoreTrials,

@@ -22,6 +22,8 @@ use crate::world::{Ending, World};
 /// How many leases anything may take, grace and the pace of moves aside. The operator looks in after each few.
 const PATIENCE: u32 = 60;
 const VISIT: u32 = 10;
+/// All but one patch in sixty is smaller.
+const LARGE_BYTES: usize = 256 << 10;
 
 impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
@@ -112,7 +114,11 @@ impl Run {
         let candidates: Vec<_> = world.running().filter(has_no_guest).collect();
         let is_quick = world.setup.weather.latency.max(world.setup.disk_delay).max(world.setup.hop)
             <= world.lease() / 200;
-        let Some(paused) = world.dice.any(candidates).filter(|_| is_quick && !world.has_losses()) else {
+        let Some(paused) = world
+            .dice
+            .any(candidates)
+            .filter(|_| is_quick && !world.has_losses() && !world.has_lost_blocks())
+        else {
             return Ok(());
         };
         let before = Arc::clone(world.head());
@@ -125,8 +131,36 @@ impl Run {
                 self.settle(Self::unsteady)?;
                 self.serve_while_paused(paused)
             }
+            Err(failure @ Violation::WaitedForDetection { .. }) if self.only_large_ones_wait() => {
+                if self.large_ones_are_slow_anyway(paused)? { Ok(()) } else { Err(failure) }
+            }
             outcome => outcome,
         }
+    }
+
+    fn only_large_ones_wait(&self) -> bool {
+        let guests = &self.world.guests;
+        guests.pending.values().all(|it| guests.sectors.bytes(&it.sectors) > LARGE_BYTES)
+    }
+
+    /// Through the smallest windows and slices, a large operation can take over half a lease with every node well.
+    /// So it is timed like that, and a replica that hangs and is never reported may add no more than half a lease.
+    fn large_ones_are_slow_anyway(&mut self, silent: HostId) -> Result<bool, Violation> {
+        let (large, lease) =
+            (Vec::from_iter(self.world.guests.pending.values().cloned()), self.world.lease());
+        let time = |run: &mut Self| {
+            let began = run.world.now();
+            large.iter().for_each(|it| _ = run.world.submit(it.client, it.kind, it.sectors.clone()));
+            run.wait(lease * PATIENCE, |run| run.pending().is_none()).map(|_| run.world.now() - began)
+        };
+        self.world.totals.did(Work::TrialsRepeated, 1);
+        self.world.hold(silent, Thread::ALL, self.world.now());
+        self.settle(Self::unsteady)?;
+        let unhindered = time(self)?;
+        self.world.hold(silent, &[Thread::Data], Time::NEVER);
+        let hindered = time(self)?;
+        self.world.hold(silent, Thread::ALL, self.world.now());
+        Ok(hindered <= unhindered + lease / 2)
     }
 
     fn serve_while_paused(&mut self, paused: HostId) -> Result<(), Violation> {

@@ -72,6 +72,12 @@ impl World {
         self.lasting_rot().next().is_some()
     }
 
+    /// Whether such a block is still there, perhaps on other nodes than those where it rotted.
+    pub(crate) fn has_lost_blocks(&self) -> bool {
+        let has_some = |host| self.bad_blocks(host).is_some_and(|bad| !bad.is_empty());
+        self.has_lasting_rot() && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host))
+    }
+
     /// Whether such rot can have reached what the write `tag` put into a sector.
     pub(crate) fn may_stay_damaged(&self, disk: &Disk, sector: u64, tag: u64) -> bool {
         let slot = disk.slot_of(ObjectIndex::containing(self.guests.sectors.offset(sector)));
