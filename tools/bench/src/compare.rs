@@ -1,6 +1,7 @@
 //! `paddock bench compare`: the same fio jobs on Paddock, Ceph and the floor, back to back.
 
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use serde::Serialize;
 
 use crate::device::DeviceWork;
 use crate::fio::{Figures, Job};
-use crate::system::{Ceph, Floor, Paddock, Shape, Site, System};
+use crate::system::{Ceph, Floor, Paddock, Role, Shape, Site, System, process};
 use crate::{Error, cores, interrupt, trace};
 
 /// Run the same fio jobs on Paddock, on Ceph and on plain nbdkit, and count their CPU
@@ -39,6 +40,9 @@ pub(crate) struct Args {
     /// Storage nodes, in 3 zones
     #[arg(long, default_value_t = 6)]
     nodes: usize,
+    /// Confine each storage node to so many cores of its own
+    #[arg(long, value_name = "N")]
+    node_cores: Option<NonZeroUsize>,
     /// Paddock's gateways, which share the disks. Ceph has a qemu-nbd for each disk
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     gateways: u16,
@@ -102,6 +106,12 @@ impl Args {
             Kind::Floor => Box::new(Floor::up(dir, self.shape())?),
         };
         let uris = system.create_disks()?;
+        if let Some(each) = self.node_cores.map(usize::from) {
+            let nodes = system.members()?.into_iter().filter(|it| matches!(it.role, Role::Node { .. }));
+            for (first, node) in (0..).step_by(each).zip(nodes) {
+                process::confine(node.pid, first..=first + each - 1)?;
+            }
+        }
         let mut disks = Disks::blank(uris.clone());
         disks.options.threads = cores().div_ceil(8);
         trace::prepare("filling", disks.start_fill()?)?;

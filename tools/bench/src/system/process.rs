@@ -1,6 +1,7 @@
 //! Running other programs, and asking the kernel what a process has used.
 
 use std::fs::{self, File};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
@@ -81,6 +82,13 @@ pub(crate) fn cpu_time(pid: i32) -> Duration {
     let fields = stat.rsplit_once(") ").unwrap_or_default().1.split(' ').skip(11).take(2);
     let ticks: u64 = fields.filter_map(|field| field.parse::<u64>().ok()).sum();
     Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// Keeps every thread of a process to these cores.
+pub(crate) fn confine(pid: i32, cores: RangeInclusive<usize>) -> Result<(), Error> {
+    let list = format!("{}-{}", cores.start(), cores.end());
+    run(Command::new("taskset").args(["--all-tasks", "--pid", "--cpu-list", &list, &pid.to_string()]))
+        .map(drop)
 }
 
 /// Makes [`peak_memory_bytes`] start again from what the process holds now.
