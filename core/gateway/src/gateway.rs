@@ -262,5 +262,5 @@ impl Gateway {
 
 /// A snapshot has none.
 fn limits_of(view: &View, export: &str) -> Limits {
-    view.disk_named(export).map(|disk| disk.limits).unwrap_or_default()
+    view.disk_named(export).map(|disk| *disk.limits).unwrap_or_default()
 }

@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, Migration, Rare};
+use crate::{Access, History, Migration, Rare, Usual};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -31,7 +31,7 @@ pub struct Disk {
     pub displaced: Option<Attachment>,
     pub migration: Option<Migration>,
     pub history: Rare<History>,
-    pub limits: Limits,
+    pub limits: Rare<Limits>,
     #[serde(skip)] // See `encoding.rs`.
     pub access: Access,
 }
@@ -43,6 +43,12 @@ pub struct Limits {
     pub bytes_per_second: Option<NonZeroU64>,
     /// A disk saves what it does not use, up to this much time's worth, and may spend it at full speed.
     pub burst: Duration,
+}
+
+impl Usual for Limits {
+    fn usual() -> &'static Self {
+        &Self { operations_per_second: None, bytes_per_second: None, burst: Duration::ZERO }
+    }
 }
 
 impl Disk {

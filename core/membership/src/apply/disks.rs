@@ -35,7 +35,7 @@ impl Change<'_> {
             displaced: None,
             migration: None,
             history: Rare::default(),
-            limits: Limits::default(),
+            limits: Rare::default(),
             access,
         };
         self.acquire(disk.slots(), self.state.epoch());
@@ -63,7 +63,7 @@ impl Change<'_> {
 
     pub(super) fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
         self.disk(id)?;
-        self.disk_mut(id).limits = limits;
+        *self.disk_mut(id).limits = limits;
         Ok(())
     }
 

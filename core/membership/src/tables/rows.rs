@@ -4,44 +4,48 @@
 //! A page holds only the rows in use, so a small cluster's are small. A large cluster's span several of the
 //! system's pages, so the room that their old copies leave can be given back.
 
-use std::collections::BTreeMap;
+mod packing;
+
 use std::sync::Arc;
-use std::{array, fmt, iter};
+use std::{array, iter};
 
 use paddock_placement::SLOT_COUNT;
 use paddock_types::{Epoch, NodeId, SlotId};
-use serde::de::{self, SeqAccess, Visitor};
-use serde::ser::SerializeSeq;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 const PAGE_SLOTS: u32 = 512;
 const PAGES: usize = SLOT_COUNT.div_ceil(PAGE_SLOTS) as usize;
+/// Pages grow by so many rows at most. With few sizes, the room that one leaves fits another.
+const GROWTH_ROWS: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Rows {
     /// A page that would be empty is absent.
-    pages: Arc<[Option<Arc<Page>>; PAGES]>,
+    pages: Arc<[Option<Page>; PAGES]>,
     len: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Page {
     used: Places,
-    /// One for each place that is used, in order.
-    rows: Vec<Row>,
+    /// One for each place that is used, in order, and then default ones up to [`room_for`] those.
+    rows: Arc<[Row]>,
 }
 
 /// Some of a page's slots, a bit for each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Places([u64; (PAGE_SLOTS / u64::BITS) as usize]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
     pub(super) nodes: [NodeId; 3],
-    pub(super) tenures: [Epoch; 3],
+    pub(super) tenures: [Tenure; 3],
 }
+
+/// An epoch in five bytes, so that a row has 32. At twenty epochs a second they last for 1,700 years.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Tenure([u8; 5]);
 
 impl Default for Rows {
     fn default() -> Self {
@@ -61,38 +65,26 @@ impl Rows {
 
     /// A row with no users is removed.
     pub(super) fn set(&mut self, slot: SlotId, row: Row) {
-        let page = &mut Arc::make_mut(&mut self.pages)[page_of(slot)];
-        let Page { used, rows } = Arc::make_mut(page.get_or_insert_default());
-        let (index, was_used, is_used) = (used.before(slot), used.has(slot), row.users > 0);
-        match (was_used, is_used) {
-            (true, true) => rows[index] = row,
-            (true, false) => _ = rows.remove(index),
-            (false, true) => {
-                if rows.len() == rows.capacity() {
-                    // Doubling would waste a third of the table.
-                    rows.reserve_exact(1 + rows.len() / 16);
-                }
-                rows.insert(index, row);
-            }
-            (false, false) => {}
-        }
-        used.set(slot, is_used);
-        self.len = self.len + usize::from(is_used) - usize::from(was_used);
-        page.take_if(|page| page.rows.is_empty());
+        let place = &mut Arc::make_mut(&mut self.pages)[page_of(slot)];
+        let page = place.get_or_insert_default();
+        self.len -= page.used.count();
+        page.set(slot, row);
+        self.len += page.used.count();
+        place.take_if(|page| page.rows.is_empty());
     }
 
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &Row)> {
         let pages = iter::zip(0.., &self.pages[..]).skip(page_of(slot));
-        let pages = pages.filter_map(|(number, page)| Some((number, page.as_deref()?)));
-        let rows = pages.flat_map(|(number, page)| iter::zip(page.used.slots(number), &page.rows));
+        let pages = pages.filter_map(|(number, page)| Some((number, page.as_ref()?)));
+        let rows = pages.flat_map(|(number, page)| iter::zip(page.used.slots(number), &page.rows[..]));
         rows.filter(move |&(other, _)| other >= slot)
     }
 
     /// The slots of the pages that differ, in order. Pages that the two maps share are skipped unread.
     pub(super) fn near_changes_since(&self, earlier: &Self) -> impl Iterator<Item = SlotId> {
+        let address = |page: &Option<Page>| page.as_ref().map(|page| page.rows.as_ptr());
         let pairs = iter::zip(0.., iter::zip(&self.pages[..], &earlier.pages[..]));
-        let differing =
-            pairs.filter(|(_, (now, then))| now.as_ref().map(Arc::as_ptr) != then.as_ref().map(Arc::as_ptr));
+        let differing = pairs.filter(move |(_, (now, then))| address(now) != address(then));
         differing.flat_map(|(number, (now, then))| {
             let [now, then] =
                 [now, then].map(|page| page.as_ref().map_or_else(Places::default, |page| page.used));
@@ -101,7 +93,59 @@ impl Rows {
     }
 }
 
+impl Page {
+    fn set(&mut self, slot: SlotId, row: Row) {
+        let (index, count) = (self.used.before(slot), self.used.count());
+        match (self.used.has(slot), row.users > 0) {
+            (true, true) => Arc::make_mut(&mut self.rows)[index] = row,
+            (true, false) => {
+                let rows = &mut Arc::make_mut(&mut self.rows)[index..count];
+                rows[0] = Row::default();
+                rows.rotate_left(1);
+                self.resize(count - 1);
+            }
+            (false, true) => {
+                self.resize(count + 1);
+                let rows = Arc::make_mut(&mut self.rows);
+                rows.copy_within(index..count, index + 1);
+                rows[index] = row;
+            }
+            (false, false) => {}
+        }
+        self.used.set(slot, row.users > 0);
+    }
+
+    fn resize(&mut self, count: usize) {
+        if self.rows.len() != room_for(count) {
+            self.rows =
+                (0..room_for(count)).map(|index| self.rows.get(index).copied().unwrap_or_default()).collect();
+        }
+    }
+}
+
+fn room_for(rows: usize) -> usize {
+    rows.next_multiple_of(rows.next_power_of_two().min(GROWTH_ROWS))
+}
+
+impl Tenure {
+    const LAST: Epoch = Epoch((1 << 40) - 1);
+
+    pub(super) fn since(epoch: Epoch) -> Self {
+        assert!(epoch <= Self::LAST, "the epochs have run out");
+        Self(*epoch.0.to_le_bytes().first_chunk().expect("five of eight bytes"))
+    }
+
+    pub(super) fn epoch(self) -> Epoch {
+        let [a, b, c, d, e] = self.0;
+        Epoch(u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]))
+    }
+}
+
 impl Places {
+    fn count(&self) -> usize {
+        self.0.iter().map(|bits| bits.count_ones() as usize).sum()
+    }
+
     fn has(&self, slot: SlotId) -> bool {
         let (word, bit) = Self::locate(slot);
         self.0[word] & bit != 0
@@ -137,68 +181,10 @@ fn page_of(slot: SlotId) -> usize {
     (slot.0 / PAGE_SLOTS) as usize
 }
 
-/// A row in a snapshot, made of small numbers because those encode in few bytes.
-#[derive(Serialize, Deserialize)]
-struct PackedRow {
-    /// How many unused slots come before it.
-    gap: u32,
-    users: u32,
-    /// Places in the list of nodes in order of first mention.
-    nodes: [usize; 3],
-    first_mentions: Vec<NodeId>,
-    tenures: [Epoch; 3],
-}
-
-impl Serialize for Rows {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut rows = serializer.serialize_seq(Some(self.len))?;
-        let (mut places, mut next) = (BTreeMap::new(), 0);
-        for (slot, &Row { users, nodes, tenures }) in self.starting_at(SlotId(0)) {
-            let mut first_mentions = Vec::new();
-            let nodes = nodes.map(|node| {
-                let place = places.len();
-                *places.entry(node).or_insert_with(|| {
-                    first_mentions.push(node);
-                    place
-                })
-            });
-            rows.serialize_element(&PackedRow { gap: slot.0 - next, users, nodes, first_mentions, tenures })?;
-            next = slot.0 + 1;
-        }
-        rows.end()
-    }
-}
-
-impl<'de> Deserialize<'de> for Rows {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_seq(Self::default())
-    }
-}
-
-impl<'de> Visitor<'de> for Rows {
-    type Value = Self;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("rows of slots")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
-        let (mut mentioned, mut next) = (Vec::new(), 0);
-        while let Some(PackedRow { gap, users, nodes, first_mentions, tenures }) = rows.next_element()? {
-            mentioned.extend(first_mentions);
-            let slot = SlotId(gap.saturating_add(next));
-            if slot.0 >= SLOT_COUNT || users == 0 || nodes.iter().any(|&place| place >= mentioned.len()) {
-                return Err(de::Error::custom("a row of the slot table is out of range"));
-            }
-            self.set(slot, Row { users, nodes: nodes.map(|place| mentioned[place]), tenures });
-            next = slot.0 + 1;
-        }
-        Ok(self)
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
 
     #[test]
@@ -212,7 +198,7 @@ mod tests {
                 let row = Row {
                     users: random.u32(..3),
                     nodes: [NodeId(random.u32(..)); 3],
-                    tenures: [Epoch(1); 3],
+                    tenures: [Tenure::since(Epoch(1)); 3],
                 };
                 rows.set(slot, row);
                 model.insert(slot, row);

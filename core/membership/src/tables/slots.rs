@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use paddock_types::{Digest, Epoch, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::rows::{Row, Rows};
+use super::rows::{Row, Rows, Tenure};
 use super::share;
 use crate::{Holder, Move};
 
@@ -52,7 +52,7 @@ impl Slots {
     /// Adds a user. The first one brings the slot into use, with the holders that `first` names.
     pub(crate) fn acquire(&mut self, slot: SlotId, tenure: Epoch, first: impl FnOnce() -> [NodeId; 3]) {
         let row = self.rows.get(slot).copied().unwrap_or_else(|| {
-            let row = Row { users: 0, nodes: first(), tenures: [tenure; 3] };
+            let row = Row { users: 0, nodes: first(), tenures: [Tenure::since(tenure); 3] };
             holders_in(&row).into_iter().for_each(|holder| self.count_in(slot, holder));
             row
         });
@@ -76,7 +76,7 @@ impl Slots {
         let i = row.nodes.iter().position(|&node| node == leaver).expect("the leaver is an old holder");
         self.count_out(slot, holders_in(&row)[i]);
         self.count_in(slot, newcomer);
-        (row.nodes[i], row.tenures[i]) = (newcomer.node, newcomer.tenure);
+        (row.nodes[i], row.tenures[i]) = (newcomer.node, Tenure::since(newcomer.tenure));
         self.rows.set(slot, row);
     }
 
@@ -113,7 +113,7 @@ impl Slots {
 }
 
 fn holders_in(row: &Row) -> [Holder; 3] {
-    array::from_fn(|i| Holder { node: row.nodes[i], tenure: row.tenures[i] })
+    array::from_fn(|i| Holder { node: row.nodes[i], tenure: row.tenures[i].epoch() })
 }
 
 fn share_of(slot: SlotId, holder: Holder) -> Digest {

@@ -97,5 +97,5 @@ impl Meter {
 }
 
 fn limits_of(state: &State, export: &str) -> Limits {
-    state.disk_named(export).map(|disk| disk.limits).unwrap_or_default()
+    state.disk_named(export).map(|disk| *disk.limits).unwrap_or_default()
 }

@@ -1,0 +1,85 @@
+//! The rows' encoding in a snapshot.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use paddock_placement::SLOT_COUNT;
+use paddock_types::{Epoch, NodeId, SlotId};
+use serde::de::{self, SeqAccess, Visitor};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Row, Rows, Tenure};
+
+/// A row in a snapshot, made of small numbers because those encode in few bytes.
+#[derive(Serialize, Deserialize)]
+struct PackedRow {
+    /// How many unused slots come before it.
+    gap: u32,
+    users: u32,
+    /// Places in the list of nodes in order of first mention.
+    nodes: [usize; 3],
+    first_mentions: Vec<NodeId>,
+    tenures: [Epoch; 3],
+}
+
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut rows = serializer.serialize_seq(Some(self.len))?;
+        let (mut places, mut next) = (BTreeMap::new(), 0);
+        for (slot, &Row { users, nodes, tenures }) in self.starting_at(SlotId(0)) {
+            let mut first_mentions = Vec::new();
+            let nodes = nodes.map(|node| {
+                let place = places.len();
+                *places.entry(node).or_insert_with(|| {
+                    first_mentions.push(node);
+                    place
+                })
+            });
+            let tenures = tenures.map(Tenure::epoch);
+            rows.serialize_element(&PackedRow { gap: slot.0 - next, users, nodes, first_mentions, tenures })?;
+            next = slot.0 + 1;
+        }
+        rows.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Rows {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("rows of slots")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
+        let (mut mentioned, mut next) = (Vec::new(), 0);
+        while let Some(PackedRow { gap, users, nodes, first_mentions, tenures }) = rows.next_element()? {
+            mentioned.extend(first_mentions);
+            let slot = SlotId(gap.saturating_add(next));
+            let are_known = nodes.iter().all(|&place| place < mentioned.len());
+            if slot.0 >= SLOT_COUNT
+                || users == 0
+                || !are_known
+                || tenures.iter().any(|&epoch| epoch > Tenure::LAST)
+            {
+                return Err(de::Error::custom("a row of the slot table is out of range"));
+            }
+            self.set(
+                slot,
+                Row {
+                    users,
+                    nodes: nodes.map(|place| mentioned[place]),
+                    tenures: tenures.map(Tenure::since),
+                },
+            );
+            next = slot.0 + 1;
+        }
+        Ok(self)
+    }
+}
