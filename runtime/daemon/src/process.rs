@@ -171,7 +171,7 @@ impl<'a> Process<'a> {
         }
         let file = self.config.credential.clone();
         tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
-        tokio::spawn(thrift::trim_when_idle(shared.clone()));
+        tokio::spawn(thrift::follow_guests(shared.clone()));
         info!(version = env!("CARGO_PKG_VERSION"), "{} has started", self.credential.identity());
         Ok(shared)
     }
