@@ -79,6 +79,8 @@ struct Flow<T> {
     under_way: u64,
     /// What is under way or waits.
     load: u64,
+    /// A large request is on its way from a client.
+    is_receiving: bool,
     habit: Habit,
 }
 
@@ -140,9 +142,16 @@ impl<T> Scheduler<T> {
         }
     }
 
+    pub(crate) fn begin_receiving(&mut self, now: Time, id: FlowId) {
+        self.flows[id.0].count_time(now, &self.fairness);
+        self.flows[id.0].is_receiving = true;
+    }
+
     /// Hears of a request of this weight. If it is to give way, says how many blocks each of its pieces may have.
     pub(crate) fn expect(&mut self, now: Time, id: FlowId, weight: u64) -> Option<u16> {
         let flow = &mut self.flows[id.0];
+        flow.count_time(now, &self.fairness);
+        flow.is_receiving = false;
         if flow.load + weight > self.fairness.spare {
             flow.habit.overreached();
         }
@@ -248,12 +257,13 @@ impl<T> Flow<T> {
             waiting: VecDeque::new(),
             under_way: 0,
             load: 0,
+            is_receiving: false,
             habit,
         }
     }
 
     /// Comes before every change. What waits here may stand for much more in the client's socket.
     fn count_time(&mut self, now: Time, fairness: &Fairness) {
-        self.habit.count(now, self.load > fairness.crowd || !self.waiting.is_empty());
+        self.habit.count(now, self.load > fairness.crowd || self.is_receiving || !self.waiting.is_empty());
     }
 }

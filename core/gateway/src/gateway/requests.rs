@@ -36,6 +36,14 @@ impl Gateway {
         self.scheduler.is_backed_up(client)
     }
 
+    /// Says that a large request has begun to arrive. Without this, a disk whose writes take long to come
+    /// through their socket would seem to rest between them.
+    pub fn begin_receiving(&mut self, now: Time, client: ClientId) {
+        if let Some(flow) = self.scheduler.flow_of(client) {
+            self.scheduler.begin_receiving(now, flow);
+        }
+    }
+
     /// Starts all that waits for the client's disk, whatever its limits, so that stopping does not wait for them.
     pub fn hurry(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;

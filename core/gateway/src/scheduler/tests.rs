@@ -105,3 +105,20 @@ fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_
     let Fairness { window, spare, .. } = Fairness::default();
     assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + spare / 2));
 }
+
+#[test]
+fn a_disk_whose_writes_are_slow_to_arrive_does_not_pass_for_one_that_keeps_up() {
+    let mut scheduler = Scheduler::new(Fairness::default());
+    scheduler.join(Time::ZERO, ClientId(0), "vm", Limits::default());
+    scheduler.hear_of_quiet(Time::NEVER);
+    let mut write = |number: u64| {
+        let [begins, arrives, ends] = [0, 2000, 4000].map(|it| Time::from_micros(number * 4000 + it));
+        scheduler.begin_receiving(begins, FlowId(0));
+        let gives_way = scheduler.expect(arrives, FlowId(0), 172).is_some();
+        scheduler.push(arrives, FlowId(0), Job { weight: 172, fare: None, piece: () });
+        scheduler.pop(arrives, FlowId(0));
+        scheduler.end(ends, FlowId(0), 172);
+        gives_way
+    };
+    assert!((0..250).any(&mut write));
+}

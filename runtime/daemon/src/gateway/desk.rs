@@ -15,6 +15,8 @@ use super::stats::{Kind, WorkerStats};
 
 /// About how many of the latest requests make the usual latency.
 const MEMORY: u32 = 64;
+/// More than a socket holds, so it takes several turns to arrive.
+const LARGE_BYTES: usize = 256 << 10;
 
 /// The [`Port`] through which one client is served.
 pub(super) struct Desk<'a> {
@@ -104,7 +106,11 @@ impl Port for Desk<'_> {
     }
 
     fn admit(&mut self, demand: Demand) -> bool {
-        !self.core.is_backed_up(self.books.id) && self.account().admit(demand)
+        let admitted = !self.core.is_backed_up(self.books.id) && self.account().admit(demand);
+        if admitted && demand.memory_bytes > LARGE_BYTES {
+            self.core.begin_receiving(self.now, self.books.id);
+        }
+        admitted
     }
 
     fn submit(&mut self, tag: usize, io: Io) {
