@@ -5,7 +5,7 @@ its neighbour on the gateway does. Giving each connection an equal turn in the w
 its p99 went from 0.4 ms to 15 ms. The waiting is in the links and on the nodes, where the gateway cannot reorder
 anything. It can only keep those queues short.
 
-## What we tried
+## The first rule
 Six nodes in memory on 16 idle cores, fio over NBD. The quiet disk reads 4 KiB at depth 1 (p99 alone: about 0.4 ms); its
 neighbour has a depth of 128. Each cell is the quiet disk's p99 in ms, then the neighbour's operations a second; medians of
 three runs of 2 s. A 1 MiB request counts as 33 towards the depth.
@@ -29,21 +29,77 @@ A depth alone does not do it, because one 1 MiB request is already too long to w
 more than half its rate. We chose 16 and 64 KiB: QEMU sends no more than 16 over NBD anyway, and going lower costs much for
 little. Since the cost is real, a disk pays it only while a quiet one is in use.
 
-## Not solved: a neighbour that writes
-Beside 4 KiB writes, p99 stays near 3.5 ms whether 16 or 256 are in flight, and from another worker too. So it is not a queue
-that the gateway builds. We suspect that a node stops answering for about 3 ms while it works through a checkpoint; that is
-not confirmed. The aim is missed there by a factor of almost three, and narrowly beside 1 MiB writes.
+Beside 4 KiB writes, p99 stayed near 3.5 ms whether 16 or 256 were in flight, and from another worker too. We suspected that a
+node pauses for 3 ms in a checkpoint. That was wrong: see below.
 
-## Who is busy
-The first rule called a disk busy if its mean depth over 50 ms was 16 or more. On paper, that catches the most popular disk of
-a skewed load after any hiccup, and once held back it may never work off its queue. Now a disk must stay saturated for half a
+Our first test called a disk busy if its mean depth over 50 ms was 16 or more. On paper, that catches the most popular disk of
+a skewed load after any hiccup, and once held back it may never work off its queue. Then a disk had to stay saturated for half a
 second. With 64 skewed disks at 15,000 and 30,000 operations a second, no request was held back, in any of three runs.
 
-Our comparison of the two rules on that load was spoiled, by us: the new rule's runs shared the machine with the fairness
-benchmark, and the old rule's did not. At 15,000 a second p99.9 was 12 to 17 ms against the old rule's 12 to 20. At 30,000 it
-was 71, 336 and 614 ms against 28, 84 and 41. The new rule never acted, so it added nothing to that; but we cannot tell whether
-the other benchmark did, or whether the old rule's slices were helping. That is worth measuring again.
+## One scheduler, in the core
+That left a throttle, the rule for busy disks, and a special case for huge reads, all in the daemon, where the simulator could
+not reach. And slices were sent one after another from outside the core, so a later write could pass the rest of an earlier one.
+Now one [scheduler](../core/gateway/src/scheduler.rs) stands between cutting a request into pieces and starting them. A slice
+is merely a smaller piece, and a disk's pieces start in order. The daemon keeps only its bounds on memory, and takes nothing
+more from a socket while that disk has a piece waiting, so a disk over its limit still holds one request at most.
+
+Work is weighed from the peak rates above: a small read is 1, a small write 2, and a megabyte 86 or 172.
+
+## Who is busy, three more times
+**Savings that grow with time** came first: going beyond the window spent them, and a quiet disk was one that had not been
+beyond it lately. That was worse than the old rule where it mattered. We ran the test with hostile clients on two cores
+beside four spinning processes, on a machine that was overloaded anyway. The healthy disk's longest stall, three runs each:
+
+| The old rule | Savings by time | Habits |
+| --- | --- | --- |
+| 460, 450, 730 ms | 793, 937, 1,234 ms | 187, 199, 215 ms |
+
+Twelve hostile disks each had savings enough for their 32 MiB. And once the healthy disk was slowed, its requests piled up, so
+it stopped counting as quiet just when it needed to. On paper there was a second fault: the most popular disk of a reboot
+wave averages more than the window, so it would have run out of savings and been held below its demand for good.
+
+**Habits** judge by a disk's past. It saves the work that it does while it keeps up, and spends it while it does not, so a
+popular disk has seconds in hand and a newcomer that only floods has little. A quiet disk stays quiet until it has had real
+work done at depth. A request larger than the whole spare forfeits both, which is what became of the case for huge reads.
+
+**A writer of megabytes still slipped through**, in about one run of three, and the quiet p99 was 8 to 17 times its own. A
+megabyte takes several turns to come through its socket, and we believe that the scheduler took those gaps for rest. Now the
+daemon says when a large request begins to arrive, and a busy disk needs half of a period free, not an eighth, to count as
+keeping up.
+
+## The 3 ms were the kernel's
+Nothing in a checkpoint takes 3 ms: it goes in slices of 256 KiB, and making those 32 KiB changed nothing (1.2 to 1.5 ms
+against 1.4 to 1.5). But 3 ms is the kernel's time slice. A node that has sent a reply usually sleeps, so the kernel may wake
+the gateway on the node's own processor. During a checkpoint the node does not sleep, and the gateway would wait behind it.
+We did not trace that, but the cure fits it. On an idle machine, with a window of 12, times the quiet disk's p99 alone:
+
+| Between slices, the node | Beside 4 KiB writes | Beside 1 MiB writes |
+| --- | --- | --- |
+| goes straight on | 5.9, 3.9, 4.5 | 10.5, 8.1, 10.3 |
+| sleeps until something arrives, or 1 ms | 3.6, 4.7, 4.0 | 12.4, 9.3, 11.1 |
+| **yields the processor** | 3.7, 3.4, 4.0 | 2.9, 8.0, 2.8 |
+
+The second column is muddied by the writer that slipped through. The rest of the way to 3 came from a window of 8 and slices
+of 32 KiB, which the busy disk pays for. [The figures](../docs/limits.md#without-limits) are with the limits.
+
+## What it costs the main job
+Nothing that we could measure. On an idle machine, 64 skewed disks on 30 nodes at 28,000 operations a second, before the
+scheduler and with habits and the yield (the window was still 12), three runs each:
+
+| p99.9, ms | Before | After |
+| --- | --- | --- |
+| calm | 13.6, 19.8, 5.4 | 5.1, 5.9, 5.7 |
+| a zone killed | 5.4, 5.7, 5.4 | 5.3, 5.6, 6.2 |
+
+The two bad calm runs may be the old rule holding back the most popular disk; we did not check.
+
+## What no scheduler can do
+The test in which a zone limps had also failed on an overloaded machine. On two cores it passed seven times of seven beside 8
+spinning processes, and failed every time beside 24, before and after, with stalls of 12 to 43 s. The limp has nothing to do
+with it. The kernel shares processors between sessions, and a test's whole cluster is one session, so it got a thirteenth of a
+core where its load needs a quarter. The same load with no fault at all stalled for 7.7 s. With each process in a session of its
+own, beside the same 24 and with the zone limping, the longest stall was 38 ms. The test with hostile clients fails the same way
+when it is starved that far. Neither test was changed.
 
 ## Limits
-Limits are a token bucket in the same place as the memory bounds, so a request over its limit waits in its socket and takes no
-memory. A request may overdraw the bucket, or one larger than the burst would never start.
+Limits are a token bucket in the scheduler. A request may overdraw it, or one larger than the burst would never start.

@@ -102,7 +102,7 @@ fn a_hypervisor_that_takes_its_memory_away_loses_its_device_and_harms_nobody() {
     // First only the data of a write is gone, and then its queue as well.
     for left_bytes in [hypervisor::DATA, 0] {
         let mut hypervisor = Hypervisor::connect(&socket);
-        hypervisor.queue_write();
+        hypervisor.queue(true);
         hypervisor.memory.set_len(left_bytes).unwrap();
         hypervisor.kick();
         raw::await_hang_up(&mut hypervisor.stream);

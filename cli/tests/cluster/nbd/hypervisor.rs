@@ -15,15 +15,18 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use crate::rig::PATIENCE;
 
 const GET_FEATURES: u32 = 1;
+const SET_FEATURES: u32 = 2;
 const SET_MEM_TABLE: u32 = 5;
+const SET_LOG_BASE: u32 = 6;
 const SET_VRING_NUM: u32 = 8;
 const SET_VRING_ADDR: u32 = 9;
 const SET_VRING_KICK: u32 = 12;
+const SET_PROTOCOL_FEATURES: u32 = 16;
 
 /// Where things lie in the memory. The descriptors are at its start.
 const AVAILABLE: u64 = 0x400;
 const USED: u64 = 0x800;
-const HEADER: u64 = 0xc00;
+const HEADER: u64 = 0x2000;
 pub(super) const DATA: u64 = 0x1_0000;
 const MEMORY_BYTES: u64 = 2 * DATA;
 
@@ -47,21 +50,37 @@ impl Hypervisor {
         it.send(SET_VRING_NUM, &[16 << 32], None);
         it.send(SET_VRING_ADDR, &[0, 0, USED, AVAILABLE, 0], None);
         it.send(SET_VRING_KICK, &[0], Some(&it.kick));
-        // The second answer also shows that the turn which gave the first is over.
-        for _ in 0..2 {
-            it.send(GET_FEATURES, &[], None);
-            it.stream.read_exact(&mut [0; 20]).unwrap();
-        }
+        it.await_rest();
         it
     }
 
-    /// Of the first sector. The queue is not told.
-    pub(super) fn queue_write(&self) {
+    /// As at the start of a migration. Returns the file in which each page that is written gets a bit.
+    pub(super) fn start_log(&mut self) -> File {
+        let (log_all, protocol_features, shared_log) = (1 << 26, 1 << 30, 1 << 1);
+        let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
+        log.set_len(8).unwrap();
+        self.send(SET_FEATURES, &[log_all | protocol_features], None);
+        self.send(SET_PROTOCOL_FEATURES, &[shared_log], None);
+        self.send(SET_LOG_BASE, &[8, 0], Some(&log));
+        self.stream.read_exact(&mut [0; 28]).unwrap();
+        log
+    }
+
+    /// The second answer shows that the turn which gave the first is over.
+    fn await_rest(&mut self) {
+        for _ in 0..2 {
+            self.send(GET_FEATURES, &[], None);
+            self.stream.read_exact(&mut [0; 20]).unwrap();
+        }
+    }
+
+    /// A read or a write of the first sector. The queue is not told.
+    pub(super) fn queue(&self, writes: bool) {
         let (next, writable) = (1 << 32, 2 << 32);
-        let descriptors =
-            [HEADER, 16 | next | 1 << 48, DATA, 512 | next | 2 << 48, HEADER + 16, 1 | writable];
+        let data = 512 | next | 2 << 48 | if writes { 0 } else { writable };
+        let descriptors = [HEADER, 16 | next | 1 << 48, DATA, data, HEADER + 16, 1 | writable];
         self.memory.write_all_at(&bytes(&descriptors), 0).unwrap();
-        self.memory.write_all_at(&[1], HEADER).unwrap();
+        self.memory.write_all_at(&[writes.into()], HEADER).unwrap();
     }
 
     pub(super) fn kick(&mut self) {
