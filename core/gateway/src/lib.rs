@@ -26,6 +26,7 @@ mod piece;
 mod reading;
 mod round;
 mod scheduler;
+mod spread;
 mod subject;
 mod sweep;
 mod tally;

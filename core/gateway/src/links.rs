@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use paddock_types::{Epoch, NodeId, SlotId, Time};
-use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId, Target};
+use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 
 use crate::Output;
 use crate::context::{Context, OperationId};
@@ -18,8 +18,6 @@ use crate::ledger::Ledger;
 const REQUEST_BYTES: usize = 512;
 /// A node that was late once is likely to be late again, for a few times as long.
 const AVOID_FACTOR: u32 = 4;
-/// Counts of sealed reads are halved when one gets here, so that an old boot storm is forgotten.
-const SEALED_READS_REMEMBERED: u32 = 4096;
 const HINTS_PER_REQUEST: usize = 4096;
 
 #[derive(Debug, Default)]
@@ -53,8 +51,6 @@ struct Link {
     avoid_until: Time,
     /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
     plenty_under: Option<Epoch>,
-    /// How often it was lately asked to read a snapshot.
-    sealed_reads: u32,
     /// Operations that found the link closed to them.
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
@@ -114,10 +110,6 @@ impl Links {
             link.waiting.insert(operation);
             self.add_chore(cx, node);
             return None;
-        }
-        link.sealed_reads += u32::from(matches!(ask, Ask::Read { target: Target::Sealed(_), .. }));
-        if link.sealed_reads >= SEALED_READS_REMEMBERED {
-            self.links.values_mut().for_each(|link| link.sealed_reads /= 2);
         }
         Some(self.dispatch(cx, node, ask, Errand::Operation(operation)))
     }
@@ -216,10 +208,6 @@ impl Links {
 
     pub(crate) fn has_plenty(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.plenty_under.is_some())
-    }
-
-    pub(crate) fn sealed_reads(&self, node: NodeId) -> u32 {
-        self.links.get(&node).map_or(0, |link| link.sealed_reads)
     }
 
     /// Whether a request for `node` would leave together with an earlier one.

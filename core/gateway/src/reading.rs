@@ -13,6 +13,7 @@ use crate::compose::shows_damage;
 use crate::context::Context;
 use crate::links::{Links, Promptness};
 use crate::round::Round;
+use crate::spread;
 use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
 
 /// Waking a node costs more than a read of this size, so one goes to holders that are being asked anyway.
@@ -272,10 +273,15 @@ impl Reading {
             }
             // In a move, the two holders that stay are a write quorum by themselves.
             let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
-            // Many clones read one image, whose few slots fall unevenly on the nodes. One that has several is spared.
-            let wear = if let Target::Sealed(_) = question.target { links.sealed_reads(node) } else { 0 };
+            let burden = match question.target {
+                Target::Sealed(layer) => {
+                    let turn = turn + u32::from(question.range.start);
+                    spread::burden(&cx.view, layer, question.index, node, turn)
+                }
+                _ => 0,
+            };
             let joins = question.range.count() <= SMALL_BLOCKS && links.has_batch(cx.now, node);
-            ranked.push((promptness, role, wear, !joins, load, turn % 3, node));
+            ranked.push((promptness, role, burden, !joins, load, turn % 3, node));
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()
