@@ -83,7 +83,7 @@ The second column is muddied by the writer that slipped through. The rest of the
 of 32 KiB, which the busy disk pays for. [The figures](../docs/limits.md#without-limits) are with the limits.
 
 ## What it costs the main job
-Nothing that we could measure. On an idle machine, 64 skewed disks on 30 nodes at 28,000 operations a second, before the
+Nothing that we could measure in its tail. On an idle machine, 64 skewed disks on 30 nodes at 28,000 operations a second, before the
 scheduler and with habits and the yield (the window was still 12), three runs each:
 
 | p99.9, ms | Before | After |
@@ -92,6 +92,10 @@ scheduler and with habits and the yield (the window was still 12), three runs ea
 | a zone killed | 5.4, 5.7, 5.4 | 5.3, 5.6, 6.2 |
 
 The two bad calm runs may be the old rule holding back the most popular disk; we did not check.
+
+With four disks all at depth 32, against the build from before, on a noisy machine and with other changes in between: writes and
+1 MiB streams were level, a mix was between 9% slower and 22% faster in five pairs of runs, and reads were between 12% slower and 7%
+faster in seven, with a median of 7% slower. An earlier build with the same scheduler read 5% slower to 1% faster.
 
 ## What no scheduler can do
 The test in which a zone limps had also failed on an overloaded machine. On two cores it passed seven times of seven beside 8

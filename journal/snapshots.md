@@ -88,3 +88,31 @@ goal was 3. That count flatters a little: half of the requests go to the clones'
 return no data. Taking those out by arithmetic leaves 2.7 to 3.8 times the mean for the image alone. The likely cause is
 placement: an image has 16 slots, and their 48 copies fall unevenly on 30 nodes. A larger cluster makes this worse, as
 the same 48 nodes at most serve a mean that shrinks.
+
+## Both figures again
+
+**The chain.** A read looked at every block of its range in every layer that won any of them: for a megabyte, some thousands of
+entries to find 256. Now it looks in each layer only at the run that the layer wins. On 12 cores of a busy machine, the medians of
+7 to 9 pairs, in three series:
+
+| | 4 KiB, one at a time | 4 KiB, 128 at a time | 1 MiB, in sequence |
+| --- | --- | --- | --- |
+| after | 91%, 91%, 100% | 105%, 96%, 85% | 109%, 96%, 83% |
+| before, one series | 96% | 116% | 94% |
+
+All nine meet the goal. But single pairs still range from 58% to 213%, and the old code met it too that day, so the change is
+justified by the work that it leaves out and not by these figures.
+
+**The clones.** Nodes now count reads of snapshots apart, so the benchmark reports the image alone. A read needs two holders of
+three, so a node with many of the image's slots can be left out. Times the mean, for the busiest of 30 nodes:
+
+| Whom a read leaves out | In a model of 3,000 placements: median, and how many over 3 | Measured, on 12 cores |
+| --- | --- | --- |
+| each holder in turn | 2.5; 43% | 2.7 to 3.8, by the arithmetic above |
+| the one that this gateway has lately asked most | | 3.13, 2.64, 2.68 |
+| the one with most of the image's slots | 2.2; 2% | |
+| **the same, weighted by turns** | 1.9; 0.3% | 2.75, 2.28, 2.77, 3.07, 2.83, 2.55 |
+
+Counting reads did little, and lets one image's past mislead the next. The placement needs no memory, and every gateway sees the
+same. The measured figures are well short of the model, and one image of six is just over the goal. Our guess is that with 30 nodes
+on 12 cores some holder is always late, and avoiding a late holder rightly comes first. It needs repeating on separate machines.

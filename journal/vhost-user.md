@@ -40,7 +40,8 @@ For NBD we read QEMU's behaviour off experiments: it learns the size at each con
 up to it. Hanging up is the only way to make it connect, and would be an I/O error for a client that does not reconnect.
 The gateway cannot tell the two apart, so that is a setting.
 
-Live migration needed only the log of written pages. Answering in order pays here again: a stopped queue has nothing in
+Live migration needed only the log of written pages. A real guest migrated twice without that log and noticed nothing, so the log
+has a test of its own. Answering in order pays here again: a stopped queue has nothing in
 flight as far as the guest knows, and the destination repeats whatever was not handed back. Its first write claims the
 disk, which drains the source, so a repeated write always lands after the original.
 
@@ -56,6 +57,10 @@ are on the host: fio for NBD, and a small loop on libblkio for vhost-user. So NB
 | 4 KiB write, depth 64 | 42,286–46,795 | 45,192–53,790 | 1,318–1,466 | 1,116–1,267 |
 | 1 MiB read, depth 8 | 988–1,060 | 975–1,130 | 7,110–7,569 | 6,894–7,922 |
 | 1 MiB write, depth 8 | 343–377 | 454–502 | 20,578–21,889 | 15,693–16,483 |
+
+Measured again with the scheduler, on 12 cores of a busy machine, in three pairs of runs of 1 s, vhost-user did this much of NBD's
+rate: 0.87 to 1.25 for a 4 KiB read at depth 1, and 1.02 to 1.17 for a write; 0.66 to 1.52 and 1.04 to 1.27 at depth 64; 1.07 to
+1.11 for 1 MiB reads, and 1.24 to 1.49 for writes.
 
 From inside an emulated guest, `dd` with direct I/O:
 
