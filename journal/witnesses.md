@@ -95,3 +95,14 @@ history stops. That need not be the better one, but it is loud, and nothing is o
 - A seat that hangs for more than about 0.7 s before its sockets close has not been seen to stop. If that happens to both
   of two, the cluster waits for both, or for the operator. The old rule allowed five seconds.
 - Until a cluster uses format 3 its seats pass no notes, and none is a witness.
+
+## One failure in 303 runs
+
+`an_old_copy_of_a_folder_is_noticed_even_when_everything_restarts_with_it` failed once, and its output was lost. It passed 302 more
+runs, so we read instead. A return logs the mark that the node *found*, and the steward logged the next one up to a second later. If
+everything was killed in that second, a copy from before the restart passed for the store. By hand, with a kill 0.2 s after `Up`, the
+copy went unnoticed 5 times of 5. The test could hardly have told: a node that is wrongly trusted still merges from both others, unless
+one is late. This was within the stated limit, but it is just what an operator's backup and a power cut would do.
+
+The notice that a node has caught up now raises its logged mark too, as its store has recorded the return by then. The same steps are
+noticed 5 times of 5, and the test now also requires the epoch that says so. We cannot prove that this was the failure that we lost.

@@ -138,6 +138,19 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
 }
 
 #[test]
+fn a_copy_from_before_a_restart_is_distrusted_as_soon_as_the_node_has_been_up() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let copy = cluster.store("n1").mark;
+    cluster.start("n1");
+    cluster.catch_up("n1");
+
+    // Everything stops before the steward has logged a mark, so no seat remembers one.
+    cluster.store("n1").mark = copy;
+    cluster.start("n1");
+    assert_eq!(cluster.state.distrusted_slots(id("n1")).count(), 16);
+}
+
+#[test]
 fn distrust_outlives_restarts_and_ends_only_by_a_notice_of_the_latest_return() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.wipe("n1");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, GatewayId, Losses, Mark, NodeId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Absence, Arrival, BlockId, Departure, Intent, Member, MemberState, Refusal, Used};
+use crate::{Absence, Arrival, BlockId, Departure, Format, Intent, Member, MemberState, Refusal, Used};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
@@ -90,7 +90,15 @@ impl Change<'_> {
 
     pub(super) fn caught_up(&mut self, node: NodeId, return_epoch: Epoch) -> Outcome {
         require(self.current(node, return_epoch)?.state == MemberState::CatchingUp)?;
-        self.state.members.update(node, |member| (member.state, member.absence) = (MemberState::Up, None));
+        let raises_mark = self.state.format() >= Format::ACCESS;
+        self.state.members.update(node, |member| {
+            (member.state, member.absence) = (MemberState::Up, None);
+            // A store records its return before it merges. So once a node is seen to be up, not even a cold
+            // start can take a copy from before its restart for the store itself.
+            if raises_mark {
+                member.mark = member.mark.max(Mark { boot: return_epoch, commits: 0, ..member.mark });
+            }
+        });
         self.cause(node, "caught up");
         Ok(())
     }
