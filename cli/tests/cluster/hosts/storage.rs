@@ -49,6 +49,8 @@ fn the_first_node_gets_a_new_disk_and_is_refilled_by_as_much_as_the_preview_said
     site.run("disk create web-1 1G");
     site.client("n2", "web-1").write(0, &vec![7; 16 << 20]).unwrap();
     site.run("wait --timeout 120s");
+    // The write was answered at two copies.
+    until("the third copy is stored too", || site.status().used_bytes == 3 * (16 << 20));
     let replace = "node replace-disk --file n1/node.toml --data n1/new";
 
     let preview: Value = serde_json::from_str(&site.run(&format!("{replace} --preview --json"))).unwrap();
