@@ -15,6 +15,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
+| [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |

@@ -81,7 +81,8 @@ written data outgrows what one round touches.
 
 It was not enough. With disks of 512 MiB the cluster still makes 4.0 device writes for each of a guest's, and reaches
 [2.1 times Ceph](../docs/benchmarks.md#on-a-real-disk) where we wanted 3. We did not measure the cluster with both
-backlogs on an idle machine. The next thing to try is to log changed table entries, and write their pages only every few rounds.
+backlogs on an idle machine. The next thing to try was to log changed table entries, and write their pages only every few rounds:
+[that worked](notes.md).
 
 The same idea failed in memory. Starting a checkpoint at 32 MiB instead of 4 cut the system calls for each write from 1.87
 to 1.19, and its CPU time went from 10.5 and 11.4 µs to 12.2 and 12.4. In a profile of mixed traffic about half the time is

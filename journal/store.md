@@ -122,4 +122,5 @@ led to `races.rs` and the test just named, and all 29 are caught now.
 
 ## Not tried
 
-More than one commit in flight; a write with its sync in one request. A log-structured store [came later](log-or-extents.md).
+More than one commit in flight; a write with its sync in one request. A log-structured store [came later](log-or-extents.md),
+and so did [notes](notes.md), which spare most small writes their table page.
