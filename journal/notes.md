@@ -5,8 +5,8 @@
 ## The problem
 
 A 4 KiB write cost each copy three pages: the journal's, the block's, and its stamp table's, of which it changed 21 bytes.
-On our virtual disk a request of 16 KiB costs no more than one of 4 (43,000 a second against 41,000), so what counts is
-requests, and the cluster made 3.9 for each of a guest's. Three is the least for blocks that are written in place.
+On our virtual disk a request of 16 KiB costs no more than one of 4 (43,000 a second against 41,000, on a busy machine), so what
+counts is requests, and the cluster made 3.9 for each of a guest's. Three is the least for blocks that are written in place.
 
 Checkpoints also went as fast as they could, with 32 requests in flight. Every commit in that time stood behind them.
 
@@ -41,6 +41,7 @@ through which writers used to stand still. A file in memory has no queue, and th
 ## Figures
 
 One build with each change behind a switch, on an idle 32-core AMD EPYC machine. Six nodes, eight disks, 4 KiB random writes.
+The rows ran in the same order both times, so a drift of the machine would pass for a gain.
 
 | In memory; two medians of three 1 s runs | Thousand a second | CPU each, µs | Skewed, 4 to 256 KiB: thousand; µs |
 | --- | --- | --- | --- |
@@ -65,7 +66,8 @@ Short rounds gain 3%, but would sync a real disk four times as often, so they st
 | notes, depth 4 to 32 | 31.2, 24.8 | 44, 62 | 2.83, 2.80; 24 |
 | **notes, depth 4 to 96** | 25.6 | 83 | 3.01; 25 |
 
-Fewer than three writes means that the run ended with the backlog full. With at most 16 the writers waited for room, and the
+We take fewer than three writes to be mostly what still waited in the backlog when the run ended.
+With at most 16 the writers waited for room, and the
 p99 went from 14 to 25 ms up to 63. These runs cannot tell 32 from 96; we took the one that keeps further from that edge.
 
 The pace shows in the tail. Here is the store alone, writing blocks for the first time in a thin file on ext4 (`measure
@@ -91,15 +93,16 @@ A start reads and writes the noted pages. With 2 GiB in memory it took 85 ms aga
 
 ## What we got wrong
 
-- **We expected the table pages to be most of the gain in memory.** They were about a third. Not asking the allocator for each
-  block, and not passing the node's lock about for batches of four, were the rest. The second was a cost that we had just added.
+- **We nearly left out the shared buffer.** From a profile of the store alone we put it at 1 µs of a guest's write. It gave 7 to 11.
+- **The first pace slowed stores in memory.** We took batches of four to be free there. They cost 5 to 9% of the peak, we suppose
+  by passing the node's lock about.
 - **We suspected the holes that compaction punches** of causing stalls, and planned to reuse those extents. Timed under load,
   they took 1 to 8 ms, so they stay.
 - **Our first check of the upgrade could not fail.** fio's `verify=crc32c` accepts an old block as well as a new one. We noticed
   only because we had also asked for data that should be gone.
 
 The seeded crash and rot tests now run a second time with notes, from seed 1,000,000,000. We broke the new code in 18 ways. They
-and six stories caught 17 at once; writing notes into a store of the old format needed a stricter story.
+and seven stories caught 17 at once; writing notes into a store of the old format needed a stricter story.
 
 ## Not tried
 
