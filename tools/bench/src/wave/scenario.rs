@@ -12,6 +12,9 @@ use crate::system::{Action, Member, OBJECT_BYTES, Replicated, Role};
 use crate::trace::{Stage, WARM_UP};
 use crate::{Error, interrupt};
 
+/// A calm run is as long as a fault, up to this. That is ample for a p99.9.
+const LONGEST_CALM: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum, strum::Display)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
@@ -107,7 +110,7 @@ impl Scenario {
         let absent = self.victims(system)?;
         interrupt::sleep(WARM_UP)?;
         if self == Self::Calm {
-            return interrupt::sleep(plan.away + WARM_UP).map(|()| Episode::default());
+            return interrupt::sleep(plan.away.min(LONGEST_CALM) + WARM_UP).map(|()| Episode::default());
         }
         if !absent.is_empty() {
             stage.load.note_writes();
