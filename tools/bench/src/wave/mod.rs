@@ -63,6 +63,9 @@ struct Plan {
     /// The size of each disk, which is filled beforehand
     #[arg(long, default_value = "192M", default_value_if("quick", "true", "64M"), value_parser = parse_size)]
     disk_size: u64,
+    /// Leave the disks empty, so that the load is the first to touch them
+    #[arg(long, requires = "rate")]
+    empty: bool,
     /// How long a fault lasts
     #[arg(long, default_value = "30s", default_value_if("quick", "true", "7s"), value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -133,7 +136,9 @@ impl Args {
         disks.options = plan.guests.options(plan.disk_size);
         // A peer's stall can outlast the fault.
         disks.options.patience += plan.away;
-        trace::prepare("filling", disks.start_fill()?)?;
+        if !plan.empty {
+            trace::prepare("filling", disks.start_fill()?)?;
+        }
         system.settle()?;
         let (peak, rate) = match plan.rate {
             Some(rate) => (None, rate.into()),
