@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::State;
+use paddock_membership::{Report, State};
 use paddock_types::{NodeId, Peer, Time};
 
 use super::beat::{Answer, Heartbeat, Stay};
@@ -60,7 +60,9 @@ impl Listener {
         {
             self.verdicts.insert(seat, (now, silent));
         }
-        accuses || restarted || last.is_none_or(|last| last.standing.differs_from(standing))
+        let is_behind = |report: Report| report.store.is_some_and(|store| store.slots_behind > 0);
+        let caught_up = last.is_some_and(|last| is_behind(last.report)) && !is_behind(report);
+        accuses || restarted || caught_up || last.is_none_or(|last| last.standing.differs_from(standing))
     }
 
     /// The peer's process has ended. Returns whether control should hear of it soon.

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Report, Session, State, View};
+use paddock_membership::{MemberState, Report, Session, State, View};
 use paddock_types::{NodeId, Peer, Position, Time};
 
 pub use self::beat::Beat;
@@ -161,7 +161,7 @@ impl Pulse {
             }
         }
         match before {
-            Some(before) if !standing.differs_from(was) => {
+            Some(before) if !standing.differs_from(was) && !self.has_caught_up(&before, &view) => {
                 let new_seats =
                     view.seats().filter(|&seat| !before.is_seat(seat) && !self.lease.is_answered_by(seat));
                 self.beat(now, &new_seats.collect::<Vec<_>>(), &[]);
@@ -277,6 +277,13 @@ impl Pulse {
             self.outputs.push_back(PulseOutput::Lease(grant.until));
             self.tell_control(Tidings::Grant(grant));
         }
+    }
+
+    /// If so the seats should hear its report at once: the next wave waits for that.
+    fn has_caught_up(&self, before: &State, after: &State) -> bool {
+        let Peer::Node(me) = self.me else { return false };
+        [before, after].map(|state| state.member(me).map(|member| member.state))
+            == [Some(MemberState::CatchingUp), Some(MemberState::Up)]
     }
 
     fn is_leased(&self, now: Time) -> bool {
