@@ -158,8 +158,11 @@ impl Context {
 
     /// How fast background work may go: it yields to guests while there are any.
     pub(crate) fn background_bytes_per_second(&self) -> u64 {
-        let busy = self.guest_seen.is_some_and(|at| self.now - at < GUEST_MEMORY);
-        if busy { self.tuning.busy_bytes_per_second } else { self.tuning.idle_bytes_per_second }
+        if self.has_guests() { self.tuning.busy_bytes_per_second } else { self.tuning.idle_bytes_per_second }
+    }
+
+    pub(crate) fn has_guests(&self) -> bool {
+        self.guest_seen.is_some_and(|at| self.now - at < GUEST_MEMORY)
     }
 
     pub(crate) fn propose(&mut self, event: Event) {

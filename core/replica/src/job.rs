@@ -1,6 +1,6 @@
 //! What the replica remembers of each operation that its store is working on, in order to go on afterwards.
 
-use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Position, SlotId};
+use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Position, SlotId, Time};
 use paddock_wire::{Fence, Query, RUNS, RequestId};
 
 /// Who waits for one of the store's operations.
@@ -56,7 +56,7 @@ pub(crate) enum Step {
     Begin,
     CompareRuns { object: ObjectId, theirs: Box<[Digest; RUNS]> },
     CompareVersions { object: ObjectId, theirs: Blocks, epoch: Epoch },
-    Store,
+    Store { since: Time },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

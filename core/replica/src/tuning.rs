@@ -27,12 +27,12 @@ pub struct Tuning {
     pub retry: Duration,
     /// When an unanswered query, or a notice without effect, is sent again.
     pub resend: Duration,
-    /// How fast merges may go while guests are being served, and when they are not.
+    /// How fast background work may go while guests are being served, and when they are not.
     pub busy_bytes_per_second: u64,
     pub idle_bytes_per_second: u64,
-    /// A move slows down whenever an answer takes longer than this, to at least this rate.
-    pub move_delay: Duration,
-    pub slowest_move_bytes_per_second: u64,
+    /// A merge slows down whenever an answer takes this much longer than it can, to at least this rate.
+    pub slow_answer: Duration,
+    pub slowest_bytes_per_second: u64,
     /// Notices gather this long, so that one event carries many.
     pub notice_delay: Duration,
     /// The patrol compares with one peer this often, and rests between rounds.
@@ -63,8 +63,8 @@ impl Default for Tuning {
             resend: Duration::from_secs(2),
             busy_bytes_per_second: 96 << 20,
             idle_bytes_per_second: 1 << 30,
-            move_delay: Duration::from_millis(3),
-            slowest_move_bytes_per_second: 12 << 20,
+            slow_answer: Duration::from_millis(3),
+            slowest_bytes_per_second: 12 << 20,
             notice_delay: Duration::from_millis(30),
             patrol_step: Duration::from_secs(2),
             patrol_rest: Duration::from_secs(20),

@@ -52,6 +52,8 @@ pub(crate) enum Readiness {
 
 impl Merge {
     pub(crate) fn new(cx: &mut Context, return_epoch: Epoch) -> Self {
+        // The gateways have yet to link to a node that has just returned, so their silence shows nothing.
+        cx.guest_seen = Some(cx.now);
         let (behind, ahead, work, notices) = Default::default();
         let mut merge =
             Self { return_epoch, behind, ahead, work, notices, patrol: Patrol::new(cx), reviewed: None };

@@ -1,11 +1,13 @@
 //! How fast merges go. Guest I/O comes first, then slots that are short of a copy, then moves.
 //!
-//! A move can copy for hours, so no fixed rate suits it. Its queries wait in the same queues as the
-//! guests' requests, at both ends, so it takes a slow answer as the sign that guests are waiting too.
+//! No fixed rate suits every machine and load. A merge's queries and writes wait in the same queues as the
+//! guests' requests, so it takes a slow answer as the sign that guests are waiting too.
 
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use paddock_types::{BLOCK_BYTES, Time};
+use paddock_types::{BLOCK_BYTES, NodeId, Time};
 use paddock_wire::Query;
 
 use super::aim::Urgency;
@@ -14,16 +16,26 @@ use crate::context::Context;
 /// Timers are no finer than this, so a pace may run this far ahead of itself.
 const BURST: Duration = Duration::from_millis(2);
 
-/// Moves lose an eighth of their rate at a slow answer, and gain this fraction at a prompt one.
-/// That settles where about one answer in 70 is slow.
-const MOVE_GAIN: u64 = 512;
+/// A rate gains this fraction at a prompt answer, and loses one of those below at a slow one.
+const GAIN: u64 = 512;
+/// Moves can last for hours, and settle where about one answer in 70 is slow.
+const MOVE_LOSS: u64 = 8;
+/// A slot that is short of a copy cannot wait for that. Its copying settles at one in 17.
+const COPY_LOSS: u64 = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
-    copies_free_at: Time,
-    moves_free_at: Time,
-    /// What the answers so far allow.
-    move_bytes_per_second: u64,
+    copies: Rate,
+    moves: Rate,
+    /// The quickest answer of each source, and of this node's store: what distance and device cost with no queue.
+    quickest: BTreeMap<NodeId, Duration>,
+}
+
+#[derive(Debug, Default)]
+struct Rate {
+    /// What the answers so far allow. It starts from the least.
+    bytes_per_second: u64,
+    free_at: Time,
 }
 
 impl Pace {
@@ -31,40 +43,66 @@ impl Pace {
     pub(super) fn ready_at(&self, cx: &Context, urgency: Urgency) -> Time {
         match urgency {
             Urgency::Read => Time::ZERO,
-            Urgency::Copy => self.copies_free_at,
+            Urgency::Copy => self.copies.free_at,
             Urgency::Move if cx.view.settings().recovery.paused => Time::NEVER,
-            Urgency::Move => self.moves_free_at.max(self.copies_free_at),
+            Urgency::Move => self.moves.free_at.max(self.copies.free_at),
         }
     }
 
-    pub(super) fn answered(&mut self, cx: &Context, urgency: Urgency, took: Duration) {
-        if urgency == Urgency::Move {
-            let rate = self.move_rate(cx);
-            self.move_bytes_per_second =
-                if took > cx.tuning.move_delay { rate - rate / 8 } else { rate + rate / MOVE_GAIN };
+    pub(super) fn answered(&mut self, cx: &Context, urgency: Urgency, by: NodeId, took: Duration) {
+        let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
+        match urgency {
+            Urgency::Read => {}
+            Urgency::Copy => self.copies.adjust(copy_range(cx), is_slow.then_some(COPY_LOSS)),
+            Urgency::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_LOSS)),
         }
-    }
-
-    /// With no guest of its own, a node may still be slowing its sources' guests. But then it keeps a
-    /// brisker pace, since its device may simply be slow.
-    fn move_rate(&self, cx: &Context) -> u64 {
-        let (most, busy) = (cx.background_bytes_per_second(), cx.tuning.busy_bytes_per_second);
-        let least = if most > busy { busy } else { cx.tuning.slowest_move_bytes_per_second };
-        self.move_bytes_per_second.max(least).min(most)
     }
 
     pub(super) fn charge(&mut self, cx: &Context, urgency: Urgency, query: Query) {
-        let move_rate = self.move_rate(cx);
         let cap = cx.view.settings().recovery.cap_bytes_per_second.unwrap_or(u64::MAX);
-        let (free_at, rate) = match urgency {
+        let (bytes_per_second, rate) = match urgency {
             Urgency::Read => return,
-            Urgency::Copy => (&mut self.copies_free_at, cx.background_bytes_per_second()),
-            Urgency::Move => (&mut self.moves_free_at, move_rate.min(cap)),
+            Urgency::Copy => (self.copies.within(copy_range(cx)), &mut self.copies),
+            Urgency::Move => (self.moves.within(move_range(cx)).min(cap), &mut self.moves),
         };
         let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
-        *free_at =
-            (*free_at).max(earliest) + Duration::from_micros(cost(query) as u64 * 1_000_000 / rate.max(1));
+        let micros = cost(query) as u64 * 1_000_000 / bytes_per_second.max(1);
+        rate.free_at = rate.free_at.max(earliest) + Duration::from_micros(micros);
     }
+
+    /// How much of an answer's time was spent in queues.
+    fn queueing(&mut self, by: NodeId, took: Duration) -> Duration {
+        let quickest = self.quickest.entry(by).or_insert(took);
+        *quickest = took.min(*quickest);
+        took - *quickest
+    }
+}
+
+impl Rate {
+    fn adjust(&mut self, range: RangeInclusive<u64>, loss: Option<u64>) {
+        let rate = self.within(range);
+        self.bytes_per_second = loss.map_or(rate + rate / GAIN, |loss| rate - rate / loss);
+    }
+
+    /// The upper bound wins if the two cross.
+    fn within(&self, range: RangeInclusive<u64>) -> u64 {
+        self.bytes_per_second.max(*range.start()).min(*range.end())
+    }
+}
+
+/// Twice that of moves, at both ends.
+fn copy_range(cx: &Context) -> RangeInclusive<u64> {
+    busy_or_idle(cx, 2 * cx.tuning.slowest_bytes_per_second..=2 * cx.tuning.busy_bytes_per_second)
+}
+
+fn move_range(cx: &Context) -> RangeInclusive<u64> {
+    busy_or_idle(cx, cx.tuning.slowest_bytes_per_second..=cx.tuning.busy_bytes_per_second)
+}
+
+/// With no guest of its own, a node may still be slowing its sources' guests. But then it keeps a
+/// brisker pace, since its device may simply be slow.
+fn busy_or_idle(cx: &Context, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
+    if cx.has_guests() { busy } else { *busy.end()..=cx.tuning.idle_bytes_per_second }
 }
 
 /// The work that a query makes for both sides, as if it were so many bytes of data.
@@ -73,5 +111,33 @@ fn cost(query: Query) -> usize {
         Query::Blocks { range, with_data: true, .. } => range.bytes(),
         Query::Runs { .. } => 2 * BLOCK_BYTES,
         Query::Summary { .. } | Query::Blocks { .. } => BLOCK_BYTES / 4,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RANGE: RangeInclusive<u64> = 24 << 20..=192 << 20;
+
+    fn mib_per_second_if_one_answer_is_slow_in(every: u32, loss: u64) -> u64 {
+        let mut rate = Rate::default();
+        (1..10_000).for_each(|answer| rate.adjust(RANGE, (answer % every == 0).then_some(loss)));
+        rate.within(RANGE) >> 20
+    }
+
+    #[test]
+    fn moves_yield_to_a_few_slow_answers_and_missing_copies_only_to_many() {
+        assert!(mib_per_second_if_one_answer_is_slow_in(30, MOVE_LOSS) < 30);
+        assert!(mib_per_second_if_one_answer_is_slow_in(30, COPY_LOSS) > 180);
+        assert!(mib_per_second_if_one_answer_is_slow_in(10, COPY_LOSS) < 30);
+    }
+
+    #[test]
+    fn a_source_that_is_far_away_is_not_taken_for_a_busy_one() {
+        let (mut pace, near, far) = (Pace::default(), NodeId(1), NodeId(2));
+        let answers = [(near, 1), (far, 20), (far, 21), (near, 21)];
+        let queueing = answers.map(|(by, took)| pace.queueing(by, Duration::from_millis(took)).as_millis());
+        assert_eq!(queueing, [0, 0, 1, 20]);
     }
 }

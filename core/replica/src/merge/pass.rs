@@ -163,7 +163,7 @@ impl Pass {
                 self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
                 lacking.bare.into_iter().for_each(|bare| self.store(cx, object, bare));
             }
-            (Step::Store, _) => {}
+            (Step::Store { .. }, _) => {}
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
         }
         Ok(())
@@ -219,7 +219,8 @@ impl Pass {
             }
         }
         if cx.view.layer(object.layer).is_some() {
-            self.submit(cx, Step::Store, Op::Write { object, blocks, allowance: Allowance::Ordinary });
+            let write = Op::Write { object, blocks, allowance: Allowance::Ordinary };
+            self.submit(cx, Step::Store { since: cx.now }, write);
         }
     }
 

@@ -15,7 +15,7 @@ use super::pace::Pace;
 use super::pass::{Failure, Pass};
 use super::sources::{Asked, Sources};
 use crate::context::{Context, StoreResult};
-use crate::job::{Local, PassId};
+use crate::job::{Local, PassId, Step};
 
 /// Passes from late sources make room for others, up to this many times the usual number.
 const LATE_PASS_FACTOR: usize = 8;
@@ -107,7 +107,7 @@ impl Work {
             Aim::Rebuild | Aim::Repair | Aim::Patrol(_) => &mut received.repair,
             Aim::Fill => &mut received.moves,
         } += reply.frame_bytes() as u64;
-        self.pace.answered(cx, asked.aim.urgency(), cx.now - asked.at);
+        self.pace.answered(cx, asked.aim.urgency(), from, cx.now - asked.at);
         self.take_reply(cx, asked, reply);
     }
 
@@ -125,6 +125,9 @@ impl Work {
 
     pub(super) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
         let id = local.pass;
+        if let (Step::Store { since }, Some(pass)) = (&local.step, self.passes.get(&id)) {
+            self.pace.answered(cx, pass.aim.urgency(), cx.me, cx.now - *since);
+        }
         if let Some(result) = self.passes.get_mut(&id).map(|pass| pass.store_done(cx, local, result)) {
             self.settle(cx, id, result);
         }
