@@ -246,6 +246,9 @@ impl Reading {
     }
 
     fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, with_data: bool) -> bool {
+        if self.can_spare(cx, links, node) {
+            self.round.spare(node, cx.now + cx.tuning.spare);
+        }
         let (Question { index, range, .. }, target) = (self.question, self.question.target_now(cx));
         let asked = self.round.ask(cx, links, node, || Ask::Read { target, index, range, with_data });
         if asked {
@@ -253,6 +256,17 @@ impl Reading {
             self.asked_for_data.extend(with_data.then_some(node));
         }
         asked
+    }
+
+    /// A holder that is catching up must merge the whole object before it answers, ahead of its pace (R9). That
+    /// work would make the others later still, so it is spared while they may yet suffice.
+    fn can_spare(&self, cx: &Context, links: &Links, node: NodeId) -> bool {
+        let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
+        let may_answer =
+            |other| is(other, MemberState::Up) && links.promptness(cx.now, other).0 != Promptness::Down;
+        is(node, MemberState::CatchingUp)
+            && !self.question.is_for_all()
+            && self.round.slot.is_write_quorum(may_answer)
     }
 
     /// The holders that can answer a read, those likely to answer soonest first.

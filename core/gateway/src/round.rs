@@ -37,6 +37,10 @@ enum CallState {
     Unasked,
     /// The link is closed, and will wake the operation when it opens.
     Waiting,
+    /// It is asked only if the others have not sufficed by then.
+    Spared {
+        until: Time,
+    },
     Asked {
         request: RequestId,
         again_at: Time,
@@ -79,7 +83,7 @@ impl Round {
         let due = match call.state {
             CallState::Unasked | CallState::Waiting => true,
             CallState::Asked { request, again_at } => again_at <= cx.now || links.fate(request) == Fate::Lost,
-            CallState::Refused { again_at, .. } => again_at <= cx.now,
+            CallState::Refused { again_at, .. } | CallState::Spared { until: again_at } => again_at <= cx.now,
             CallState::Answered => false,
         };
         if !due || !cx.view.is_present(node) {
@@ -105,6 +109,14 @@ impl Round {
     pub(crate) fn restart(&mut self, links: &mut Links) {
         self.end(links);
         self.calls.iter_mut().for_each(|call| *call = Call::new(call.node));
+    }
+
+    /// Puts off the first question to `node`.
+    pub(crate) fn spare(&mut self, node: NodeId, until: Time) {
+        let call = self.call_mut(node);
+        if call.state == CallState::Unasked {
+            call.state = CallState::Spared { until };
+        }
     }
 
     /// Lets a holder that has answered be asked something more.
@@ -167,7 +179,7 @@ impl Round {
     pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
         let again_at = |call: &Call| match call.state {
             CallState::Asked { request, again_at } if links.fate(request) != Fate::Pending => Some(again_at),
-            CallState::Refused { again_at, .. } => Some(again_at),
+            CallState::Refused { again_at, .. } | CallState::Spared { until: again_at } => Some(again_at),
             _ => None,
         };
         self.calls.iter().filter_map(again_at).filter(|&at| at > now).min()

@@ -8,6 +8,8 @@ pub struct Tuning {
     /// A holder is late after a few times the usual latency, but never sooner or later than these.
     pub hedge_min: Duration,
     pub hedge_max: Duration,
+    /// A read waits this much longer for a late holder before it turns to one that is catching up.
+    pub spare: Duration,
     /// A late holder is avoided for a few times as long as it was late, and at most this long.
     pub avoid_max: Duration,
     /// A holder that answers nothing for this long gets only pings until it does.
@@ -20,8 +22,10 @@ pub struct Tuning {
     pub forget: Duration,
     /// The most unanswered bytes for one holder. Past it, the holder's share waits or is dropped.
     pub window_bytes: usize,
-    /// Hints gather this long, and wait at most `hint_max` for their holder to be prompt again.
+    /// Hints gather this long. They wait for their holder to have been prompt for as long as it is avoided,
+    /// or for `hint_calm`, but at most `hint_max` in all.
     pub hint_min: Duration,
+    pub hint_calm: Duration,
     pub hint_max: Duration,
     /// How long a refusal to open waits for what may be on its way: a disk's creation, a client's close.
     pub patience: Duration,
@@ -35,6 +39,7 @@ impl Default for Tuning {
         Self {
             hedge_min: Duration::from_millis(1),
             hedge_max: Duration::from_millis(40),
+            spare: Duration::from_millis(10),
             avoid_max: Duration::from_secs(5),
             silence: Duration::from_millis(250),
             retry: Duration::from_millis(25),
@@ -42,6 +47,7 @@ impl Default for Tuning {
             forget: Duration::from_secs(10),
             window_bytes: 32 << 20,
             hint_min: Duration::from_millis(250),
+            hint_calm: Duration::from_secs(1),
             hint_max: Duration::from_secs(10),
             patience: Duration::from_millis(400),
             repropose: Duration::from_secs(1),

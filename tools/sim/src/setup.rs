@@ -126,6 +126,7 @@ impl Tunings {
             forget: lease * 2,
             window_bytes: dice.pick(&[8 << 10, 64 << 10, 32 << 20]),
             hint_min: lease / dice.pick(&[1, 4, 20]),
+            hint_calm: lease / 5,
             hint_max: lease * 2,
             patience: lease / 10,
             repropose: lease / 2,

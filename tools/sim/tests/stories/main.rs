@@ -6,6 +6,7 @@ mod group;
 mod merging;
 mod moving;
 mod reading;
+mod rebooting;
 mod returning;
 mod sharing;
 mod size;

@@ -1,0 +1,101 @@
+//! What a node's return costs the guests, and how soon the next wave may begin.
+
+use std::time::Duration;
+
+use paddock_membership::{Command, MemberState};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
+use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, Peer};
+
+use crate::{begin_move, monday, seven_nodes};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+fn fill_object(cluster: &mut Cluster, guest: Guest, block: Block) {
+    (0..OBJECT_BLOCKS.into()).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+}
+
+/// Reboots a holder that misses a whole object, and returns how many blocks it has copied by the end of `meanwhile`.
+fn copied_after_a_reboot(sim: Sim, meanwhile: impl FnOnce(&mut Cluster, Guest, Block, [HostId; 2])) -> u64 {
+    let (mut cluster, guest, block) = monday(sim);
+    let [sleeper, others @ ..] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Goodbye);
+    fill_object(&mut cluster, guest, block);
+    cluster.start(sleeper);
+    meanwhile(&mut cluster, guest, block, others);
+    cluster.counters(sleeper).merge_received_bytes.catch_up / BLOCK_BYTES as u64
+}
+
+fn slow_merges() -> Sim {
+    Sim::new().tune(|tuning| tuning.replica.slowest_bytes_per_second = 1 << 20)
+}
+
+#[test]
+fn a_returning_node_keeps_its_pace_before_any_guest_has_found_it() {
+    let blocks = copied_after_a_reboot(slow_merges(), |cluster, _, _, _| cluster.run_for(200 * MILLISECOND));
+    assert!(blocks < 200, "it copied {blocks} blocks");
+}
+
+#[test]
+fn a_holder_that_is_a_little_late_does_not_make_a_returning_node_break_its_pace() {
+    let blocks = copied_after_a_reboot(slow_merges(), |cluster, guest, block, others| {
+        cluster.run_for(100 * MILLISECOND);
+        let late = cluster.hold(Traffic::Io, &others[..1], &[guest.gateway]);
+        let read = cluster.begin_read(guest, block);
+        cluster.run_for(8 * MILLISECOND);
+        cluster.release(late);
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+        cluster.run_for(100 * MILLISECOND);
+    });
+    assert!(blocks < 200, "it copied {blocks} blocks");
+}
+
+#[test]
+fn a_holder_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.patrol_step *= 100));
+    let [paused, ..] = cluster.holders(block);
+    cluster.pause(paused, &[Thread::Data]);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(cluster.lease() / 2);
+    cluster.write(guest, block, "wednesday");
+
+    cluster.resume(paused);
+    cluster.run_for(cluster.lease() / 3);
+    assert_eq!(cluster.copy_on(paused, block), Some("wednesday"));
+}
+
+#[test]
+fn the_seats_hear_at_once_that_a_node_has_caught_up() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let [sleeper, other, _] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Goodbye);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.start(sleeper);
+    let is_behind = |cluster: &mut Cluster| {
+        let peer = Peer::Node(cluster.id(sleeper));
+        let heard = cluster.census(other).heard.into_iter().find(|heard| heard.peer == peer);
+        heard.and_then(|heard| heard.report.store).is_some_and(|store| store.slots_behind > 0)
+    };
+    cluster.run_for(cluster.lease() / 3);
+    assert!(is_behind(&mut cluster));
+
+    cluster.release(merges);
+    cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
+    cluster.run_for(30 * MILLISECOND);
+    assert!(!is_behind(&mut cluster));
+}
+
+#[test]
+fn a_cap_on_recovery_outlasts_a_restart_of_every_node() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    fill_object(&mut cluster, guest, block);
+    cluster.command(Command::CapRecovery(Some(1 << 20)));
+    cluster.wait_until(|cluster| cluster.state().settings().recovery.cap_bytes_per_second.is_some());
+    cluster.nodes().into_iter().for_each(|node| cluster.stop(node, Ending::Goodbye));
+    cluster.nodes().into_iter().for_each(|node| cluster.launch(node));
+    cluster.settle();
+
+    let moving = begin_move(&mut cluster, block);
+    let began = cluster.age();
+    cluster.wait_until(|cluster| cluster.counters(moving.newcomer).merge_received_bytes.moves >= 3 << 20);
+    assert!(cluster.age() - began > 2500 * MILLISECOND);
+}
