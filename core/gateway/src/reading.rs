@@ -262,8 +262,7 @@ impl Reading {
     /// work would make the others later still, so it is spared while they may yet suffice.
     fn can_spare(&self, cx: &Context, links: &Links, node: NodeId) -> bool {
         let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
-        let may_answer =
-            |other| is(other, MemberState::Up) && links.promptness(cx.now, other).0 != Promptness::Down;
+        let may_answer = |other| is(other, MemberState::Up) && links.may_answer(cx, other);
         is(node, MemberState::CatchingUp)
             && !self.question.is_for_all()
             && self.round.slot.is_write_quorum(may_answer)

@@ -58,6 +58,13 @@ impl Pace {
         }
     }
 
+    /// Moves do not listen to the store, whose prompt answers would outvote the sources' slow ones.
+    pub(super) fn stored(&mut self, cx: &Context, urgency: Urgency, took: Duration) {
+        if urgency == Urgency::Copy {
+            self.answered(cx, urgency, cx.me, took);
+        }
+    }
+
     pub(super) fn charge(&mut self, cx: &Context, urgency: Urgency, query: Query) {
         let cap = cx.view.settings().recovery.cap_bytes_per_second.unwrap_or(u64::MAX);
         let (bytes_per_second, rate) = match urgency {

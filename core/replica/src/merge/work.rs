@@ -126,7 +126,7 @@ impl Work {
     pub(super) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
         let id = local.pass;
         if let (Step::Store { since }, Some(pass)) = (&local.step, self.passes.get(&id)) {
-            self.pace.answered(cx, pass.aim.urgency(), cx.me, cx.now - *since);
+            self.pace.stored(cx, pass.aim.urgency(), cx.now - *since);
         }
         if let Some(result) = self.passes.get_mut(&id).map(|pass| pass.store_done(cx, local, result)) {
             self.settle(cx, id, result);
