@@ -51,8 +51,8 @@ struct Link {
     avoid_until: Time,
     /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
     plenty_under: Option<Epoch>,
-    /// When it last answered late.
-    late_at: Time,
+    /// Hints wait until then, in case it is limping.
+    calm_at: Time,
     /// Operations that found the link closed to them.
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
@@ -146,8 +146,9 @@ impl Links {
         // A pause must not teach us that pauses are normal, but a lasting slowdown must.
         self.latency.observe(took.min(hedge * 2));
         if took > hedge {
-            link.late_at = cx.now;
-            link.avoid_until = link.avoid_until.max(cx.now + (took * AVOID_FACTOR).min(cx.tuning.avoid_max));
+            let for_at_most = |limit| cx.now + (took * AVOID_FACTOR).min(limit);
+            link.avoid_until = link.avoid_until.max(for_at_most(cx.tuning.avoid_max));
+            link.calm_at = link.calm_at.max(for_at_most(cx.tuning.hint_calm));
         }
         (link.heard_at, link.stuck) = (cx.now, false);
         link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
@@ -308,8 +309,7 @@ impl Links {
         }
         let gathered = cx.now - link.hinted_at;
         // A node that is limping would only fall behind again, and copy the same hot blocks each time.
-        let calm_at = link.avoid_until.min(link.late_at + cx.tuning.hint_calm);
-        let settled = !link.stuck && calm_at <= cx.now || gathered >= cx.tuning.hint_max;
+        let settled = !link.stuck && link.calm_at <= cx.now || gathered >= cx.tuning.hint_max;
         if closed {
             self.dispatch(cx, node, Ask::Ping, Errand::Ping);
         } else if link.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {

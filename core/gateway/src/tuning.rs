@@ -22,8 +22,8 @@ pub struct Tuning {
     pub forget: Duration,
     /// The most unanswered bytes for one holder. Past it, the holder's share waits or is dropped.
     pub window_bytes: usize,
-    /// Hints gather this long. They wait for their holder to have been prompt for as long as it is avoided,
-    /// or for `hint_calm`, but at most `hint_max` in all.
+    /// Hints gather this long. Each late answer of their holder puts them off by up to `hint_calm`,
+    /// and all together by at most `hint_max`.
     pub hint_min: Duration,
     pub hint_calm: Duration,
     pub hint_max: Duration,

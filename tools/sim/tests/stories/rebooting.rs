@@ -59,7 +59,14 @@ fn a_holder_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
     cluster.write(guest, block, "wednesday");
 
     cluster.resume(paused);
-    cluster.run_for(cluster.lease() / 3);
+    // Under load some answer is always a little late.
+    for _ in 0..5 {
+        cluster.run_for(cluster.lease() / 15);
+        let late = cluster.hold(Traffic::Io, &[paused], &[guest.gateway]);
+        cluster.write(guest, block.plus(1), "thursday");
+        cluster.run_for(5 * MILLISECOND);
+        cluster.release(late);
+    }
     assert_eq!(cluster.copy_on(paused, block), Some("wednesday"));
 }
 
