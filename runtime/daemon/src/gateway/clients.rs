@@ -310,10 +310,6 @@ impl Clients {
         self.work.requests().len()
     }
 
-    pub(super) fn usual_latency(&self) -> Duration {
-        self.work.usual_latency
-    }
-
     fn dismiss(&mut self, now: Time, core: &mut Gateway, key: usize) {
         let client = &mut self.clients[key];
         client.dismissed = true;

@@ -13,7 +13,7 @@ mod front;
 mod listener;
 mod nbd;
 mod neighbours;
-mod rhythm;
+mod polling;
 mod stats;
 mod vhost;
 mod window;

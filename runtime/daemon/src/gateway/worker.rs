@@ -18,7 +18,7 @@ use super::GatewayConfig;
 use super::clients::Clients;
 use super::front::Applicant;
 use super::neighbours::Neighbours;
-use super::rhythm::{Outlook, Rhythm};
+use super::polling::Polling;
 use super::stats::WorkerStats;
 use super::window::Window;
 use crate::mailbox::Mailbox;
@@ -88,17 +88,17 @@ impl Worker {
     /// Returns once it was asked to stop and every disk is detached.
     pub(super) fn run(mut self) {
         let mut events = Events::with_capacity(1024);
-        let mut rhythm = Rhythm::default();
+        let mut polling = Polling::default();
         while !(self.clients.have_stopped() && self.core.is_idle()) {
-            let outlook = self.outlook();
-            let now = rhythm.wait(self.handle.clock(), &mut self.poll, &mut events, outlook);
+            let (timeout, requests) = (self.timeout(), self.clients.requests());
+            let now = polling.wait(self.handle.clock(), &mut self.poll, &mut events, timeout, requests);
             self.stopwatch.start(now);
             self.turn(now, &events);
             self.stopwatch.stop();
         }
     }
 
-    fn outlook(&self) -> Outlook {
+    fn timeout(&self) -> Option<Duration> {
         let now = self.handle.now();
         let deadline = self
             .core
@@ -106,12 +106,7 @@ impl Worker {
             .min(self.clients.deadline(now))
             .min(self.report_at)
             .min(self.window.deadline());
-        Outlook {
-            requests: self.clients.requests(),
-            usual_latency: self.clients.usual_latency(),
-            quiet_until: self.core.quiet_until(),
-            timeout: self.handle.clock().timeout(deadline, self.links.timeout()),
-        }
+        self.handle.clock().timeout(deadline, self.links.timeout())
     }
 
     fn turn(&mut self, now: Time, events: &Events) {
