@@ -1,7 +1,6 @@
 //! One client's way to the gateway core: what it is lent, and the requests that it has in flight.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Registry;
 use paddock_gateway::{ClientId, Gateway, Io};
@@ -13,9 +12,6 @@ use super::admission::{Account, Loan, Pool, Share};
 use super::front::Port;
 use super::stats::{Kind, WorkerStats};
 
-/// About how many of the latest requests make the usual latency.
-const MEMORY: u32 = 64;
-/// More than a socket holds, so it takes several turns to arrive.
 const LARGE_BYTES: usize = 256 << 10;
 
 /// The [`Port`] through which one client is served.
@@ -32,8 +28,6 @@ pub(super) struct Work {
     pub(super) registry: Registry,
     pub(super) pool: Pool,
     pub(super) stats: Arc<WorkerStats>,
-    /// A running mean of how long requests take.
-    pub(super) usual_latency: Duration,
     /// The core knows each by its key, which is called its ticket.
     in_flight: Slab<InFlight>,
 }
@@ -56,7 +50,7 @@ struct InFlight {
 
 impl Work {
     pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, pool: Pool::default(), stats, usual_latency: Duration::ZERO, in_flight: Slab::new() }
+        Self { registry, pool: Pool::default(), stats, in_flight: Slab::new() }
     }
 
     /// Whose each request in flight is, and when it was taken.
@@ -83,9 +77,7 @@ impl Desk<'_> {
     /// Strikes off a request that the core has answered. Returns the front end's tag.
     pub(super) fn close(&mut self, ticket: usize, succeeded: bool) -> usize {
         let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
-        let latency = self.now - started;
-        self.work.stats.record(kind, bytes, latency, succeeded);
-        self.work.usual_latency = (self.work.usual_latency * (MEMORY - 1) + latency) / MEMORY;
+        self.work.stats.record(kind, bytes, self.now - started, succeeded);
         self.share.operations += 1;
         self.books.in_flight -= 1;
         tag
