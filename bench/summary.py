@@ -5,9 +5,9 @@ import json
 import re
 import sys
 from collections import Counter, defaultdict
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
-from statistics import median
+from statistics import median, median_low
 
 
 def by_label(root, suffix):
@@ -50,11 +50,11 @@ def moment(line):
     return datetime.fromisoformat(line.split()[0].rstrip("Z"))
 
 
-def epochs(root):
-    """The hosts' clocks must agree. Only a process that was running already counts, not one that catches up."""
+def read_epochs(root):
+    """When each host's nodes installed each epoch, and asked for it. One that is catching up does not count."""
     installs, requests, states = defaultdict(list), defaultdict(list), defaultdict(Counter)
     for path in root.glob("*/*.log"):
-        is_in, asked = False, None
+        host, is_in, asked = path.parent, False, None
         for line in path.read_text().splitlines():
             if "asks for an epoch" in line:
                 asked = moment(line)
@@ -63,19 +63,43 @@ def epochs(root):
                 continue
             state, epoch = found[1], int(found[2])
             if is_in:
-                installs[epoch].append(moment(line))
+                installs[epoch].append((host, moment(line)))
             # A node that was killed first learns that it is away, which is old news.
             if state and (is_in or state != "away"):
                 states[epoch][state] += 1
-                requests[epoch] += [asked] if asked else []
+                requests[epoch] += [(host, asked)] if asked else []
                 is_in, asked = state != "away", None
-    timeline = []
+    return installs, requests, states
+
+
+def clock_errors(installs):
+    """How much later than the others each host usually says that it installed an epoch.
+
+    That is taken for its clock's error, so a delay that it has at every epoch is hidden too."""
+    lags = defaultdict(list)
+    for times in installs.values():
+        middle = median_low(at for _, at in times)
+        for host, at in times:
+            lags[host].append(at - middle)
+    return defaultdict(timedelta, {host: median_low(lag) for host, lag in lags.items()})
+
+
+def epochs(root):
+    installs, requests, states = read_epochs(root)
+    errors, timeline = clock_errors(installs), []
+
+    def span(firsts, lasts):
+        def by(clock):
+            seconds = max(at - clock[host] for host, at in lasts) - min(at - clock[host] for host, at in firsts)
+            return round(seconds.total_seconds() * 1000)
+
+        return f"{by(errors)} ms ({by(defaultdict(timedelta))} by the hosts' clocks)"
+
     for epoch, times in installs.items():
-        since = lambda first: f"{(max(times) - first).total_seconds() * 1000:.0f} ms"
-        what = f"epoch {epoch} reached {len(times)} nodes in {since(min(times))}"
+        what = f"epoch {epoch} reached {len(times)} nodes in {span(times, times)}"
         what += "".join(f"; {count} {state}" for state, count in states[epoch].items())
-        what += f"; {since(min(requests[epoch]))} after the first request" if requests[epoch] else ""
-        timeline.append((min(times), what))
+        what += f"; {span(requests[epoch], times)} after the first request" if requests[epoch] else ""
+        timeline.append((min(at for _, at in times), what))
     for path in root.glob("*/marks"):
         timeline += [(moment(line), f"{path.parent.name}: {line.split()[1]}") for line in path.read_text().splitlines()]
     for at, what in sorted(timeline):
