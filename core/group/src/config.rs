@@ -69,7 +69,7 @@ impl Default for Tuning {
             batch_bytes: 256 << 10,
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
-            join_gap: Duration::from_millis(150),
+            join_gap: Duration::from_millis(100),
             pledge: Duration::from_millis(900),
             steward: paddock_membership::Tuning::default(),
         }

@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, creation};
 use crate::{millis, seconds};
 
 #[test]
-fn a_join_storm_is_a_few_epochs_and_no_joiner_waits_a_fifth_of_a_second() {
+fn a_join_storm_makes_ten_epochs_a_second_at_most_and_no_joiner_waits_long() {
     let mut cluster = Cluster::of(20, 5);
     let (epoch, mut started) = (cluster.newest.epoch(), Vec::new());
     for step in 0..75 {
@@ -17,11 +17,11 @@ fn a_join_storm_is_a_few_epochs_and_no_joiner_waits_a_fifth_of_a_second() {
             started.push((host, cluster.now));
         }
         cluster.run_for(millis(16));
-        let mut overdue = started.iter().filter(|&&(_, at)| cluster.now - at >= millis(200));
+        let mut overdue = started.iter().filter(|&&(_, at)| cluster.now - at >= millis(150));
         assert!(overdue.all(|&(host, _)| cluster.newest.is_present(cluster.id(host))));
     }
     cluster.settle(seconds(1));
-    assert!(cluster.newest.epoch().0 - epoch.0 <= 8);
+    assert!(cluster.newest.epoch().0 - epoch.0 <= 11);
     assert!(
         cluster
             .all()
