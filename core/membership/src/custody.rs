@@ -23,7 +23,7 @@ impl State {
 
     /// Whether the holder is to drain and detach. A claim lasts only as long as the process that made it.
     pub fn is_claimed(&self, disk: &Disk) -> bool {
-        let Some(Migration { to, claimed: Some(claimed), .. }) = disk.migration else { return false };
+        let Some(Migration { to, claimed: Some(claimed), .. }) = *disk.migration else { return false };
         // Within one entry, a successor may have arrived just after the claim.
         self.gateway(to).is_some_and(|destination| destination.live && destination.since < claimed)
     }

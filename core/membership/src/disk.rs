@@ -28,8 +28,8 @@ pub struct Disk {
     pub caretaken: bool,
     /// The gateway that a caretaker took the disk from, if no guest has had it since. That gateway may be
     /// only cut off, and may take the disk back: nothing that it could read has changed.
-    pub displaced: Option<Attachment>,
-    pub migration: Option<Migration>,
+    pub displaced: Rare<Option<Attachment>>,
+    pub migration: Rare<Option<Migration>>,
     pub history: Rare<History>,
     pub limits: Rare<Limits>,
     #[serde(skip)] // See `encoding.rs`.

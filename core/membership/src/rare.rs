@@ -13,6 +13,19 @@ pub trait Usual: Clone + PartialEq + 'static {
     fn usual() -> &'static Self;
 }
 
+impl<T: Usual> Rare<T> {
+    /// Unlike an assignment, this takes no memory for the usual value.
+    pub fn set(&mut self, value: T) {
+        self.0 = (value != *T::usual()).then(|| Box::new(value));
+    }
+}
+
+impl<T: Copy + PartialEq + 'static> Usual for Option<T> {
+    fn usual() -> &'static Self {
+        const { &None }
+    }
+}
+
 impl<T: Usual> Deref for Rare<T> {
     type Target = T;
 
@@ -43,7 +56,8 @@ impl<T: Usual + Serialize> Serialize for Rare<T> {
 
 impl<'de, T: Usual + Deserialize<'de>> Deserialize<'de> for Rare<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let value = T::deserialize(deserializer)?;
-        Ok(Self((value != *T::usual()).then(|| Box::new(value))))
+        let mut rare = Self(None);
+        rare.set(T::deserialize(deserializer)?);
+        Ok(rare)
     }
 }

@@ -71,7 +71,7 @@ impl Stage {
         let fence = Fence { disk: disk.id, generation: disk.generation };
         let (is_mine, was_mine) = (disk.attachment == Some(me), self.role().is_none());
         let is_expected = !was_mine && disk.migration.is_some_and(|migration| migration.to == me.gateway);
-        let role = if self.subject().is_some() && disk.displaced == Some(me) {
+        let role = if self.subject().is_some() && *disk.displaced == Some(me) {
             Role::Displaced(fence)
         } else if is_expected {
             Role::Visitor(fence)

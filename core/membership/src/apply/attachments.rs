@@ -34,10 +34,11 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         let earlier = disk.attachment.replace(to);
         disk.unswept |= earlier.is_some();
-        disk.displaced = earlier.filter(|_| !disk.caretaken).or(disk.displaced).filter(|_| caretaken);
+        disk.displaced.set(earlier.filter(|_| !disk.caretaken).or(*disk.displaced).filter(|_| caretaken));
         (disk.generation, disk.caretaken) = (generation, caretaken);
         // A migration outlasts a restart of its source, and ends when the disk gets there.
-        if disk.migration.take_if(|migration| migration.to == to.gateway && !caretaken).is_some() {
+        if disk.migration.is_some_and(|migration| migration.to == to.gateway && !caretaken) {
+            disk.migration.set(None);
             disk.access = disk.access.moved_to(to.gateway);
         }
         Ok(())
@@ -56,22 +57,22 @@ impl Change<'_> {
         }
         let to = to.filter(|&to| holder.is_none_or(|holder| holder.gateway != to));
         let since = self.state.position;
-        self.disk_mut(id).migration = to.map(|to| Migration { to, since, claimed: None });
+        self.disk_mut(id).migration.set(to.map(|to| Migration { to, since, claimed: None }));
         Ok(())
     }
 
     pub(super) fn claim(&mut self, id: DiskId, by: Attachment, since: Position) -> Outcome {
-        let migration = self.disk(id)?.migration;
+        let migration = *self.disk(id)?.migration;
         require(migration.is_some_and(|migration| (migration.to, migration.since) == (by.gateway, since)))?;
         require(self.state.running(by).is_some())?;
-        self.disk_mut(id).migration =
-            Some(Migration { to: by.gateway, since, claimed: Some(self.state.position) });
+        let claimed = Some(self.state.position);
+        self.disk_mut(id).migration.set(Some(Migration { to: by.gateway, since, claimed }));
         Ok(())
     }
 
     pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
-        if disk.attachment.or(disk.displaced).is_some() {
+        if disk.attachment.or(*disk.displaced).is_some() {
             self.fence(id);
         }
         let disk = self.disk_mut(id);
@@ -92,14 +93,14 @@ impl Change<'_> {
         }
         let stays = disk.attached_to().is_some_and(|source| access.allows(source));
         // A gateway that is thought to be gone may be only cut off, so it is fenced like any other.
-        let guest = disk.attachment.filter(|_| !disk.caretaken).or(disk.displaced);
+        let guest = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced);
         if guest.is_some_and(|guest| !access.allows(guest.gateway)) {
             self.check_free(disk)?;
             self.fence(id);
         }
         let disk = self.disk_mut(id);
         // Otherwise a migration that was left behind could take the disk from whoever gets it next.
-        disk.migration.take_if(|migration| !stays && !access.allows(migration.to));
+        disk.migration.set(disk.migration.filter(|migration| stays || access.allows(migration.to)));
         disk.access = access;
         Ok(())
     }
@@ -109,7 +110,8 @@ impl Change<'_> {
         let generation = self.generation();
         let disk = self.disk_mut(id);
         (disk.generation, disk.attachment, disk.unswept) = (generation, None, true);
-        (disk.caretaken, disk.displaced) = (false, None);
+        disk.caretaken = false;
+        disk.displaced.set(None);
     }
 
     /// Applies a gateway's notice, unless its generation has been fenced.

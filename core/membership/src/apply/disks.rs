@@ -32,8 +32,8 @@ impl Change<'_> {
             knocks: 0,
             kept: 0,
             caretaken: false,
-            displaced: None,
-            migration: None,
+            displaced: Rare::default(),
+            migration: Rare::default(),
             history: Rare::default(),
             limits: Rare::default(),
             access,
@@ -63,7 +63,7 @@ impl Change<'_> {
 
     pub(super) fn limit_disk(&mut self, id: DiskId, limits: Limits) -> Outcome {
         self.disk(id)?;
-        *self.disk_mut(id).limits = limits;
+        self.disk_mut(id).limits.set(limits);
         Ok(())
     }
 

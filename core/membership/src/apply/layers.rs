@@ -49,8 +49,9 @@ impl Change<'_> {
         let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
         let disk = self.disk_mut(id);
         // What an undrained writer left goes with the old top, and so needs no sweep.
-        (disk.generation, disk.attachment, disk.migration, disk.unswept) = (generation, None, None, false);
-        (disk.caretaken, disk.displaced) = (false, None);
+        (disk.generation, disk.attachment, disk.unswept, disk.caretaken) = (generation, None, false, false);
+        disk.migration.set(None);
+        disk.displaced.set(None);
         disk.history.sealed.push(disk.top);
         (disk.top, disk.history.pending) = (top, None);
         self.review_layers(id);

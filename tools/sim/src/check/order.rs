@@ -139,7 +139,7 @@ impl World {
 
 fn check_access(state: &State) -> Result<(), Violation> {
     let has_stranger = |disk: &&Disk| {
-        let guest = disk.attachment.filter(|_| !disk.caretaken).or(disk.displaced);
+        let guest = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced);
         guest.is_some_and(|guest| !disk.access.allows(guest.gateway))
     };
     state.disks().find(has_stranger).map_or(Ok(()), |disk| Err(Violation::Stranger { disk: disk.id }))

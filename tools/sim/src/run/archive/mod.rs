@@ -139,7 +139,7 @@ impl Archive {
         if of_export().any(|(_, client)| !client.is_open || client.operation.is_some()) {
             return false;
         }
-        let migration = self.followed.disk_named(export).and_then(|disk| disk.migration);
+        let migration = self.followed.disk_named(export).and_then(|disk| *disk.migration);
         let is_destination =
             |&host: &HostId| migration.is_some_and(|to| to.to == GatewayId::of(&world.host(host).name));
         let unopened = world
