@@ -19,9 +19,9 @@ def by_label(root, suffix):
 
 def loads(root):
     for label, paths in by_label(root, ".json"):
-        runs = [json.loads(path.read_text()) for path in paths]
-        if failed := [run["error"] for run in runs if "error" in run]:
-            print(f"{label}: failed on {len(failed)} hosts: {failed[0]['message']}")
+        runs = [json.loads(path.read_text() or "{}") for path in paths]
+        if failed := sum("samples" not in run for run in runs):
+            print(f"{label}: failed or was cut short on {failed} hosts")
             continue
         total = lambda name: sum(run.get(name, 0) for run in runs)
         spread = lambda name: f"{median(run[name] for run in runs):.1f} to {max(run[name] for run in runs):.1f} ms"
