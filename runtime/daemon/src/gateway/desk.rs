@@ -12,6 +12,7 @@ use super::admission::{Account, Loan, Pool, Share};
 use super::front::Port;
 use super::stats::{Kind, WorkerStats};
 
+/// More than a socket holds, so it takes several turns to arrive.
 const LARGE_BYTES: usize = 256 << 10;
 
 /// The [`Port`] through which one client is served.
