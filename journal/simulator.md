@@ -202,6 +202,19 @@ run its other copies too. Drawing `disk attach` and `detach` found, in 2 of the 
 queue. But a late peer sends all of them out of the queue to wait, the next visit began, and its low slots went first. With
 many slots and a lossy link a copy stayed behind for ever. The patrol now goes on from where it was.
 
+**The million again, on 7ba35a2: 16 failures in 1,150,000, none of data.**
+
+- *Nobody adopted a disk (10).* A tidying of the gateway had made "caretaker" and "destination of a migration" two values of one
+  role, and a gateway can be both. It now asks the view whether it is the caretaker, and remembers nothing.
+- *Two damaged holders kept each other busy (2).* Each began a repair when the other looked at its copy, and a repair looks at
+  the other's. That starved a catch-up in one run, and cut short every patrol in the other.
+- *A read waited for a hung holder (1),* on the strength of two answers that had been mended since. It now asks again.
+- *The trial beside a paused node was wrong (3).* One read was of a lost block. Two operations of over 200 blocks were simply
+  slow through the seed's tiny slices; those are now timed with and without the silent node.
+
+Running the mutants showed that one no longer compiled, and that one survived: the story of the fold never let the holders
+find the rot first, so the fold never met a stamp that was already marked.
+
 ## A second review
 
 Someone who wrote none of it read every change to a test or check since 0ac3705, declared or not. None hides a wrong answer.
@@ -224,16 +237,9 @@ Someone who wrote none of it read every change to a test or check since 0ac3705,
 | The upgrade's format, the package's link, the rig's wait for gateways | They follow the product, and assert as much or more. |
 | The audit's shared steps for `forgetful_*` and `random_mix` | The same faults, waits and checks. |
 | The soak keeps one snapshot open, and does not count the kernel's workers | Changed after short runs had failed, and sound: both counts were the test's or the kernel's doing, and a leaked ring still shows as a descriptor. No limit changed. A soak of a few minutes may still fail while buffers fill. |
-
-**The million again, on 7ba35a2: 16 failures in 1,150,000, none of data.**
-
-- *Nobody adopted a disk (10).* A tidying of the gateway had made "caretaker" and "destination of a migration" two values of one
-  role, and a gateway can be both. It now asks the view whether it is the caretaker, and remembers nothing.
-- *Two damaged holders kept each other busy (2).* Each began a repair when the other looked at its copy, and a repair looks at
-  the other's. That starved a catch-up in one run, and cut short every patrol in the other.
-- *A read waited for a hung holder (1),* on the strength of two answers that had been mended since. It now asks again.
-- *The trial beside a paused node was wrong (3).* One read was of a lost block. Two operations of over 200 blocks were simply
-  slow through the seed's tiny slices; those are now timed with and without the silent node.
-
-Running the mutants showed that one no longer compiled, and that one survived: the story of the fold never let the holders
-find the rot first, so the fold never met a stamp that was already marked.
+| `a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_behind_it` | New, and it fails without its fix. |
+| The trial beside a paused node leaves out lost blocks, and times large operations with and without the node | Right: a read of a lost block must hear every holder. The node may still add only half a lease, and an operation that never ends still fails the run. |
+| A join storm may make 11 epochs, not 4 | **Looser, on purpose:** epochs come sooner, so there are more. Each joiner's wait now has a limit too. It is no test of a fault. |
+| A busy disk's story expects 4 writes, not 6 | It follows the narrower window, and is as exact. |
+| The preview of a new disk waits for the third copy | Right. A write is answered at two, and the figure that is demanded is the same. |
+| An old copy must be *said* to have lost data; the fold's story finds the damage first; the store's seeds run again with notes | Stricter. |
