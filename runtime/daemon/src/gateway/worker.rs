@@ -174,7 +174,7 @@ impl Worker {
                 Output::Done { tag, result, .. } => self.clients.done(now, &mut self.core, tag, result),
                 Output::Opened { client, result } => self.clients.opened(now, &mut self.core, client, result),
                 Output::Propose(event) => self.handle.propose(event),
-                Output::Learn(entries) => self.handle.offer(entries),
+                Output::Offer(entries) => self.handle.offer(entries),
                 Output::Behind { position, hint } => self.handle.behind(position, hint),
             }
         }

@@ -330,7 +330,7 @@ impl Process {
                     Effect::Send(Peer::Node(to), Packet::Request(link, request))
                 }
                 gateway::Output::Propose(event) => to_control(ToControl::Propose(event)),
-                gateway::Output::Learn(entries) => to_control(ToControl::Offer(entries)),
+                gateway::Output::Offer(entries) => to_control(ToControl::Offer(entries)),
                 gateway::Output::Behind { position, hint } => {
                     to_control(ToControl::Behind(position, Some(hint)))
                 }

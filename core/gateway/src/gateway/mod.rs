@@ -51,7 +51,7 @@ pub enum Output {
     },
     Propose(Event),
     /// A refusal brought these entries; the group layer should apply those that are next.
-    Learn(Vec<Arc<Entry>>),
+    Offer(Vec<Arc<Entry>>),
     /// `hint` has reached `position`; the group layer should fetch up to there at once.
     Behind {
         position: Position,
@@ -149,7 +149,7 @@ impl Gateway {
         if let Answer::Refused(Refusal::Stale(entries)) = &mut reply.answer
             && reply.position > self.cx.view.position()
         {
-            self.cx.out.extend((!entries.is_empty()).then(|| Output::Learn(mem::take(entries))));
+            self.cx.out.extend((!entries.is_empty()).then(|| Output::Offer(mem::take(entries))));
             if reply.position > self.heard_of {
                 self.heard_of = reply.position;
                 self.cx.out.push_back(Output::Behind { position: reply.position, hint: from });
