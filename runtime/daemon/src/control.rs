@@ -6,43 +6,27 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_group::{Census, Control, Encoded, Exit, Message, News, Output, Unencoded, Write};
-use paddock_membership::{Entry, EpochRecord, Event, Format, MemberState, Outcome, ProposalId, View};
-use paddock_net::{Accepted, Lane, LinkEvent, Links};
-use paddock_types::{Losses, Mark, NodeId, Peer, Position, Time};
+use paddock_group::{Census, Control, Exit, Message, Output, Unencoded, Write};
+use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
+use paddock_net::{Lane, LinkEvent, Links};
+use paddock_types::{NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
+use crate::DaemonError;
 use crate::folder::Folder;
-use crate::handle::Shared;
+use crate::shared::{Input, Shared, ToControl, ToData, ToPulse};
 use crate::turns::Turns;
-use crate::{DaemonError, data, pulse};
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing is ordered, and admins' requests must not pile up without end.
 const MAX_OPEN_ORDERS: usize = 4096;
 
-pub(crate) enum Mail {
-    Link(Box<Accepted>),
-    News(News),
-    Persisted,
-    Encoded(Encoded),
-    Propose(Event),
-    Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
-    Return { found: Mark, lost: Losses },
-    Offer(Vec<Arc<Entry>>),
-    Behind { position: Position, hint: Option<NodeId> },
-    Census(oneshot::Sender<Arc<Census>>),
-    Epochs(oneshot::Sender<Vec<EpochRecord>>),
-    Vouch,
-    Goodbye,
-}
-
 pub(crate) struct ControlThread {
     shared: Arc<Shared>,
     control: Control,
-    turns: Turns<Mail>,
+    turns: Turns<ToControl>,
     links: Links,
     frames: Frames,
     /// `None` on a gateway, which keeps no file.
@@ -58,7 +42,7 @@ impl ControlThread {
     pub(crate) fn new(
         shared: Arc<Shared>,
         control: Control,
-        turns: Turns<Mail>,
+        turns: Turns<ToControl>,
         log: Option<mpsc::SyncSender<Write>>,
     ) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
@@ -97,15 +81,15 @@ impl ControlThread {
         }
     }
 
-    fn open(&mut self, now: Time, mail: Mail) {
+    fn open(&mut self, now: Time, mail: ToControl) {
         match mail {
-            Mail::Link(accepted) => self.links.adopt(*accepted),
-            Mail::News(news) => self.control.news(now, news),
-            Mail::Persisted => self.control.persisted(now),
-            Mail::Encoded(snapshot) => self.control.encoded(now, snapshot),
-            Mail::Propose(event) => _ = self.control.propose(now, event),
-            Mail::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
-            Mail::Order { id, event, answer } => {
+            ToControl::Link(accepted) => self.links.adopt(*accepted),
+            ToControl::News(news) => self.control.news(now, news),
+            ToControl::Persisted => self.control.persisted(now),
+            ToControl::Encoded(snapshot) => self.control.encoded(now, snapshot),
+            ToControl::Propose(event) => _ = self.control.propose(now, event),
+            ToControl::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
+            ToControl::Order { id, event, answer } => {
                 let waiting = self.orders.entry(id).or_default();
                 if waiting.is_empty() {
                     self.control.propose_as(now, id, event);
@@ -113,16 +97,16 @@ impl ControlThread {
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
             }
-            Mail::Return { found, lost } => {
+            ToControl::Return { found, lost } => {
                 debug!("asks for an epoch, to arrive");
                 self.control.request_return(now, found, lost);
             }
-            Mail::Offer(entries) => self.control.offer(now, &entries),
-            Mail::Behind { position, hint } => self.control.behind(now, position, hint),
-            Mail::Census(answer) => self.next_census.push(answer),
-            Mail::Epochs(answer) => _ = answer.send(self.control.epochs()),
-            Mail::Vouch => self.control.vouch(now),
-            Mail::Goodbye => {
+            ToControl::Offer(entries) => self.control.offer(now, &entries),
+            ToControl::Behind { position, hint } => self.control.behind(now, position, hint),
+            ToControl::Census(answer) => self.next_census.push(answer),
+            ToControl::Epochs(answer) => _ = answer.send(self.control.epochs()),
+            ToControl::Vouch => self.control.vouch(now),
+            ToControl::Goodbye => {
                 debug!("asks for an epoch, to leave");
                 self.control.goodbye(now, self.shared.reports().store.map(|store| store.mark));
             }
@@ -169,12 +153,12 @@ impl ControlThread {
                 }
                 Output::Returned(epoch) => {
                     let data = self.shared.data.as_ref().expect("only a node returns");
-                    data.mailbox().post(data::Mail::Input(data::Input::Returned(epoch)));
+                    data.mailbox().post(ToData::Input(Input::Returned(epoch)));
                 }
                 Output::Census(census) => {
                     self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))
                 }
-                Output::Pulse(notice) => self.shared.pulse.mailbox.post(pulse::Mail::Notice(notice)),
+                Output::Pulse(notice) => self.shared.pulse.mailbox.post(ToPulse::Notice(notice)),
                 Output::Exit(exit) => return Some(exit),
             }
         }
@@ -182,7 +166,7 @@ impl ControlThread {
 
     fn encode(&self, snapshot: Unencoded) {
         let shared = self.shared.clone();
-        let job = move || shared.control.mailbox.post(Mail::Encoded(snapshot.encode()));
+        let job = move || shared.control.mailbox.post(ToControl::Encoded(snapshot.encode()));
         if thread::Builder::new().name("snapshot".into()).spawn(job.clone()).is_err() {
             job();
         }
@@ -239,7 +223,7 @@ pub(crate) fn write_log(
         } else {
             folder.append_to_log(&write.to_bytes())?;
         }
-        shared.control.mailbox.post(Mail::Persisted);
+        shared.control.mailbox.post(ToControl::Persisted);
     }
     Ok(())
 }

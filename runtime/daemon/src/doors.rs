@@ -14,16 +14,14 @@ use paddock_types::{GatewayId, NodeId};
 use tokio::sync::mpsc;
 use tracing::info;
 
-use crate::data::{self, Data};
-use crate::handle::Shared;
-use crate::{control, pulse};
+use crate::shared::{DataPath, Shared, ToControl, ToData, ToPulse};
 
 const ADMIN_BACKLOG: usize = 256;
 const CONTACTS: usize = 7;
 
 pub(crate) struct NodeDoors {
     shared: Arc<Shared>,
-    data: Arc<Data>,
+    data: Arc<DataPath>,
     admin: mpsc::Sender<(AdminStream, Identity)>,
 }
 
@@ -41,7 +39,7 @@ impl AdminListener {
 }
 
 impl NodeDoors {
-    pub(crate) fn new(shared: Arc<Shared>, data: Arc<Data>) -> (Self, AdminListener) {
+    pub(crate) fn new(shared: Arc<Shared>, data: Arc<DataPath>) -> (Self, AdminListener) {
         let (admin, connections) = mpsc::channel(ADMIN_BACKLOG);
         (Self { shared, data, admin }, AdminListener(connections))
     }
@@ -51,9 +49,9 @@ impl Doors for NodeDoors {
     fn link(&self, lane: Lane, accepted: Accepted) {
         let accepted = Box::new(accepted);
         match lane {
-            Lane::Control => self.shared.control.mailbox.offer(control::Mail::Link(accepted)),
-            Lane::Pulse => self.shared.pulse.mailbox.offer(pulse::Mail::Link(accepted)),
-            Lane::Data => self.data.mailbox().offer(data::Mail::Link(accepted)),
+            Lane::Control => self.shared.control.mailbox.offer(ToControl::Link(accepted)),
+            Lane::Pulse => self.shared.pulse.mailbox.offer(ToPulse::Link(accepted)),
+            Lane::Data => self.data.mailbox().offer(ToData::Link(accepted)),
         }
     }
 

@@ -1,28 +1,24 @@
-//! How the threads of a process, and the admin API, reach one another.
+//! What the gateways and the admin API may ask of the process that they run in.
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, SystemTime};
 
 use hyper::http::request::Parts;
 use mio::Registry;
 use paddock_credentials::{Authority, Identity, Usher};
 use paddock_group::Census;
-use paddock_membership::{
-    Attachment, Entry, EpochRecord, Event, Format, GatewayReport, Outcome, ProposalId, Report, Session,
-    StoreReport, Traffic, View,
-};
-use paddock_net::{Directory, Endpoint, Lane, Links};
-use paddock_replica::{Counters, ScrubProgress};
+use paddock_membership::{Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
+use paddock_net::{Directory, Lane, Links};
+use paddock_replica::ScrubProgress;
 use paddock_types::{Epoch, GatewayId, NodeId, Position, Time};
 use tokio::sync::oneshot;
 
-use crate::data::{self, Data};
-use crate::metrics::{Origin, PageFuture, Pages};
-use crate::turns::{Stopwatch, Thread};
-use crate::views::{Subscription, Views};
-use crate::{Clock, control, pulse};
+use crate::Clock;
+use crate::pages::{Origin, PageFuture};
+use crate::shared::{Input, Shared, ToControl, ToData};
+use crate::views::Subscription;
 
 /// A guest that wakes after a pause should not have to wait for handshakes.
 const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);
@@ -30,36 +26,6 @@ const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);
 /// One exists only once the process has a view. No method blocks.
 #[derive(Clone)]
 pub struct Handle(pub(crate) Arc<Shared>);
-
-/// What every thread of a process can see.
-pub(crate) struct Shared {
-    pub(crate) name: String,
-    pub(crate) session: Session,
-    pub(crate) format: Format,
-    pub(crate) clock: Clock,
-    pub(crate) endpoint: Arc<Endpoint>,
-    pub(crate) authority: Option<Authority>,
-    pub(crate) views: Arc<Views>,
-    pub(crate) control: Arc<Thread<control::Mail>>,
-    pub(crate) pulse: Arc<Thread<pulse::Mail>>,
-    /// `None` on a gateway that runs alone.
-    pub(crate) data: Option<Arc<Data>>,
-    /// Of the gateway's workers, which start when they are needed.
-    pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
-    pub(crate) reports: Mutex<Reports>,
-    pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
-    pub(crate) metrics_address: Option<SocketAddr>,
-    pub(crate) pages: OnceLock<Pages>,
-    pub(crate) usher: Usher,
-}
-
-/// The latest that each thread has said of itself.
-#[derive(Default)]
-pub(crate) struct Reports {
-    pub(crate) store: Option<StoreReport>,
-    pub(crate) counters: Counters,
-    gateways: Vec<GatewayReport>,
-}
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("this node is stopping, or has too many requests waiting")]
@@ -99,7 +65,7 @@ impl Handle {
     /// Waits for a view at `position` or later.
     pub async fn view_at(&self, position: Position) -> Arc<View> {
         if self.view().position() < position {
-            self.0.control.mailbox.offer(control::Mail::Behind { position, hint: None });
+            self.0.control.mailbox.offer(ToControl::Behind { position, hint: None });
         }
         self.0.views.reach(position).await
     }
@@ -117,38 +83,38 @@ impl Handle {
 
     /// The event is retried until it is ordered. Later views show what came of it.
     pub fn propose(&self, event: Event) {
-        self.0.control.mailbox.post(control::Mail::Propose(event));
+        self.0.control.mailbox.post(ToControl::Propose(event));
     }
 
     /// Waits, however long it takes, until the event is ordered and its view installed.
     /// Asking again with the same `id`, at any node, yields the first outcome.
     pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
-        self.ask(|answer| control::Mail::Order { id, event, answer }).await
+        self.ask(|answer| ToControl::Order { id, event, answer }).await
     }
 
     /// Entries that a node's refusal brought.
     pub fn offer(&self, entries: Vec<Arc<Entry>>) {
-        self.0.control.mailbox.offer(control::Mail::Offer(entries));
+        self.0.control.mailbox.offer(ToControl::Offer(entries));
     }
 
     /// `hint` claims to have installed `position`: fetch it at once.
     pub fn behind(&self, position: Position, hint: NodeId) {
-        self.0.control.mailbox.offer(control::Mail::Behind { position, hint: Some(hint) });
+        self.0.control.mailbox.offer(ToControl::Behind { position, hint: Some(hint) });
     }
 
     /// What the seats know, from a census that began after this call. Its times are of [`Self::clock`].
     pub async fn census(&self) -> Result<Arc<Census>, Unavailable> {
-        self.ask(control::Mail::Census).await
+        self.ask(ToControl::Census).await
     }
 
     /// This process's own record of the latest epochs.
     pub async fn epochs(&self) -> Result<Vec<EpochRecord>, Unavailable> {
-        self.ask(control::Mail::Epochs).await
+        self.ask(ToControl::Epochs).await
     }
 
     /// The operator's word that the disks of the waiting seats are not old (R3).
     pub fn vouch(&self) {
-        self.0.control.mailbox.offer(control::Mail::Vouch);
+        self.0.control.mailbox.offer(ToControl::Vouch);
     }
 
     /// How this node's scrub is getting on, after starting a pass if `start`.
@@ -159,15 +125,13 @@ impl Handle {
             .as_ref()
             .ok_or(Unavailable)?
             .mailbox()
-            .offer(data::Mail::Input(data::Input::Scrub { start, answer }));
+            .offer(ToData::Input(Input::Scrub { start, answer }));
         answered.await.map_err(|_| Unavailable)
     }
 
     /// Heartbeats carry the sum of the workers' latest reports.
     pub fn report_gateway(&self, worker: usize, report: GatewayReport) {
-        let gateways = &mut self.0.reports().gateways;
-        gateways.resize(gateways.len().max(worker + 1), GatewayReport::default());
-        gateways[worker] = report;
+        self.0.reports().set_gateway(worker, report);
     }
 
     /// For registering metrics. Their names get the prefix `paddock_`.
@@ -193,41 +157,9 @@ impl Handle {
         self.0.views.time_of(epoch)
     }
 
-    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> control::Mail) -> Result<T, Unavailable> {
+    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ToControl) -> Result<T, Unavailable> {
         let (answer, answered) = oneshot::channel();
         self.0.control.mailbox.offer(mail(answer));
         answered.await.map_err(|_| Unavailable)
-    }
-}
-
-impl Shared {
-    /// The longest that any thread has been at its present turn.
-    pub(crate) fn longest_turn(&self) -> Duration {
-        let now = self.clock.now();
-        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
-        let others = self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data);
-        let workers = self.workers.lock().expect("no holder panics");
-        workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
-    }
-
-    pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
-        let stopwatch = Arc::new(Stopwatch::new());
-        self.workers.lock().expect("no holder panics").push(stopwatch.clone());
-        stopwatch
-    }
-
-    pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
-        self.reports.lock().expect("no holder panics")
-    }
-}
-
-impl Reports {
-    pub(crate) fn sum(&self, format: Format) -> Report {
-        let gateway = GatewayReport {
-            hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
-            operations: self.gateways.iter().map(|report| report.operations).sum(),
-            traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
-        };
-        Report { store: self.store, gateway, format, ..Report::default() }
     }
 }

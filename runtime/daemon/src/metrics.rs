@@ -4,7 +4,6 @@
 use std::convert::Infallible;
 use std::fmt;
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -24,34 +23,17 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::DaemonError;
-use crate::handle::Shared;
+use crate::pages::Origin;
+use crate::shared::Shared;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MAX_SCRAPES: usize = 64;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
-
-pub(crate) type Pages = Box<dyn Fn(Parts, Origin) -> PageFuture + Send + Sync>;
-pub type PageFuture = Pin<Box<dyn Future<Output = Response<Bytes>> + Send>>;
-
-/// Where a connection to the metrics port comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    /// A program on this host, which may be the end of an SSH tunnel or a proxy that speaks TLS.
-    ThisHost,
-    Network,
-}
-
-impl Origin {
-    fn of(stream: &TcpStream, peer: SocketAddr) -> Self {
-        let is_own = stream.local_addr().is_ok_and(|own| own.ip() == peer.ip());
-        if is_own || peer.ip().to_canonical().is_loopback() { Self::ThisHost } else { Self::Network }
-    }
-}
 
 pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
     let mut registry = Registry::with_prefix("paddock");

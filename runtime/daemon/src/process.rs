@@ -17,13 +17,13 @@ use tracing::{info, warn};
 
 use crate::company::Company;
 use crate::control::{self, ControlThread};
-use crate::data::{Data, OpenStore};
+use crate::data::OpenStore;
 use crate::doors::NodeDoors;
 use crate::ending::Ending;
 use crate::folder::Folder;
 use crate::gateway::Gateways;
-use crate::handle::Shared;
 use crate::pulse::PulseThread;
+use crate::shared::{DataPath, Shared, ToControl};
 use crate::turns::Turns;
 use crate::views::Views;
 use crate::{
@@ -105,7 +105,7 @@ struct NodeParts<'a> {
     config: &'a NodeConfig,
     folder: Folder,
     authority: Option<Authority>,
-    data: Arc<Data>,
+    data: Arc<DataPath>,
 }
 
 impl<'a> Process<'a> {
@@ -245,7 +245,7 @@ impl<'a> Process<'a> {
 
         systemd::stopping();
         _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
-        handle.0.control.mailbox.post(control::Mail::Goodbye);
+        handle.0.control.mailbox.post(ToControl::Goodbye);
         timeout(GOODBYE_LIMIT, self.ending.wait()).await.unwrap_or(Ok(()))?;
         info!("stopped");
         Ok(())

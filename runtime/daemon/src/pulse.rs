@@ -6,34 +6,29 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_group::{Beat, Notice, Pulse, PulseOutput};
-use paddock_net::{Accepted, Lane, LinkEvent, Links, Loss};
+use paddock_group::{Beat, Pulse, PulseOutput};
+use paddock_net::{Lane, LinkEvent, Links, Loss};
 use paddock_types::{Peer, Time};
 
-use crate::handle::Shared;
+use crate::DaemonError;
 use crate::meter::Meter;
+use crate::shared::{Shared, ToControl, ToPulse};
 use crate::turns::Turns;
-use crate::{DaemonError, control};
 
 const FEW_CALLERS: u32 = 50;
 const REST_PER_CALLER: Duration = Duration::from_micros(40);
 const LONGEST_REST: Duration = Duration::from_millis(20);
 
-pub(crate) enum Mail {
-    Link(Box<Accepted>),
-    Notice(Notice),
-}
-
 pub(crate) struct PulseThread {
     shared: Arc<Shared>,
     pulse: Pulse,
-    turns: Turns<Mail>,
+    turns: Turns<ToPulse>,
     links: Links,
     meter: Meter,
 }
 
 impl PulseThread {
-    pub(crate) fn new(shared: Arc<Shared>, pulse: Pulse, turns: Turns<Mail>) -> Result<Self, DaemonError> {
+    pub(crate) fn new(shared: Arc<Shared>, pulse: Pulse, turns: Turns<ToPulse>) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Pulse, turns.registry())?;
         Ok(Self { shared, pulse, turns, links, meter: Meter::default() })
     }
@@ -45,8 +40,8 @@ impl PulseThread {
             self.pulse.set_store_stuck(self.is_store_stuck(now));
             for mail in mail {
                 match mail {
-                    Mail::Link(accepted) => self.links.adopt(*accepted),
-                    Mail::Notice(notice) => self.pulse.notice(now, notice),
+                    ToPulse::Link(accepted) => self.links.adopt(*accepted),
+                    ToPulse::Notice(notice) => self.pulse.notice(now, notice),
                 }
             }
             let mut was_called = false;
@@ -115,7 +110,7 @@ impl PulseThread {
                 PulseOutput::Lease(until) => {
                     self.shared.data.iter().for_each(|data| data.set_lease(until, self.shared.clock))
                 }
-                PulseOutput::Control(news) => self.shared.control.mailbox.post(control::Mail::News(news)),
+                PulseOutput::Control(news) => self.shared.control.mailbox.post(ToControl::News(news)),
             }
         }
     }

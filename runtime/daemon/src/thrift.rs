@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::handle::Shared;
+use crate::shared::Shared;
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Trimming locks each heap in turn, so it waits until no guest has been served for so many reviews.

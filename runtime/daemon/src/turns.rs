@@ -53,14 +53,7 @@ impl<Mail> Turns<Mail> {
     /// Sleeps until there is work or `deadline` comes, and returns the time and the mail.
     pub(crate) fn next(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Mail>)> {
         self.thread.stopwatch.stop();
-        let mut timeout = self.clock.timeout(deadline, links.timeout());
-        // A process that was paused wakes with an interruption. It must look again before it judges its timers.
-        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
-            if error.kind() != io::ErrorKind::Interrupted {
-                return Err(error);
-            }
-            timeout = Some(Duration::ZERO);
-        }
+        wait(&mut self.poll, &mut self.events, self.clock.timeout(deadline, links.timeout()))?;
         let now = self.clock.now();
         self.thread.stopwatch.start(now);
         let mut has_mail = false;
@@ -93,5 +86,15 @@ impl Stopwatch {
     /// How long the present turn has lasted. Zero while the thread sleeps.
     pub(crate) fn busy_for(&self, now: Time) -> Duration {
         now - Time::from_micros(self.busy_since.load(Ordering::Relaxed))
+    }
+}
+
+/// A process that was paused wakes with an interruption. It must look again before it judges its timers.
+pub(crate) fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
+    loop {
+        match poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => timeout = Some(Duration::ZERO),
+            outcome => return outcome,
+        }
     }
 }

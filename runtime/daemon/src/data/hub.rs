@@ -8,19 +8,18 @@ use std::sync::Arc;
 
 use paddock_device::Driver;
 use paddock_net::{LinkId, Released};
-use paddock_replica::{Caller, Output, Replica, ScrubProgress, Tuning};
+use paddock_replica::{Output, Replica, Tuning};
 use paddock_store::Store;
-use paddock_types::{Epoch, NodeId, Time};
+use paddock_types::{NodeId, Time};
 use paddock_wire::{Reply, Request};
-use tokio::sync::oneshot;
 
 use super::load::Loads;
-use super::{Data, FIRST, MOST_THREADS};
-use crate::{Handle, Subscription, control};
+use crate::shared::{DataPath, FIRST, Input, MOST_THREADS, ToControl};
+use crate::{Handle, Subscription};
 
 pub(super) struct Hub {
     handle: Handle,
-    data: Arc<Data>,
+    data: Arc<DataPath>,
     pub(super) replica: Replica,
     pub(super) driver: Driver,
     views: Subscription,
@@ -32,14 +31,6 @@ pub(super) struct Hub {
     alarm: Time,
 }
 
-pub(crate) enum Input {
-    Request(Caller, Request),
-    Reply(NodeId, Reply),
-    Disconnected(NodeId),
-    Returned(Epoch),
-    Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
-}
-
 /// What only the thread that has the link can do.
 pub(super) enum Post {
     Reply(LinkId, Reply),
@@ -48,7 +39,7 @@ pub(super) enum Post {
 }
 
 impl Hub {
-    pub(super) fn new(handle: Handle, data: Arc<Data>, store: Store, driver: Driver) -> Self {
+    pub(super) fn new(handle: Handle, data: Arc<DataPath>, store: Store, driver: Driver) -> Self {
         let replica =
             Replica::new(NodeId::of(handle.name()), store, handle.view(), handle.now(), Tuning::default());
         let first = Arc::clone(data.thread(FIRST));
@@ -123,8 +114,8 @@ impl Hub {
             }
             Output::Request { to, request } => self.post(me, FIRST, Post::Request(to, request)),
             Output::Propose(event) => self.handle.propose(event),
-            Output::Behind(position) => control.offer(control::Mail::Behind { position, hint: None }),
-            Output::Return { found, lost } => control.post(control::Mail::Return { found, lost }),
+            Output::Behind(position) => control.offer(ToControl::Behind { position, hint: None }),
+            Output::Return { found, lost } => control.post(ToControl::Return { found, lost }),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_types::Time;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::MOST_THREADS;
+use crate::shared::MOST_THREADS;
 
 const WINDOW: Duration = Duration::from_millis(100);
 /// A thread with this load, in percent of a core, gives half of its work away.

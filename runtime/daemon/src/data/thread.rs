@@ -14,10 +14,10 @@ use paddock_types::{Peer, Time};
 use paddock_wire::{Reply, Request};
 use tracing::{debug, warn};
 
-use super::hub::{Hub, Input, Post};
+use super::hub::{Hub, Post};
 use super::load::{Advice, Gauge, Reading, lighter_half};
-use super::{Data, FIRST, Mail};
 use crate::ending::Spawner;
+use crate::shared::{DataPath, FIRST, Input, ToData};
 use crate::turns::Turns;
 use crate::{DaemonError, Handle};
 
@@ -27,7 +27,7 @@ const ROUNDS: usize = 8;
 /// What every data thread is started with.
 pub(super) struct Crew {
     pub(super) handle: Handle,
-    pub(super) data: Arc<Data>,
+    pub(super) data: Arc<DataPath>,
     pub(super) hub: Mutex<Hub>,
     pub(super) spawner: Spawner,
 }
@@ -35,7 +35,7 @@ pub(super) struct Crew {
 struct DataThread<'a> {
     me: usize,
     crew: &'a Arc<Crew>,
-    turns: Turns<Mail>,
+    turns: Turns<ToData>,
     links: Links,
     gauge: Gauge,
     inputs: Vec<Input>,
@@ -46,22 +46,23 @@ type Held<'a> = MutexGuard<'a, Hub>;
 
 impl Crew {
     /// A thread never ends, because io_uring would cancel what it has submitted. Without links it sleeps.
-    pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<Mail>) -> Result<(), DaemonError> {
+    pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<ToData>) -> Result<(), DaemonError> {
         let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, turns.registry())?;
         let (crew, thread) = (Arc::clone(self), turns.thread());
         self.spawner.spawn("data", move || {
             let (gauge, inputs, posts) = Default::default();
             DataThread { me, crew: &crew, turns, links, gauge, inputs, posts }.run()
         })?;
-        self.data.threads[me].get_or_init(|| thread);
+        self.data.add_thread(me, thread);
         Ok(())
     }
 
     /// The caller must hold the hub, or two could start the same thread.
     fn ensure_started(self: &Arc<Self>, thread: usize) -> Result<(), DaemonError> {
-        match self.data.threads[thread].get() {
-            Some(_) => Ok(()),
-            None => self.start(thread, Turns::new(self.handle.clock())?),
+        if self.data.has_thread(thread) {
+            Ok(())
+        } else {
+            self.start(thread, Turns::new(self.handle.clock())?)
         }
     }
 
@@ -111,8 +112,8 @@ impl DataThread<'_> {
             }
             for mail in mail {
                 match mail {
-                    Mail::Link(accepted) => self.links.adopt(*accepted),
-                    Mail::Input(input) => self.inputs.push(input),
+                    ToData::Link(accepted) => self.links.adopt(*accepted),
+                    ToData::Input(input) => self.inputs.push(input),
                 }
             }
             while let Some(event) = self.links.poll() {

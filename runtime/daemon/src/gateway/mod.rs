@@ -19,7 +19,7 @@ mod vhost;
 mod window;
 mod worker;
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::process;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ pub use self::config::{GatewayConfig, GatewayError, NbdTls};
 use self::crew::Crew;
 use self::nbd::{Doors, Lobby};
 use self::vhost::Folder;
-use crate::Handle;
+use crate::{Handle, turns};
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
@@ -107,10 +107,6 @@ fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHa
     thread::Builder::new().name(name).spawn(run)
 }
 
-fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) {
-    // A process that was paused wakes with an interruption. It must look again before it judges its timers.
-    while let Err(error) = poll.poll(events, timeout) {
-        assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for events: {error}");
-        timeout = Some(Duration::ZERO);
-    }
+fn wait(poll: &mut Poll, events: &mut Events, timeout: Option<Duration>) {
+    turns::wait(poll, events, timeout).expect("cannot wait for events");
 }

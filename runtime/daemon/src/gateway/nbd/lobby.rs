@@ -15,7 +15,7 @@ use rustls::ServerConfig;
 
 use super::barrier::Barrier;
 use super::socket::Socket;
-use super::visitor::{Progress, Visitor};
+use super::visitor::{Progress, ToLobby, Visitor};
 use crate::Handle;
 use crate::gateway::crew::Crew;
 use crate::gateway::listener::{self, PathListener};
@@ -46,7 +46,7 @@ pub(in crate::gateway) struct Lobby {
     handle: Handle,
     barrier: Barrier,
     crew: Arc<Crew>,
-    mailbox: Arc<Mailbox<Mail>>,
+    mailbox: Arc<Mailbox<ToLobby>>,
     /// In order of arrival.
     visitors: BTreeMap<Token, Visitor>,
     last_token: Token,
@@ -54,11 +54,6 @@ pub(in crate::gateway) struct Lobby {
     busy: BTreeSet<Token>,
     hopeful: BTreeSet<Token>,
     long_answers: BTreeSet<Token>,
-}
-
-pub(super) enum Mail {
-    Refused(Box<Visitor>),
-    Stop,
 }
 
 impl Doors {
@@ -99,7 +94,7 @@ impl Lobby {
 
     pub(in crate::gateway) fn closer(&self) -> Box<dyn FnOnce() + Send> {
         let mailbox = self.mailbox.clone();
-        Box::new(move || mailbox.post(Mail::Stop))
+        Box::new(move || mailbox.post(ToLobby::Stop))
     }
 
     pub(in crate::gateway) fn run(mut self) {
@@ -124,7 +119,7 @@ impl Lobby {
                     DOORS => self.accept(),
                     MAIL => {
                         for mail in self.mailbox.take() {
-                            let Mail::Refused(visitor) = mail else { return };
+                            let ToLobby::Refused(visitor) = mail else { return };
                             self.admit(*visitor);
                         }
                     }

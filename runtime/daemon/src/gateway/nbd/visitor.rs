@@ -14,7 +14,6 @@ use rustls::ServerConfig;
 
 use super::barrier::Barrier;
 use super::connection::Connection;
-use super::lobby::Mail;
 use super::socket::Socket;
 use crate::Handle;
 use crate::gateway::front::{Applicant, Front, Gone};
@@ -35,7 +34,7 @@ pub(in crate::gateway) struct Visitor {
     /// What block status is to show the changes since, if the client asked for that.
     since: Option<Generation>,
     /// Where it goes back to if its disk is refused.
-    lobby: Arc<Mailbox<Mail>>,
+    lobby: Arc<Mailbox<ToLobby>>,
 }
 
 pub(super) enum Progress {
@@ -47,8 +46,13 @@ pub(super) enum Progress {
     Opens(String),
 }
 
+pub(super) enum ToLobby {
+    Refused(Box<Visitor>),
+    Stop,
+}
+
 impl Visitor {
-    pub(super) fn new(socket: Socket, tls: Option<Arc<ServerConfig>>, lobby: Arc<Mailbox<Mail>>) -> Self {
+    pub(super) fn new(socket: Socket, tls: Option<Arc<ServerConfig>>, lobby: Arc<Mailbox<ToLobby>>) -> Self {
         let handshake = Handshake::new(if tls.is_some() { Security::TlsRequired } else { Security::Plain });
         Self { socket, handshake, tls, question: None, arrived: Instant::now(), since: None, lobby }
     }
@@ -150,7 +154,7 @@ impl Applicant for Visitor {
     fn refuse(mut self: Box<Self>, registry: &Registry, error: &OpenError) {
         if self.handshake.refuse(as_refusal(error)).is_ok() && self.socket.deregister(registry).is_ok() {
             self.arrived = Instant::now();
-            self.lobby.clone().post(Mail::Refused(self));
+            self.lobby.clone().post(ToLobby::Refused(self));
         }
     }
 }

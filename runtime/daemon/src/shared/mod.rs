@@ -1,0 +1,86 @@
+//! All that the threads of a process know of one another. Each depends on this, and none on another's code.
+
+mod data_path;
+mod mail;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
+
+use paddock_credentials::{Authority, Usher};
+use paddock_membership::{Format, GatewayReport, Report, Session, StoreReport, Traffic};
+use paddock_net::Endpoint;
+use paddock_replica::Counters;
+
+pub(crate) use self::data_path::{DataPath, FIRST, MOST_THREADS};
+pub(crate) use self::mail::{Input, ToControl, ToData, ToPulse};
+use crate::Clock;
+use crate::pages::Pages;
+use crate::turns::{Stopwatch, Thread};
+use crate::views::Views;
+
+pub(crate) struct Shared {
+    pub(crate) name: String,
+    pub(crate) session: Session,
+    pub(crate) format: Format,
+    pub(crate) clock: Clock,
+    pub(crate) endpoint: Arc<Endpoint>,
+    pub(crate) authority: Option<Authority>,
+    pub(crate) views: Arc<Views>,
+    pub(crate) control: Arc<Thread<ToControl>>,
+    pub(crate) pulse: Arc<Thread<ToPulse>>,
+    /// `None` on a gateway that runs alone.
+    pub(crate) data: Option<Arc<DataPath>>,
+    /// Of the gateway's workers, which start when they are needed.
+    pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
+    pub(crate) reports: Mutex<Reports>,
+    pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
+    pub(crate) metrics_address: Option<SocketAddr>,
+    pub(crate) pages: OnceLock<Pages>,
+    pub(crate) usher: Usher,
+}
+
+/// The latest that each thread has said of itself.
+#[derive(Default)]
+pub(crate) struct Reports {
+    pub(crate) store: Option<StoreReport>,
+    pub(crate) counters: Counters,
+    gateways: Vec<GatewayReport>,
+}
+
+impl Shared {
+    /// The longest that any thread has been at its present turn.
+    pub(crate) fn longest_turn(&self) -> Duration {
+        let now = self.clock.now();
+        let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
+        let others = self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data);
+        let workers = self.workers.lock().expect("no holder panics");
+        workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
+    }
+
+    pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
+        let stopwatch = Arc::new(Stopwatch::new());
+        self.workers.lock().expect("no holder panics").push(stopwatch.clone());
+        stopwatch
+    }
+
+    pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
+        self.reports.lock().expect("no holder panics")
+    }
+}
+
+impl Reports {
+    pub(crate) fn set_gateway(&mut self, worker: usize, report: GatewayReport) {
+        self.gateways.resize(self.gateways.len().max(worker + 1), GatewayReport::default());
+        self.gateways[worker] = report;
+    }
+
+    pub(crate) fn sum(&self, format: Format) -> Report {
+        let gateway = GatewayReport {
+            hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
+            operations: self.gateways.iter().map(|report| report.operations).sum(),
+            traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
+        };
+        Report { store: self.store, gateway, format, ..Report::default() }
+    }
+}
