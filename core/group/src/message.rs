@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::census::Count;
 use crate::codec::{self, FormatError};
 use crate::order::{RaftMessage, SeatMark, Tip};
-use crate::witness::{LastWords, Note, Sighting};
+use crate::witness::note::Note;
+use crate::witness::sightings::{LastWords, Sighting};
 
 /// From one [`Control`](crate::Control) to another.
 #[derive(Clone, Debug)]

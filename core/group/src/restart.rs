@@ -26,7 +26,7 @@ use crate::message::{Inquiry, Statement, Testimony};
 use crate::order::{Order, SeatMark, Tip};
 use crate::output::Outbox;
 use crate::seats::majority;
-use crate::witness::{LastWords, Sighting};
+use crate::witness::sightings::{LastWords, Sighting};
 use crate::{Config, Output, Role};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);

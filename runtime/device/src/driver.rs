@@ -1,15 +1,15 @@
 //! Moves device operations from a store to the kernel, and their outcomes back.
 
 use std::io;
-use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::Arc;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_store::{Io, IoId, Outcome, Settings, Store};
+use paddock_store::{Io, Settings, Store};
 
 use crate::pool::Pool;
+use crate::queue::Queue;
 use crate::ring::Ring;
 use crate::room::Room;
 use crate::{Batch, FileError, Progress, StoreFile};
@@ -57,17 +57,6 @@ pub enum Engine {
     Ring,
     /// By a few threads, through the page cache: for where io_uring is forbidden.
     Threads,
-}
-
-/// Carries out operations while the loop does other things.
-pub(crate) trait Queue: Send {
-    fn push(&mut self, io: Io);
-    /// Starts what has been pushed.
-    fn flush(&mut self) -> io::Result<()>;
-    /// The next operation that has finished.
-    fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>>;
-    /// Becomes readable anew whenever an operation finishes.
-    fn signal(&self) -> RawFd;
 }
 
 impl Driver {

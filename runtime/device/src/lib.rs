@@ -9,6 +9,7 @@ mod driver;
 mod file;
 mod pool;
 mod progress;
+mod queue;
 mod ring;
 mod room;
 

@@ -10,7 +10,7 @@ use paddock_store::{Io, IoId, Outcome};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::StoreFile;
-use crate::driver::Queue;
+use crate::queue::Queue;
 
 const THREADS: usize = 4;
 

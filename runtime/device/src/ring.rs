@@ -13,8 +13,8 @@ use rustix::io::Errno;
 use slab::Slab;
 
 use crate::StoreFile;
-use crate::driver::Queue;
 use crate::file::{PUNCH_HOLE, failed_read};
+use crate::queue::Queue;
 
 const DEPTH: u32 = 256;
 /// Direct I/O wants its memory aligned as the device's blocks are.

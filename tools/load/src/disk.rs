@@ -9,9 +9,9 @@ use mio::{Registry, Token};
 use rand::rngs::SmallRng;
 
 use crate::history::{Finding, History, Operation};
-use crate::load::{Options, StartError};
 use crate::nbd::{self, Command, Connection, Errno, Request, Uri};
 use crate::report::{Tally, Written};
+use crate::start::{Options, StartError};
 use crate::violation::{Anomaly, Violation};
 use crate::workload::{Area, Mix};
 

@@ -22,14 +22,16 @@ mod load;
 pub mod nbd;
 mod report;
 mod sector;
+mod start;
 pub mod units;
 pub mod verify;
 mod violation;
 mod worker;
 mod workload;
 
-pub use load::{Disks, Load, Options, StartError};
+pub use load::{Disks, Load};
 pub use nbd::{Client, Uri};
 pub use report::{Failure, Latencies, Report, Written};
+pub use start::{Options, StartError};
 pub use violation::{Anomaly, Violation};
 pub use workload::{Area, Mix, Pace, Sizes, Workload};

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 use std::{io, mem, panic};
 
 use rand::distr::weighted::WeightedIndex;
@@ -13,55 +12,14 @@ use crate::disk::{Job, Ledger};
 use crate::history::{History, Value};
 use crate::nbd::{self, Uri};
 use crate::report::{Latencies, Report, Written};
+use crate::start::{Options, StartError};
 use crate::worker::{Schedule, Shared, Team, Worker};
-use crate::workload::{Area, Workload};
+use crate::workload::Workload;
 
 /// Exports, and the history of all that was done to them. They are open only while a load runs.
 pub struct Disks {
     ledgers: Vec<Ledger>,
     pub options: Options,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    pub area: Area,
-    /// Requests in flight on one disk. The default, 16, is QEMU's.
-    pub depth: usize,
-    pub threads: usize,
-    /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
-    /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
-    pub reconnect: bool,
-    /// How long to wait for an export to open, for a sweep's answer, and for the last answers.
-    pub patience: Duration,
-    /// Let a write be in flight together with other operations on its sectors. NBD itself does not
-    /// promise that each sector then behaves as a register; Paddock does.
-    pub overlap: bool,
-    /// Set FUA on writes, for servers that do not make every write durable.
-    pub force_unit_access: bool,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            area: Area::WHOLE,
-            depth: 16,
-            threads: 1,
-            reconnect: false,
-            patience: Duration::from_secs(60),
-            overlap: true,
-            force_unit_access: false,
-        }
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("cannot open {uri}: {source}")]
-    Open { uri: Uri, source: nbd::Error },
-    #[error("cannot load {0}: it is smaller than one 4 KiB block")]
-    TooSmall(Uri),
-    #[error("cannot start the load's threads: {0}")]
-    System(#[from] io::Error),
 }
 
 impl Disks {

@@ -15,8 +15,8 @@ use rand_distr::Exp1;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use crate::disk::{Disk, Job, Ledger};
-use crate::load::{Options, StartError};
 use crate::report::Tally;
+use crate::start::{Options, StartError};
 use crate::workload::Pace;
 
 const ALARM: Token = Token(usize::MAX);

@@ -12,7 +12,7 @@ use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
 use crate::message::{Body, Inquiry, Request, Statement, Testimony};
 use crate::restart::Heard;
-use crate::witness::LastWords;
+use crate::witness::sightings::LastWords;
 use crate::{Exit, Message, Output};
 
 impl Control {

@@ -5,19 +5,19 @@
 //! within that while knows its last mark exactly, whatever the network did. The price is that ordering
 //! waits once, for as long as a pledge lasts, when a seat falls silent and no other can be spared.
 
+pub(crate) mod note;
 mod pledge;
-mod sightings;
+pub(crate) mod sightings;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{Format, Session, State};
-use paddock_types::{NodeId, Position, Time};
-use serde::{Deserialize, Serialize};
+use paddock_types::{NodeId, Time};
 
+use self::note::Note;
 use self::pledge::Pledge;
-use self::sightings::Sightings;
-pub(crate) use self::sightings::{LastWords, Sighting};
+use self::sightings::{LastWords, Sighting, Sightings};
 use crate::message::Statement;
 use crate::order::SeatMark;
 use crate::output::Outbox;
@@ -37,31 +37,6 @@ pub(crate) struct Witness {
     sightings: Sightings,
     note_at: Time,
     wake_at: Time,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Note {
-    session: Session,
-    /// By the sender's clock.
-    sent: Time,
-    /// `None` unless the sender votes.
-    mark: Option<SeatMark>,
-    committed: Position,
-    /// All to whom the sender is pledged.
-    witnesses: Vec<NodeId>,
-    /// The sender waits for the mark to be confirmed.
-    asks: bool,
-    echo: Option<Echo>,
-}
-
-/// What a seat has last heard from the one that it writes to, by the latter's clock.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Echo {
-    session: Session,
-    sent: Time,
-    mark: Option<SeatMark>,
-    /// The pledge runs from then.
-    pledged: Option<Time>,
 }
 
 impl Witness {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use paddock_types::Time;
 
-use super::{Echo, Note};
+use super::note::{Echo, Note};
 use crate::order::SeatMark;
 
 pub(super) struct Pledge {

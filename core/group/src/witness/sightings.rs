@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use paddock_types::{NodeId, Position, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Note;
+use super::note::Note;
 use crate::order::SeatMark;
 
 #[derive(Default)]

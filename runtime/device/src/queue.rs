@@ -1,0 +1,16 @@
+//! A way to carry out operations while the loop does other things.
+
+use std::io;
+use std::os::fd::RawFd;
+
+use paddock_store::{Io, IoId, Outcome};
+
+pub(crate) trait Queue: Send {
+    fn push(&mut self, io: Io);
+    /// Starts what has been pushed.
+    fn flush(&mut self) -> io::Result<()>;
+    /// The next operation that has finished.
+    fn pop(&mut self) -> io::Result<Option<(IoId, Outcome)>>;
+    /// Becomes readable anew whenever an operation finishes.
+    fn signal(&self) -> RawFd;
+}

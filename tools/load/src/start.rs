@@ -1,0 +1,49 @@
+//! What a load is started with, and why it may not start.
+
+use std::io;
+use std::time::Duration;
+
+use crate::nbd::{self, Uri};
+use crate::workload::Area;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    pub area: Area,
+    /// Requests in flight on one disk. The default, 16, is QEMU's.
+    pub depth: usize,
+    pub threads: usize,
+    /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
+    /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
+    pub reconnect: bool,
+    /// How long to wait for an export to open, for a sweep's answer, and for the last answers.
+    pub patience: Duration,
+    /// Let a write be in flight together with other operations on its sectors. NBD itself does not
+    /// promise that each sector then behaves as a register; Paddock does.
+    pub overlap: bool,
+    /// Set FUA on writes, for servers that do not make every write durable.
+    pub force_unit_access: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            area: Area::WHOLE,
+            depth: 16,
+            threads: 1,
+            reconnect: false,
+            patience: Duration::from_secs(60),
+            overlap: true,
+            force_unit_access: false,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot open {uri}: {source}")]
+    Open { uri: Uri, source: nbd::Error },
+    #[error("cannot load {0}: it is smaller than one 4 KiB block")]
+    TooSmall(Uri),
+    #[error("cannot start the load's threads: {0}")]
+    System(#[from] io::Error),
+}
