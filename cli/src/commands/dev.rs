@@ -147,7 +147,8 @@ impl Up {
         if detach {
             let cluster = launch()?;
             await_service(&cluster)?;
-            context.show(&cluster.manifest()?, running(&cluster)?);
+            let text = format!("{}. To talk to it:\n  {}", running(&cluster)?, export_config(&cluster));
+            context.show(&cluster.manifest()?, text);
             return Ok(());
         }
 
@@ -187,22 +188,24 @@ fn offer_demo(context: &Context, cluster: &Cluster) -> Outcome {
     let (paddock, dir, zone) =
         (quoted(&first.command[0]), quoted(cluster.dir()), manifest.zone("z2").join(" "));
     let text = format!(
-        "{running}
+        "{running}.
 
 It has a disk of 1 GiB, for QEMU or any other NBD client:
   {uri}
 
 Try this in another terminal. It checks every answer while a whole zone crashes and returns:
+  {export}
   {paddock} verify --yes --duration 20s '{uri}' &
   {paddock} dev kill --dir {dir} {zone}
   sleep 8; {paddock} status
   {paddock} dev start --dir {dir} {zone}
 
-To watch it in a browser, open the link that this prints:
+To watch it in a browser, run this in that terminal too, and open the link:
   {paddock} web
 
 Ctrl-C stops the cluster.",
-        running = running(cluster)?
+        running = running(cluster)?,
+        export = export_config(cluster),
     );
     context.show(&json!({ "uri": uri, "config": cluster.admin_config() }), text);
     Ok(())
@@ -211,12 +214,15 @@ Ctrl-C stops the cluster.",
 fn running(cluster: &Cluster) -> Outcome<String> {
     let manifest = cluster.manifest()?;
     Ok(format!(
-        "Paddock is up: {} in {} zones, and {}. To talk to it:\n  export PADDOCK_CONFIG={}",
+        "Paddock is up: {} in {} zones, and {}",
         count(manifest.nodes.len(), "node"),
         manifest.options.zones,
         count(manifest.gateways.len(), "gateway"),
-        quoted(cluster.admin_config()),
     ))
+}
+
+fn export_config(cluster: &Cluster) -> String {
+    format!("export PADDOCK_CONFIG={}", quoted(cluster.admin_config()))
 }
 
 fn stopped(cluster: &Cluster) -> String {

@@ -60,7 +60,7 @@ This is optional. A disk that was never attached so goes to whichever gateway op
         #[arg(value_parser = parse_size)]
         offset: u64,
     },
-    /// Make a disk larger; a client sees the new size when it next opens it
+    /// Make a disk larger, also while it is in use; an NBD client sees that once it reconnects
     Grow {
         name: String,
         /// The new size

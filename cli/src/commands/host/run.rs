@@ -73,12 +73,21 @@ fn serve(context: &Context, file: &Path, run: impl FnOnce(&Config) -> Result<(),
     let is_json =
         context.is_json() || std::env::var_os("PADDOCK_LOG_FORMAT").is_some_and(|format| format == "json");
     paddock_daemon::log_to_stderr(if is_json { LogFormat::Json } else { LogFormat::Text });
-    run(&Config::load(file).map_err(failed("bad_config"))?).map_err(failed("stopped"))
+    run(&load(file)?).map_err(failed("stopped"))
+}
+
+fn load(file: &Path) -> Outcome<Config> {
+    Config::load(file).map_err(failed("bad_config")).map_err(|problem| match file.try_exists() {
+        Ok(false) => {
+            problem.next("set this host up with `paddock init` or `paddock join`, or name another file")
+        }
+        _ => problem,
+    })
 }
 
 impl Prepare {
     pub(crate) fn run(self) -> Outcome {
-        let config = Config::load(&self.file).map_err(failed("bad_config"))?;
+        let config = load(&self.file)?;
         let give = |option, path: &PathBuf| {
             service::succeed(Command::new("chown").args([option, "--", &format!("{}:", self.user)]).arg(path))
         };
