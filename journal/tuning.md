@@ -22,7 +22,7 @@ CPU µs for each operation.
   cipher is a quarter faster. It does build with gcc alone.
 - **Fat LTO** gained about 9% on reads and nothing on writes, and took the build from 101 s to 237 s. It is not the default.
 - **The ledger stayed.** Looking up requests in trees was about a sixth of a gateway worker's time. Ids rise and most
-  requests end soon, so the recent ones now lie in a queue. The seriess differ in more than this, so the 6 to 8% of CPU saved
+  requests end soon, so the recent ones now lie in a queue. The series differ in more than this, so the 6 to 8% of CPU saved
   between their first rows is the most that it can claim.
 - **Fewer gateway workers** are the largest lever on CPU, because each wake-up then carries more. Reads cost 50-52 µs with
   eight, 31-33 with four and 26-28 with two, and peak at 293-344, 259-273 and 169-181 thousand (first series, up to four
