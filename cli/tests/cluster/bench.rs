@@ -41,9 +41,9 @@ fn a_chain_is_read_beside_a_plain_disk_and_every_clone_s_reads_are_counted() {
     let results = bench(&Scratch::new(), line);
 
     assert!(results["chain"][0]["chain"].as_f64() > Some(1.0), "{results}");
-    // Each of a clone's 32 reads asks two holders of its own, and two of the image.
+    // Each of a clone's 32 reads asks two holders of the image. The two of its own must not be counted.
     let reads = results["crowds"][0].as_array().unwrap().iter().map(|reads| reads.as_u64().unwrap());
-    assert!(reads.sum::<u64>() >= 4 * 32 * 4, "{results}");
+    assert!((4 * 32 * 2..4 * 32 * 4).contains(&reads.sum::<u64>()), "{results}");
 }
 
 #[test]
