@@ -71,12 +71,12 @@ impl Handle {
     }
 
     /// `wake` is called whenever [`Subscription::changed`] has something new, and once at the start.
-    pub fn subscribe(&self, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
+    pub(crate) fn subscribe(&self, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
         self.0.views.subscribe(wake)
     }
 
     /// A gateway worker's own links to the nodes.
-    pub fn data_links(&self, registry: &Registry) -> io::Result<Links> {
+    pub(crate) fn data_links(&self, registry: &Registry) -> io::Result<Links> {
         let links = Links::new(Arc::clone(&self.0.endpoint), Lane::Data, registry)?;
         Ok(links.closing_idle_after(GATEWAY_IDLE_LIMIT))
     }
@@ -130,7 +130,7 @@ impl Handle {
     }
 
     /// Heartbeats carry the sum of the workers' latest reports.
-    pub fn report_gateway(&self, worker: usize, report: GatewayReport) {
+    pub(crate) fn report_gateway(&self, worker: usize, report: GatewayReport) {
         self.0.reports().set_gateway(worker, report);
     }
 

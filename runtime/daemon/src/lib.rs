@@ -8,7 +8,7 @@
 //! | `data`    | the replica and its store               | data    |
 //! | workers   | gateways and their NBD clients          | data    |
 //!
-//! Guest I/O never passes from one thread to another. What little else does goes through a [`Handle`].
+//! Guest I/O never passes from one thread to another. What little else does goes through `shared`, or a [`Handle`].
 
 mod clock;
 mod company;
@@ -47,4 +47,3 @@ pub use logging::{LogFormat, log_to_stderr};
 pub use paddock_replica::ScrubProgress;
 pub use pages::{Origin, PageFuture};
 pub use process::{run_gateway, run_node};
-pub use views::Subscription;

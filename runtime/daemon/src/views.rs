@@ -23,7 +23,7 @@ pub(crate) struct Views {
 }
 
 /// Tells an event loop of new views. A loop that is slow skips to the latest, so nothing piles up.
-pub struct Subscription {
+pub(crate) struct Subscription {
     views: Arc<Views>,
     subscriber: Arc<Subscriber>,
 }
@@ -94,7 +94,7 @@ impl Directory for Views {
 
 impl Subscription {
     /// The latest view, if there may be a newer one than at the last call. Otherwise it costs one load.
-    pub fn changed(&self) -> Option<Arc<View>> {
+    pub(crate) fn changed(&self) -> Option<Arc<View>> {
         let changed = &self.subscriber.changed;
         (changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel))
             .then(|| self.views.latest())?

@@ -3,7 +3,7 @@
 //! It runs the production cores (group layer, membership, replica, store, gateway) over a simulated
 //! network, clocks and devices, and checks the promises while it breaks things. A seed decides everything.
 //!
-//! - [`run`] plays one seed: a random cluster, load and storm of faults, then a calm.
+//! - [`run`](mod@run) plays one seed: a random cluster, load and storm of faults, then a calm.
 //! - [`story`] plays what a test tells it to, under the same checks.
 //!
 //! Underneath both, `world` moves time and messages between each `host`, `guest` keeps the record

@@ -14,8 +14,9 @@ use paddock_types::{NodeId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::load::Loads;
+use crate::Handle;
 use crate::shared::{DataPath, FIRST, Input, MOST_THREADS, ToControl};
-use crate::{Handle, Subscription};
+use crate::views::Subscription;
 
 pub(super) struct Hub {
     handle: Handle,

@@ -21,9 +21,10 @@ use super::neighbours::Neighbours;
 use super::polling::Polling;
 use super::stats::WorkerStats;
 use super::window::Window;
+use crate::Handle;
 use crate::mailbox::Mailbox;
 use crate::turns::Stopwatch;
-use crate::{Handle, Subscription};
+use crate::views::Subscription;
 
 /// Clients have the tokens below this, and links those above.
 const MAIL: Token = Token(Links::FIRST_TOKEN.0 - 1);

@@ -1,7 +1,7 @@
 //! The simulated world: hosts, the network between them, their guests, and the checks that watch it all.
 //!
 //! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
-//! whoever drives it: a seeded [`crate::run`], or a [`crate::story`].
+//! whoever drives it: a seeded [`run`](mod@crate::run), or a [`crate::story`].
 
 mod dams;
 mod effects;
