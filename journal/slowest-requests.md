@@ -83,8 +83,8 @@ That one figure led to two ways around the pace.
 - **No guests yet.** A node that has just returned has seen no guest, and so set off at the idle pace of 1 GiB/s. It now
   assumes guests for its first second.
 
-With both closed, 96 MiB/s could still be too much: on two contended cores the busiest disk fell 503 ms behind. So catching
-up now finds its pace as moves do, between 24 and 192 MiB/s. It also listens to its own store, whose commits are what a
+With both closed, 96 MiB/s could still be too much: on two contended cores, under a profiler, a disk fell 503 ms behind. So
+catching up now finds its pace as moves do, between 24 and 192 MiB/s. It also listens to its own store, whose commits are what a
 busy disk slows first. "Slow" now means 3 ms more than that source's quickest answer, or a distant zone would always get the
 lowest pace.
 
@@ -100,8 +100,9 @@ On a busy disk the price is twice the time with two copies. The 1,099 and the 19
 eight times its usual share of CPU and the clusters beside them fell seconds behind; we did not isolate them further.
 On one core there is no clear gain.
 
-A wrong step: moves listened to the store too, at first. In memory it is always prompt, which outvoted the sources. An
-overloaded join then fell 1.0 to 4.3 s behind, against 0.2 to 1.6 s before. Moves listen to their sources alone again.
+A wrong step: moves listened to the store too, at first. A join on overloaded cores then fell 1.0 to 4.3 s behind, against
+0.2 to 1.6 s before, probably because a store in memory is always prompt and outvoted the sources. Moves listen to their
+sources alone again; we did not repeat that run.
 
 ## Six seconds after a pause
 
