@@ -27,6 +27,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
+| [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Scale](scale.md) | What broke at 600 nodes and 40,000 disks? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
