@@ -20,6 +20,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import backups  # noqa: F401 (it adds its scenarios)
+import corners  # noqa: F401
 import doors  # noqa: F401
 import growth
 import interface  # noqa: F401
