@@ -59,6 +59,8 @@ pub(crate) struct Restart {
     /// A seat has heard, or the log holds, a later mark than the disk has.
     refuted: bool,
     vouched_until: Time,
+    /// The operator vouched for it while it waited for a floor. Lost disks pass a floor on, so no log may reach it.
+    is_overruled: bool,
     /// When a floor that is only a head start is dropped.
     head_start_until: Option<Time>,
 }
@@ -98,6 +100,7 @@ impl Restart {
             fence: None,
             refuted: false,
             vouched_until: Time::ZERO,
+            is_overruled: false,
             head_start_until: None,
         }
     }
@@ -234,7 +237,10 @@ impl Restart {
         if self.fence.is_none() && !order.is_cleared() && self.has_met(seatings, &last_words, 0) {
             (self.fence, self.ask_at) = (Some(fence), now);
         }
-        if let Some(fence) = self.fence.filter(|&fence| self.has_met(seatings, &last_words, fence)) {
+        self.is_overruled = order.is_cleared()
+            && (now < self.vouched_until || self.is_overruled && self.head_start_until.is_some());
+        let is_met = |&fence: &u64| !self.is_overruled && self.has_met(seatings, &last_words, fence);
+        if let Some(fence) = self.fence.filter(is_met) {
             let fenced = self.marks().filter(|mark| mark.term >= fence).chain(last_words.into_values());
             let floor = fenced.map(|mark| mark.tip).max().expect("at least one is needed");
             self.head_start_until = None;

@@ -333,6 +333,30 @@ fn wiped_seats_that_are_vouched_for_elect_the_seat_that_has_more() {
 }
 
 #[test]
+fn vouching_ends_the_wait_for_an_entry_that_only_a_lost_disk_had() {
+    // At some of these moments the others have heard of the leader's last entry, and do not have it yet.
+    for moment in (0..800).step_by(10).map(millis) {
+        let mut cluster = Cluster::of(3, 3);
+        let leader = cluster.leader();
+        cluster.cut_off(&[leader]);
+        cluster.tell(leader, |process, now| process.control.propose(now, creation("never-committed")));
+        cluster.run_for(millis(50));
+        cluster.power_off(cluster.all());
+        cluster.hosts[(leader + 1) % 3].file.clear();
+        cluster.cuts.clear();
+        cluster.start(cluster.all());
+        cluster.run_for(moment);
+        cluster.power_off([leader]);
+        cluster.hosts[leader].file.clear();
+        cluster.start([leader]);
+        cluster.run_for(seconds(5));
+
+        cluster.tell(leader, |process, now| process.control.vouch(now));
+        cluster.settle(seconds(8));
+    }
+}
+
+#[test]
 fn a_bare_majority_waits_for_the_operator_to_vouch() {
     let mut cluster = Cluster::of(3, 3);
     cluster.kill(0..3);
