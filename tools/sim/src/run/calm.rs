@@ -272,7 +272,6 @@ impl Run {
         self.open_damaged_disks()?;
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
-        let first_time = |world: &World, work| !world.totals.work.contains_key(&work);
         if awaits_vouching(world) && !self.has_vouched {
             self.has_vouched = true;
             world.totals.did(Work::StallsForVouching, 1);
@@ -283,8 +282,9 @@ impl Run {
         } else if world.totals.has(Fault::SecondLoss)
             && is_complete(world)
             && !world.head().lost_slots().is_empty()
-            && first_time(world, Work::StallsForLoss)
+            && world.has_unaccepted_loss
         {
+            world.has_unaccepted_loss = false;
             world.totals.did(Work::StallsForLoss, 1);
             world.command(through, Command::AcceptLoss { slots: world.head().lost_slots() });
         } else {

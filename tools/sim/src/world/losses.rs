@@ -230,6 +230,7 @@ impl World {
         let doubted = head
             .distrusted_slots(node)
             .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
+        self.has_unaccepted_loss |= doubted;
         let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });

@@ -52,6 +52,8 @@ pub(crate) struct World {
     pub(crate) dams: BTreeMap<u64, Dam>,
     /// The reply to a request that no gateway sent.
     pub(crate) probed: Option<Reply>,
+    /// The operator has accepted no loss yet, or a node has been distrusted anew since (R12).
+    pub(crate) has_unaccepted_loss: bool,
     /// Hosts that will never run again.
     pub(crate) retired: Vec<HostId>,
     agenda: Agenda<Happening>,
@@ -108,6 +110,7 @@ impl World {
             census: None,
             dams: BTreeMap::new(),
             probed: None,
+            has_unaccepted_loss: true,
             retired: Vec::new(),
             agenda: Agenda::new(),
             by_peer: BTreeMap::new(),
