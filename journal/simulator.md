@@ -243,3 +243,11 @@ Someone who wrote none of it read every change to a test or check since 0ac3705,
 | A busy disk's story expects 4 writes, not 6 | It follows the narrower window, and is as exact. |
 | The preview of a new disk waits for the third copy | Right. A write is answered at two, and the figure that is demanded is the same. |
 | An old copy must be *said* to have lost data; the fold's story finds the damage first; the store's seeds run again with notes | Stricter. |
+
+**Once more, on 91157f0, with the store's and the gateway's changes for speed: 3 in 1,150,000.** All three were stalls after a
+second loss, and none came from those changes.
+
+- *A vouch had no effect (1).* A seat with a lost disk passes on, as its own mark, the newest log that it has heard of. Then the
+  seat with that log lost its disk too. All three waited for an entry that nobody had, each on the word of the others, and that
+  outranked the operator. Now a vouch gives that log its head start, and then ends the wait.
+- *The simulator's operator accepted a loss only once (2),* and rot took more stamps afterwards. R12 rightly asked again.
