@@ -23,6 +23,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [io_uring for sockets](io-uring-sockets.md) | Do fewer system calls make it faster? |
 | [One-replica reads](one-replica-reads.md) | Why does a read ask two holders? |
 | [Tuning](tuning.md) | What did the allocator, the cipher and the compiler gain? |
+| [Wake-ups](wake-ups.md) | When does it pay to poll, or to wait for a fuller batch? |
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |

@@ -30,4 +30,15 @@ CPU µs for each operation.
 
 Our own machine was useless for all this: two runs of one build, side by side on pinned cores, differed by 30%.
 
-Not examined: needless hedging at peak, shedding that turns into repair traffic, and waiting for hot blocks.
+## A second look
+
+- **Other allocators lost too.** One run each, preloaded, on the AMD machine. CPU µs for a 4 KiB write, a 4 KiB read and a
+  skewed operation: glibc 97, 39, 111; jemalloc 102, 43, 114; tcmalloc 116, 41, 139.
+- **glibc now keeps what it has freed**, while guests are being served. Giving it back and faulting it in again was 8% of the
+  profile of 1 MiB writes. In that same series they took 9.1 ms of CPU instead of 9.9, and small operations gained nothing.
+- **Nothing is asked needlessly at peak.** The nodes counted 2.00 to 2.02 requests for each read, and 2.33 to 2.39 for each
+  skewed operation, where 2.3 are needed. A write made 3.00, but 2.83 in one run on a starved host, where a slow holder's
+  share was dropped.
+- [Wake-ups](wake-ups.md) have an entry of their own.
+
+Not examined: what dropped shares then cost in repair, and waiting for hot blocks.
