@@ -243,6 +243,8 @@ Someone who wrote none of it read every change to a test or check since 0ac3705,
 | A busy disk's story expects 4 writes, not 6 | It follows the narrower window, and is as exact. |
 | The preview of a new disk waits for the third copy | Right. A write is answered at two, and the figure that is demanded is the same. |
 | An old copy must be *said* to have lost data; the fold's story finds the damage first; the store's seeds run again with notes | Stricter. |
+| The operator may accept a loss again | Right by R12, and narrow: only after a node was distrusted anew. |
+| The clones' benchmark expects half as many reads | Right, since it now counts only those of the image. It has an upper bound too. |
 
 **Once more, on 91157f0, with the store's and the gateway's changes for speed: 3 in 1,150,000.** All three were stalls after a
 second loss, and none came from those changes.
