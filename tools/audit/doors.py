@@ -102,7 +102,8 @@ def nbd_over_tcp(t):
     exposed.write_text(Path(t["g2"]["command"][-1]).read_text() + f'listen = "0.0.0.0:{PORT + 1}"\n')
     with t.down("stop", ["g2"]):
         refusal = subprocess.run([t.program, "gateway", "run", exposed], capture_output=True, text=True, timeout=30)
-    require(refusal.returncode != 0 and "TLS" in refusal.stderr, f"listening to the world without TLS gave {refusal}")
+    says_why = all(words in refusal.stderr for words in (f"cannot serve NBD on 0.0.0.0:{PORT + 1}", "[nbd.tls]"))
+    require(refusal.returncode != 0 and says_why, f"listening to the world without TLS gave {refusal}")
 
 
 @scenario("--lease 2s")
