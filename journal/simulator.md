@@ -253,3 +253,12 @@ second loss, and none came from those changes.
   seat with that log lost its disk too. All three waited for an entry that nobody had, each on the word of the others, and that
   outranked the operator. Now a vouch gives that log its head start, and then ends the wait.
 - *The simulator's operator accepted a loss only once (2),* and rot took more stamps afterwards. R12 rightly asked again.
+
+## Two tests that the audit reviewed
+
+Two tests that nobody but their authors had checked were reviewed by breaking the code under them:
+
+| Test | Verdict |
+| --- | --- |
+| `paddock verify` behind lying proxies, from which zeroing had been dropped | **Weaker.** A checker that let a zeroed sector hold anything passed every test of its crate. The fault was the stale proxy's, which diverted zeroings as well as reads. It now diverts only reads, zeroing is back in all of them, and `a_lost_zeroing_is_caught` fails on that checker. |
+| `a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root` | It replaced no committed test, and fails if the store ignores its file system. But it wrote the same bytes everywhere, so it could not see a lost overwrite or a misplaced write. Each piece now differs, and is read back. |
