@@ -30,6 +30,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
 | [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Scale](scale.md) | What broke at 600 nodes and 40,000 disks? |
+| [Stalls at scale](stalls-at-scale.md) | Why did a wave stall for half a second at 600 nodes, and a catch-up take 41 s? |
 | **Operating** | |
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |

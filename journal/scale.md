@@ -85,10 +85,7 @@ disks are created. Five shapes, from 6 rows to 32, all took 1.1 to 1.3 s for 40,
 - On the overloaded machine `paddock wait` did not return for five minutes. It needs one moment at which no gateway owes any node a
   hint, and with 38,000 links there was none. It has not recurred since barely overdue writes stopped counting.
 
-## Still open
+## What came next
 
-- After a zone was killed on separate machines, its catch-up took 41 s, against 7 s after a clean stop. Guests did not
-  notice. It ended just after the kernel let go of the killed processes' connections (TIME_WAIT), of which a cold start
-  had left unusually many. That is a guess; we had one run and could not repeat it.
-- A catch-up shakes hands with every node that shares a slot, which is nearly all. In a cold start that comes to about 340,000
-  handshakes. Forty machines settled in 11 s, and one machine in 44 to 65 s.
+Two things were left unexplained, and some goals missed. [The next entry](stalls-at-scale.md) takes them up, and changes
+the gaps between epochs and the table's pages again.
