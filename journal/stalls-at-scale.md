@@ -37,7 +37,7 @@ I/O waits until the slowest of its nodes has applied an epoch, so what counts is
 - A slot's target ranked all 600 draws. Now only the lowest dozen are ranked, and the draws use AVX2. Creating the disks took 16 s instead of 30.
 - A node searched its store for what to free twice a second while any events came. It now rests in proportion to its slots.
 
-Returns and joins could then wait less for their epoch: 150 ms instead of 360 and 400. On separate machines 7 of 37 such
+Returns and joins could then wait less for their epoch: 150 ms instead of 360 and 400. On separate machines 6 of 34 such
 epochs still took 252 to 287 ms from the request to the last node, since a new process must get its lease first. So it is now 100 ms.
 The price is up to ten epochs a second in a storm. A node that has caught up still waits 360 ms to be called up: no I/O waits for that.
 
@@ -79,7 +79,7 @@ up to 0.6 s less of it left at 600 nodes, and a mark that the seats have heard i
 The first attempt had measured the network's tunnels. So did the second: on hosts of one core they left Paddock 22% of it.
 The third gave the hosts five cores, and confined each host's ten nodes to 40% of one. That core was full at every size, and the tunnels were not.
 
-Growth from 150 to 600 nodes is then 77 to 81% of linear. An operation cost the nodes 70 µs at 150 and 82 µs at 600, probably because fewer
+Growth from 150 to 600 nodes is then 77 to 80% of linear. An operation cost the nodes 70 µs at 150 and 82 µs at 600, probably because fewer
 requests share a link. The rest we put down to the slowest host, for which a closed loop waits: the nodes' share ranged from
 14 to 29% of a core. We changed nothing for it.
 
@@ -92,7 +92,13 @@ seat's traffic grew 2.1 and 2.4 times with each doubling. Reading the code for w
 each second, to every node. It now logs only those of the returned. We did not measure that apart. The traffic still grew too fast, and counting it by kind of
 message showed the rest to be the test's fault: entries from its setting up were pushed after it had begun to count.
 
+## A regression that was none
+
+Near the end, waves at 300 nodes stalled for up to 2.5 s, six times running, and we blamed a new `yield` in the gateway. But no operation inside the gateway was slow.
+Three builds side by side then put the stalls with the *oldest*, which had the cores that other people were using; the newest stalled 50 to 70 ms.
+The likely reason is that the kernel shared each core between login sessions, so `nice` had protected nothing: a cluster spread over all cores has almost no weight on any one of them.
+
 ## Still open
 
 - A catch-up shakes hands with every node that shares a slot, which is nearly all, and asks about each slot by itself. That is most of
-  a cold start on one machine. Asking once for all the slots that two nodes share would save three queries of four.
+  a cold start on one machine, which took 57 and 78 s in the last two runs, both beside other work. Asking once for all the slots that two nodes share would save three queries of four.
