@@ -29,3 +29,18 @@ rule allows. So there is an exact check too: at the end all disks are removed, a
 
 To see that it finds a real leak, the servers were run with a `free` that did nothing one time in a hundred. In three
 minutes the nodes went from about 30 to about 90 MiB, the gateway from 42 to 185, and the soak named all five.
+
+## The hour
+
+At `4799514`, on a real disk and six cores of a busy machine, it passed. These are the medians of its three thirds:
+
+| | Memory, MiB | Descriptors |
+| --- | --- | --- |
+| the node that grew most in the last third | 29.9, 34.8, 36.6 | 88, 87, 87 |
+| the node that grew least | 28.6, 34.1, 33.9 | 88, 89, 88 |
+| the gateway | 20.6, 22.9, 25.3 | 93, 92, 93 |
+
+Threads stayed level, and disk use was 778, 844 and 865 MiB. The gateway's memory is within the rule, but it rose by the same 2.3 MiB twice.
+That could be a slow leak, and only a longer run can tell.
+
+Four runs of under three minutes, at `0ac3705`, failed for growth, probably because buffers were still filling.
