@@ -3,8 +3,7 @@
 //! A founder has no contacts. If its data folder were put back to when it was the only seat, nothing would keep it from
 //! beginning a second history. So it notes the other seats' addresses outside that folder, and takes them for contacts.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,6 +11,7 @@ use std::sync::Arc;
 use paddock_credentials::Credential;
 use tracing::warn;
 
+use crate::durable;
 use crate::views::Views;
 
 pub(crate) struct Company(PathBuf);
@@ -36,20 +36,12 @@ impl Company {
         let seats = view.seats().filter_map(|seat| view.member(seat));
         let text: String = seats.map(|member| member.address.clone() + "\n").collect();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = self.replace(&text) {
+            if let Err(error) = durable::replace(&self.0, text) {
                 warn!(
                     "cannot write {}: {error}; list other nodes under `contacts` instead",
                     self.0.display()
                 );
             }
         });
-    }
-
-    fn replace(&self, text: &str) -> io::Result<()> {
-        let draft = self.0.with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_data()?;
-        fs::rename(draft, &self.0)
     }
 }
