@@ -19,6 +19,17 @@ fn assert_stalls(cluster: &mut Cluster, asked: usize) {
     assert!(census.seats.iter().any(|&(_, state)| state == SeatState::Waiting));
 }
 
+/// Seat 0 has the disk named `committed`, seat 1 an old copy of its file, and seat 2 never heard of it.
+fn assert_the_old_disk_waits_for_the_good_one(cluster: &mut Cluster) {
+    cluster.cuts.clear();
+    cluster.start([1]);
+    assert_stalls(cluster, 2);
+
+    cluster.start([0]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("committed").is_some());
+}
+
 #[test]
 fn a_cold_start_needs_no_operator_however_the_cluster_went_down() {
     let ways: [fn(&mut Cluster); 4] = [
@@ -126,13 +137,7 @@ fn an_old_disk_never_helps_a_stale_seat_to_undo_what_was_committed() {
     cluster.kill([0, 1]);
     cluster.hosts[1].file = old_disk;
     cluster.run_for(LEASE);
-    cluster.cuts.clear();
-    cluster.start([1]);
-    assert_stalls(&mut cluster, 2);
-
-    cluster.start([0]);
-    cluster.settle(seconds(3));
-    assert!(cluster.newest.disk_named("committed").is_some());
+    assert_the_old_disk_waits_for_the_good_one(&mut cluster);
 }
 
 #[test]
@@ -209,13 +214,7 @@ fn a_seat_that_saw_another_stop_does_not_vouch_if_it_may_have_missed_its_next_li
     cluster.order(0, creation("committed"), seconds(5)).unwrap();
     cluster.kill([0, 1]);
     cluster.hosts[1].file = old_disk;
-    cluster.cuts.clear();
-    cluster.start([1]);
-    assert_stalls(&mut cluster, 2);
-
-    cluster.start([0]);
-    cluster.settle(seconds(3));
-    assert!(cluster.newest.disk_named("committed").is_some());
+    assert_the_old_disk_waits_for_the_good_one(&mut cluster);
 }
 
 #[test]
