@@ -2,22 +2,23 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
 
-use crate::{DaemonError, NodeConfig};
+use crate::{DaemonError, NodeConfig, durable};
 
 const LOG: &str = "events";
+/// What a crash may leave of replacing it.
 const NEW_LOG: &str = "events.new";
 const STORE: &str = "store";
 
 pub(crate) struct Folder {
     path: PathBuf,
-    /// Holds the lock, and syncs the names of new files.
+    /// Holds the lock.
     handle: File,
 }
 
@@ -89,21 +90,16 @@ impl Folder {
     }
 
     pub(crate) fn append_to_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
-        let log = OpenOptions::new().append(true).open(self.log_path());
-        log.and_then(|log| write_durably(log, bytes)).map_err(DaemonError::file(self.log_path()))
+        let append = || {
+            let mut log = OpenOptions::new().append(true).open(self.log_path())?;
+            log.write_all(bytes)?;
+            log.sync_data()
+        };
+        append().map_err(DaemonError::file(self.log_path()))
     }
 
     pub(crate) fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
-        let replace = || {
-            let path = self.path.join(NEW_LOG);
-            write_durably(
-                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?,
-                bytes,
-            )?;
-            fs::rename(path, self.log_path())?;
-            self.handle.sync_all()
-        };
-        replace().map_err(DaemonError::file(self.log_path()))
+        durable::replace_with_mode(&self.log_path(), bytes, 0o600).map_err(DaemonError::file(self.log_path()))
     }
 }
 
@@ -113,9 +109,4 @@ fn create(path: &Path) -> io::Result<File> {
         File::open(path.join(".."))?.sync_all()?;
     }
     File::open(path)
-}
-
-fn write_durably(mut file: File, bytes: &[u8]) -> io::Result<()> {
-    file.write_all(bytes)?;
-    file.sync_data()
 }
