@@ -12,6 +12,11 @@ pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
     if is_workable { Ok(lease) } else { Err("give a time from 100ms to 1h".to_owned()) }
 }
 
+pub(crate) fn parse_name(text: &str) -> Result<String, &'static str> {
+    let advice = "use 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit";
+    paddock_types::is_plain_name(text).then(|| text.to_owned()).ok_or(advice)
+}
+
 pub(crate) fn seconds(seconds: u64) -> String {
     paddock_membership::words::span(Duration::from_secs(seconds))
 }

@@ -6,6 +6,7 @@ mod digest;
 mod geometry;
 mod ids;
 mod losses;
+mod names;
 mod time;
 
 pub use allowance::Allowance;
@@ -16,4 +17,5 @@ pub use ids::{
     DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Mark, NodeId, Peer, Position, SlotId, StoreId,
 };
 pub use losses::Losses;
+pub use names::is_plain_name;
 pub use time::Time;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use paddock_types::{GatewayId, NodeId, Peer};
+use paddock_types::{GatewayId, NodeId, Peer, is_plain_name};
 use serde::{Deserialize, Serialize};
 use x509_parser::prelude::{FromDer, X509Certificate};
 
@@ -114,10 +114,9 @@ pub(crate) fn since_1970(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
 
-/// Names go into certificates, file names and logs, so they are kept plain.
+/// A name that the cluster will accept, and that fits a certificate.
 pub fn check_name(name: &str) -> Result<(), CredentialError> {
-    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
-    if plain && (1..=63).contains(&name.len()) {
+    if is_plain_name(name) && name.len() <= 63 {
         Ok(())
     } else {
         Err(CredentialError::BadName(name.to_owned()))

@@ -34,7 +34,10 @@ pub enum CredentialError {
     Malformed { path: PathBuf, expected: &'static str },
     #[error("the certificate does not name a Paddock role and name")]
     NoIdentity,
-    #[error("`{0}` is not a valid name: use 1 to 63 letters, digits, dots, hyphens or underscores")]
+    #[error(
+        "{0:?} is not a valid name\n  \
+         next:  use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
+    )]
     BadName(String),
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),

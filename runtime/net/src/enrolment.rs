@@ -64,7 +64,8 @@ pub enum Refusal {
     )]
     NameTaken(String),
     #[error(
-        "the name or the key is not valid: a name has 1 to 63 letters, digits, dots, hyphens or underscores"
+        "the name or the key is not valid\n  \
+         next:  use 1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
     )]
     Invalid,
     #[error("the token was withdrawn\n  next:  paddock token create")]

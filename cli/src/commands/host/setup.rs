@@ -18,7 +18,7 @@ use super::storage::{Storage, StorageArgs};
 use super::{USUAL_FOLDER, absolute};
 use crate::commands::credential::TokenSource;
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::words::size;
+use crate::words::{parse_lease, parse_name, size};
 
 const USUAL_PORT: u16 = 7400;
 const USUAL_METRICS_PORT: u16 = 7401;
@@ -38,7 +38,7 @@ pub(crate) struct Init {
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
     grace: Duration,
     /// How long a node may go unheard before it is reported gone
-    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
 }
 
@@ -108,7 +108,7 @@ pub(crate) struct NodeArgs {
     #[arg(long, value_name = "IP[:PORT]", value_parser = parse_address)]
     address: SocketAddr,
     /// Shared by nodes that can fail or reboot together [default: a zone of its own]
-    #[arg(long)]
+    #[arg(long, value_parser = parse_name)]
     zone: Option<String>,
     /// Its share of the data, relative to the other nodes'
     #[arg(long, default_value_t = NodeConfig::USUAL_WEIGHT, value_parser = clap::value_parser!(u32).range(1..))]
@@ -124,7 +124,10 @@ impl Init {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let Self { host, node, grace, lease } = self;
         let Home { name, dir } = &host.home;
-        let file = host.home.unused_file(Role::Node)?;
+        let file = host.home.unused_file("node.toml")?;
+        // These may be all that an operator has of another cluster.
+        let authority_file = host.home.unused_file("authority.pem")?;
+        host.home.unused_file("admin.toml")?;
         let (node, storage) = node.check()?;
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential = authority.issue(Role::Node, name).map_err(failed("credential"))?;
@@ -133,7 +136,7 @@ impl Init {
         paddock_daemon::init(name, &node, settings).map_err(failed("cannot_found"))?;
         storage.take()?;
 
-        authority.save(&dir.join("authority.pem")).map_err(failed("credential"))?;
+        authority.save(&authority_file).map_err(failed("credential"))?;
         credential.save(&dir.join("node.pem")).map_err(failed("credential"))?;
         let admin = AdminConfig::new(vec![node.address.to_string()], host.socket.clone());
         let admin_file = admin.issue(&authority, dir)?;
@@ -145,7 +148,7 @@ impl Init {
             "made a cluster, with {name} as its first node{stores}\n  \
              keep a copy of {}: it signs every credential\n  \
              next:  {next}",
-            dir.join("authority.pem").display(),
+            authority_file.display(),
         );
         context.show(
             &json!({ "name": name, "config": file, "admin_config": admin_file, "started": started }),
@@ -161,7 +164,7 @@ impl Join {
             Self::Node { host, node, token } => host.join(context, Some(node), &token),
             Self::Gateway { host, token } => host.join(context, None, &token),
             Self::Admin { home, token } => {
-                let file = home.unused_file(Role::Admin)?;
+                let file = home.unused_file("admin.toml")?;
                 let nodes = home.enrol(Role::Admin, &token)?.iter().map(ToString::to_string).collect();
                 let config = AdminConfig::new(nodes, paddock_api::USUAL_SOCKET.into());
                 config.save(&file).map_err(failed("cannot_write"))?;
@@ -175,9 +178,9 @@ impl Join {
 }
 
 impl Home {
-    /// Where the process's configuration goes. One that exists is never overwritten.
-    fn unused_file(&self, role: Role) -> Outcome<PathBuf> {
-        let file = self.dir.join(format!("{role}.toml"));
+    /// Where a file of that name goes. One that exists is never overwritten.
+    fn unused_file(&self, name: &str) -> Outcome<PathBuf> {
+        let file = self.dir.join(name);
         if file.exists() {
             let problem =
                 Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()));
@@ -204,7 +207,7 @@ impl Home {
 impl Host {
     fn join(&self, context: &Context, node: Option<NodeArgs>, token: &TokenSource) -> Outcome {
         let role = if node.is_some() { Role::Node } else { Role::Gateway };
-        let (name, file) = (&self.home.name, self.home.unused_file(role)?);
+        let (name, file) = (&self.home.name, self.home.unused_file(&format!("{role}.toml"))?);
         let (node, storage) = node.map(NodeArgs::check).transpose()?.unzip();
         let contacts = self.home.enrol(role, token)?;
         storage.map(Storage::take).transpose()?;

@@ -4,6 +4,7 @@ mod daemon;
 mod rogue;
 mod seats;
 mod security;
+mod setup;
 mod storage;
 
 use std::fs::{self, File};

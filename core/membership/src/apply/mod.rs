@@ -14,7 +14,7 @@ mod moves;
 
 use std::sync::Arc;
 
-use paddock_types::Epoch;
+use paddock_types::{Epoch, is_plain_name};
 
 use crate::epoch::Causes;
 use crate::{Absence, Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, State, Used};
@@ -176,10 +176,10 @@ fn any<T>(items: &[T], mut apply: impl FnMut(&T) -> Outcome) -> Outcome {
     require(items.iter().filter(|item| apply(item).is_ok()).count() > 0)
 }
 
-/// Names end up in URIs, file names and shell commands, so they must need no quoting.
 fn check_name(name: &str) -> Outcome {
-    let valid = name.len() <= 128
-        && name.starts_with(|c: char| c.is_ascii_alphanumeric())
-        && name.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
-    if valid { Ok(()) } else { Err(Refusal::BadName { name: name.chars().take(129).collect() }) }
+    if is_plain_name(name) {
+        Ok(())
+    } else {
+        Err(Refusal::BadName { name: name.chars().take(129).collect() })
+    }
 }

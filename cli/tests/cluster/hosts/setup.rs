@@ -1,0 +1,40 @@
+//! What `init` and `join` refuse before they have changed anything, and what they leave behind.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use super::{Site, free_address, node_arguments};
+use crate::rig::{PADDOCK, succeed};
+
+#[test]
+fn no_cluster_is_founded_that_could_never_run() {
+    let site = Site::founded();
+    for (name, mistake) in [("a1", "--lease 0s"), ("a2", "--zone rack/1"), ("_a3", "")] {
+        site.refusal("", &format!("init {} {mistake}", node_arguments(name, free_address())));
+        assert!(!site.path(&format!("{name}/data")).exists(), "{name} {mistake} left a data folder");
+    }
+}
+
+#[test]
+fn a_second_init_never_replaces_the_authority_of_the_first() {
+    let site = Site::founded();
+    let authority = || fs::read(site.path("n1/authority.pem")).unwrap();
+    let first = authority();
+
+    // As after the loss of the founder's disk, when the rest of its cluster lives on.
+    fs::remove_dir_all(site.path("n1/data")).unwrap();
+    fs::remove_file(site.path("n1/node.toml")).unwrap();
+    let refusal = site.refusal("", &format!("init {}", node_arguments("n1", free_address())));
+    assert!(refusal.contains("authority.pem exists already"), "{refusal}");
+    assert_eq!(authority(), first);
+}
+
+#[test]
+fn the_service_s_user_can_read_its_configuration_whatever_root_s_umask() {
+    let site = Site::founded();
+    let init = format!("umask 077; exec \"$0\" init {}", node_arguments("a1", free_address()));
+    succeed(Command::new("sh").args(["-c", &init, PADDOCK]).current_dir(site.path("")));
+    let mode = |file| site.path(file).metadata().unwrap().permissions().mode() & 0o777;
+    assert_eq!([mode("a1/node.toml"), mode("a1/node.pem")], [0o644, 0o600]);
+}
