@@ -39,9 +39,9 @@ struct Cli {
     /// Print results and refusals as JSON
     #[arg(long, global = true, help_heading = "Global options")]
     json: bool,
-    /// Which cluster to talk to
+    /// Which cluster to talk to [env: PADDOCK_CONFIG] [default: /etc/paddock/admin.toml]
     #[arg(long, global = true, help_heading = "Global options", value_name = "FILE")]
-    #[arg(env = "PADDOCK_CONFIG", hide_env_values = true, default_value = "/etc/paddock/admin.toml")]
+    #[arg(default_value_os_t = usual_config(), hide_default_value = true)]
     config: PathBuf,
 }
 
@@ -65,6 +65,12 @@ fn main() -> ExitCode {
 /// What the help, the man pages and the completions are made from.
 fn definition() -> clap::Command {
     examples::add(Cli::command(), "paddock")
+}
+
+/// If clap read the variable, every usage error would show `--config` as if it had to be typed.
+fn usual_config() -> PathBuf {
+    let named = std::env::var_os("PADDOCK_CONFIG").filter(|path| !path.is_empty());
+    named.unwrap_or_else(|| "/etc/paddock/admin.toml".into()).into()
 }
 
 fn usage_problem(misuse: &clap::Error) -> Problem {

@@ -14,6 +14,13 @@ fn help_lists_every_command_and_exit_code() {
 }
 
 #[test]
+fn a_usage_error_does_not_ask_for_the_configuration_that_the_environment_names() {
+    let output = Command::new(PADDOCK).arg("epochs").env("PADDOCK_CONFIG", "admin.toml").output().unwrap();
+    let text = String::from_utf8_lossy(&output.stderr);
+    assert!(text.contains("Usage: paddock epochs --node <NAME>\n"), "{text}");
+}
+
+#[test]
 fn every_status_code_is_explained_in_the_documents() {
     let page = include_str!("../../../docs/commands.md");
     for code in Exception::codes() {
