@@ -117,3 +117,10 @@ fn a_gateway_s_credential_cannot_use_the_api() {
     AdminConfig { credential: "g1/gateway.pem".into(), ..config }.save(&path).unwrap();
     assert!(Client::open(&path).and_then(|client| client.status()).is_err());
 }
+
+#[test]
+fn a_command_that_no_entry_could_hold_is_refused_and_not_retried_for_ever() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    let refusal = rig.admin().create_disk(&"x".repeat(1_800_000), 1 << 20).unwrap_err();
+    assert_eq!((refusal.kind, refusal.code.as_str()), (Kind::Invalid, "too_large"));
+}

@@ -1,5 +1,6 @@
 //! The encoding of messages: a version, then postcard.
 
+use paddock_membership::Event;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -33,6 +34,11 @@ pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<(T, &[u8]), Fo
 pub(crate) fn size_of(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("counting cannot fail")
+}
+
+/// The seats drop a larger event, since an entry that no message can carry would stop the cluster.
+pub fn fits_an_entry(event: &Event) -> bool {
+    size_of(event) < MAX_MESSAGE_BYTES * 3 / 4
 }
 
 /// A filter for `take_while` that lets through as many bytes as fit, and always the first item.

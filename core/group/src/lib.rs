@@ -44,7 +44,7 @@ mod upload;
 mod witness;
 
 pub use census::{Census, Heard, SeatState};
-pub use codec::{FormatError, MAX_MESSAGE_BYTES};
+pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use control::Control;
 pub use file::{Write, genesis, recorded_view};

@@ -7,7 +7,7 @@ use paddock_types::{NodeId, Peer, Time};
 
 use super::Control;
 use crate::census::Count;
-use crate::codec::{MAX_MESSAGE_BYTES, size_of};
+use crate::codec::fits_an_entry;
 use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
 use crate::message::{Body, Inquiry, Request, Statement, Testimony};
@@ -83,15 +83,16 @@ impl Control {
     pub(super) fn take_proposals(&mut self, now: Time, from: Peer, proposals: Vec<Proposal>) {
         let Some(seat) = self.seat.as_mut().filter(|_| self.order.has_seat()) else { return };
         self.feed.proposed(now, from);
-        // An entry that no message can carry would stop the cluster.
-        let fits = |proposal: &Proposal| size_of(proposal) < MAX_MESSAGE_BYTES * 3 / 4;
+
         let state = self.ledger.state();
         let allowed = |event: &Event| {
             event.is_allowed_from(from)
                 && !event.speaks_for_another(from, state)
                 && state.admits(event).is_ok()
         };
-        for proposal in proposals.into_iter().filter(|each| allowed(&each.event) && fits(each)) {
+        for proposal in
+            proposals.into_iter().filter(|each| allowed(&each.event) && fits_an_entry(&each.event))
+        {
             seat.chair.submit(now, proposal);
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use paddock_daemon::Handle;
-use paddock_group::{Census, SeatState};
+use paddock_group::{Census, SeatState, fits_an_entry};
 use paddock_membership::{Command, Event, Heard, Outcome, ProposalId, Reports, View};
 use paddock_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -108,7 +108,11 @@ impl Cluster {
 
     pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), Problem> {
         let event = Event::Command(command);
+        // What the seats drop would be proposed again for as long as this process runs.
         self.handle.view().admits(&event)?;
+        if !fits_an_entry(&event) {
+            return Err(Problem::new(Kind::Invalid, "too_large", "the command is too large to be ordered"));
+        }
         Ok(self.order(ProposalId(key.0), event).await??)
     }
 
