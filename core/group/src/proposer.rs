@@ -1,10 +1,11 @@
 //! A process's own proposals, sent again and again until it sees them ordered.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use paddock_membership::{Event, Proposal, ProposalId, Session};
 use paddock_types::Time;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::codec::{budget, size_of};
 
@@ -17,6 +18,8 @@ pub(crate) struct Proposer {
     batch_bytes: usize,
     unsent: VecDeque<Proposal>,
     sent: BTreeMap<ProposalId, (Time, Event)>,
+    /// The checksums of the events in those two.
+    open: BTreeSet<u128>,
     patience: Duration,
     retry_at: Time,
     retries: usize,
@@ -31,12 +34,17 @@ pub(crate) struct Batch {
 
 impl Proposer {
     pub(crate) fn new(batch_bytes: usize) -> Self {
-        let (unsent, sent) = Default::default();
-        Self { batch_bytes, unsent, sent, patience: FIRST_RETRY, retry_at: Time::NEVER, retries: 0 }
+        let (unsent, sent, open) = Default::default();
+        Self { batch_bytes, unsent, sent, open, patience: FIRST_RETRY, retry_at: Time::NEVER, retries: 0 }
     }
 
     pub(crate) fn propose(&mut self, proposal: Proposal) {
+        self.open.insert(checksum(&proposal.event));
         self.unsent.push_back(proposal);
+    }
+
+    pub(crate) fn is_open(&self, event: &Event) -> bool {
+        self.open.contains(&checksum(event))
     }
 
     /// Returns whether the proposal was one of this process's. Its id alone could be a gateway's forgery.
@@ -44,6 +52,7 @@ impl Proposer {
         let was_open = self.sent.get(id).is_some_and(|(_, sent)| sent == event);
         if was_open {
             self.sent.remove(id);
+            self.open.remove(&checksum(event));
             self.patience = FIRST_RETRY;
         }
         if self.sent.is_empty() {
@@ -93,6 +102,10 @@ impl Proposer {
             (count > 0).then(|| Batch { proposals: rest.drain(..count).collect(), attempt })
         })
     }
+}
+
+fn checksum(event: &Event) -> u128 {
+    xxh3_128(&postcard::to_stdvec(event).expect("writing to memory cannot fail"))
 }
 
 /// Draws ids that no other process, and no earlier start of this one, has used.

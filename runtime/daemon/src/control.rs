@@ -87,7 +87,7 @@ impl ControlThread {
             ToControl::News(news) => self.control.news(now, news),
             ToControl::Persisted => self.control.persisted(now),
             ToControl::Encoded(snapshot) => self.control.encoded(now, snapshot),
-            ToControl::Propose(event) => _ = self.control.propose(now, event),
+            ToControl::Propose(event) => self.control.propose_once(now, event),
             ToControl::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
             ToControl::Order { id, event, answer } => {
                 let waiting = self.orders.entry(id).or_default();

@@ -81,7 +81,7 @@ impl Handle {
         Ok(links.closing_idle_after(GATEWAY_IDLE_LIMIT))
     }
 
-    /// The event is retried until it is ordered. Later views show what came of it.
+    /// The event is retried until it is ordered, and until then a repeat is dropped. Later views show what came of it.
     pub fn propose(&self, event: Event) {
         self.0.control.mailbox.post(ToControl::Propose(event));
     }

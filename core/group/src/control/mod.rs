@@ -142,6 +142,14 @@ impl Control {
         id
     }
 
+    /// Like `propose`, unless the very same event is still on its way. The cores say again whatever has had no
+    /// effect yet, and without a quorum that must not pile up.
+    pub fn propose_once(&mut self, now: Time, event: Event) {
+        if !self.proposer.is_open(&event) {
+            self.propose(now, event);
+        }
+    }
+
     /// Like `propose`. A command whose id was ordered lately changes nothing, and has the same outcome.
     pub fn propose_as(&mut self, _: Time, id: ProposalId, event: Event) {
         assert!(event.is_allowed_from(self.config.peer()), "no seat would accept {event:?}");

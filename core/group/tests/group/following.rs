@@ -43,6 +43,24 @@ fn many_proposals_share_few_entries_and_one_alone_takes_milliseconds() {
 }
 
 #[test]
+fn an_event_that_is_proposed_all_through_an_outage_is_ordered_once() {
+    let mut cluster = Cluster::of(3, 3);
+    let propose = |cluster: &mut Cluster| {
+        cluster.tell(0, |process, now| process.control.propose_once(now, Event::Barrier));
+        cluster.run_for(seconds(1));
+    };
+    let earlier = cluster.process(0).outcomes.len();
+    cluster.pause([1, 2]);
+    (0..20).for_each(|_| propose(&mut cluster));
+    cluster.resume([1, 2]);
+    cluster.run_for(seconds(5));
+    assert_eq!(cluster.process(0).outcomes.len(), earlier + 1);
+
+    propose(&mut cluster);
+    assert_eq!(cluster.process(0).outcomes.len(), earlier + 2);
+}
+
+#[test]
 fn a_node_that_is_behind_does_not_wait_for_paused_seats() {
     let mut caught_up = 0;
     for pair in 0..3 {

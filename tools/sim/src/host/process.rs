@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use paddock_gateway::{self as gateway, Gateway};
 use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
-use paddock_membership::{Attachment, Disk, Report, View};
+use paddock_membership::{Attachment, Disk, Event, Report, View};
 use paddock_replica::{self as replica, Replica};
 use paddock_store::{MemoryDevice, Store};
 use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Time};
@@ -144,7 +144,8 @@ impl Process {
             ToControl::Persisted => control.persisted(now),
             ToControl::Encoded(snapshot) => control.encoded(now, snapshot),
             ToControl::News(news) => control.news(now, news),
-            ToControl::Propose(event) | ToControl::Notice(event) => drop(control.propose(now, event)),
+            ToControl::Propose(event @ Event::Command(_)) => drop(control.propose(now, event)),
+            ToControl::Propose(event) | ToControl::Notice(event) => control.propose_once(now, event),
             ToControl::Return(found, lost) => control.request_return(now, found, lost),
             ToControl::Offer(entries) => control.offer(now, &entries),
             ToControl::Behind(position, hint) => control.behind(now, position, hint),
