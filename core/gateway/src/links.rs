@@ -12,7 +12,7 @@ use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 
 use crate::Output;
 use crate::context::{Context, OperationId};
-use crate::ledger::Ledger;
+use crate::numbered::Numbered;
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
@@ -24,7 +24,7 @@ const HINTS_PER_REQUEST: usize = 4096;
 pub(crate) struct Links {
     links: BTreeMap<NodeId, Link>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
-    sent: Ledger<Sent>,
+    sent: Numbered<Sent>,
     next_id: RequestId,
     /// Every request before this one is known to be overdue.
     prompt_from: RequestId,

@@ -7,9 +7,9 @@ use paddock_wire::{Fence, Reply};
 
 use crate::IoError;
 use crate::context::{Context, OperationId};
-use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::locks::Locks;
+use crate::numbered::Numbered;
 use crate::operation::{Operation, Progress};
 use crate::piece::{Piece, Yield};
 use crate::subject::Subject;
@@ -17,7 +17,7 @@ use crate::transfer::Page;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {
-    running: Ledger<Box<(Operation, Owner)>>,
+    running: Numbered<Box<(Operation, Owner)>>,
     next_id: OperationId,
     locks: Locks,
     /// Operations that have their lock and have not begun.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Encoded, Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
+use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, StateWith, View};
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub(crate) struct Ledger {
 
 /// All that the entries up to one position imply. Taking one is cheap; encoding it is not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "EncodedSnapshot", into = "EncodedSnapshot")]
+#[serde(from = "SnapshotParts", into = "SnapshotParts")]
 pub(crate) struct Snapshot {
     pub(crate) state: State,
     /// Of the last entry.
@@ -39,16 +39,16 @@ impl Snapshot {
     }
 }
 
-type EncodedSnapshot = Encoded<(u64, VecDeque<Arc<EpochRecord>>)>;
+type SnapshotParts = StateWith<(u64, VecDeque<Arc<EpochRecord>>)>;
 
-impl From<Snapshot> for EncodedSnapshot {
+impl From<Snapshot> for SnapshotParts {
     fn from(Snapshot { state, term, history }: Snapshot) -> Self {
         Self(state, (term, history))
     }
 }
 
-impl From<EncodedSnapshot> for Snapshot {
-    fn from(Encoded(state, (term, history)): EncodedSnapshot) -> Self {
+impl From<SnapshotParts> for Snapshot {
+    fn from(StateWith(state, (term, history)): SnapshotParts) -> Self {
         Self { state, term, history }
     }
 }

@@ -18,7 +18,7 @@ use crate::{Access, BlockId, Format, State};
 /// The state and whatever is kept with it. The tail comes after both, so a program that is too old still
 /// reads all that it expects, finds the format, and can say that it must be upgraded.
 #[derive(Debug)]
-pub struct Encoded<T>(pub State, pub T);
+pub struct StateWith<T>(pub State, pub T);
 
 const PARTS: usize = 3;
 
@@ -33,7 +33,7 @@ struct Tail {
     damage: OrdMap<NodeId, Vec<BlockId>>,
 }
 
-impl<T: Serialize> Serialize for Encoded<T> {
+impl<T: Serialize> Serialize for StateWith<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self(state, rest) = self;
         let mut parts = serializer.serialize_tuple(PARTS)?;
@@ -49,7 +49,7 @@ impl<T: Serialize> Serialize for Encoded<T> {
     }
 }
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Encoded<T> {
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for StateWith<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_tuple(PARTS, Parts(PhantomData))
     }
@@ -58,13 +58,13 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Encoded<T> {
 struct Parts<T>(PhantomData<T>);
 
 impl<'de, T: Deserialize<'de>> Visitor<'de> for Parts<T> {
-    type Value = Encoded<T>;
+    type Value = StateWith<T>;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("a cluster's state")
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Encoded<T>, A::Error> {
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<StateWith<T>, A::Error> {
         let incomplete = || de::Error::custom("the state is incomplete");
         let Head(mut state) = parts.next_element()?.ok_or_else(incomplete)?;
         let rest = parts.next_element()?.ok_or_else(incomplete)?;
@@ -76,18 +76,18 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Parts<T> {
             (state.withdrawn, state.damage) = (withdrawn, damage);
         }
         state.find_crowded_slots();
-        Ok(Encoded(state, rest))
+        Ok(StateWith(state, rest))
     }
 }
 
 impl Serialize for State {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Encoded(self.clone(), ()).serialize(serializer)
+        StateWith(self.clone(), ()).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for State {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Encoded::deserialize(deserializer).map(|Encoded(state, ())| state)
+        StateWith::deserialize(deserializer).map(|StateWith(state, ())| state)
     }
 }

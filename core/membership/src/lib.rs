@@ -36,7 +36,7 @@ pub use command::Command;
 pub use custody::Migration;
 pub use damage::BlockId;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
-pub use encoding::Encoded;
+pub use encoding::StateWith;
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, Proposal, ProposalId, Rebalance, Step, Used};
 pub use format::Format;

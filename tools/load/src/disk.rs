@@ -22,7 +22,7 @@ const MAX_BACKLOG: usize = 1 << 22;
 const STALL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Disk {
-    pub(crate) ledger: Ledger,
+    pub(crate) record: Record,
     options: Options,
     link: Link,
     /// When each operation not yet sent was due. What it does is drawn only when it is sent.
@@ -34,7 +34,7 @@ pub(crate) struct Disk {
 }
 
 /// What outlives a load.
-pub(crate) struct Ledger {
+pub(crate) struct Record {
     pub(crate) number: usize,
     pub(crate) uri: Uri,
     pub(crate) history: History,
@@ -62,9 +62,9 @@ struct Ticket {
 }
 
 impl Disk {
-    pub(crate) fn new(ledger: Ledger, options: Options, job: &Job) -> Self {
+    pub(crate) fn new(record: Record, options: Options, job: &Job) -> Self {
         Self {
-            ledger: Ledger { stalled: false, ..ledger },
+            record: Record { stalled: false, ..record },
             options,
             link: Link::Down { since: Instant::now() },
             backlog: VecDeque::new(),
@@ -91,7 +91,7 @@ impl Disk {
 
     pub(crate) fn fall_due(&mut self, due: Instant, tally: &mut Tally) {
         if self.backlog.len() == MAX_BACKLOG {
-            tally.report.fail(&self.ledger.uri, "too many operations are waiting");
+            tally.report.fail(&self.record.uri, "too many operations are waiting");
         } else if !matches!(self.link, Link::Lost(_)) {
             self.backlog.push_back(due);
         }
@@ -100,7 +100,7 @@ impl Disk {
     /// Dials if there is no connection, gives up on a silent server, and accounts for a stall so far.
     pub(crate) fn tend(&mut self, registry: &Registry, token: Token, now: Instant, tally: &mut Tally) {
         if let Some(due) = self.oldest_due() {
-            self.ledger.waited(now.saturating_duration_since(due), tally);
+            self.record.waited(now.saturating_duration_since(due), tally);
         }
         let patience = self.options.patience;
         let sweep_is_stuck =
@@ -110,7 +110,7 @@ impl Disk {
                 self.give_up(nbd::Error::Late(patience), tally);
             }
             Link::Open { .. } if sweep_is_stuck => self.give_up(nbd::Error::Late(patience), tally),
-            Link::Down { since } => match Connection::dial(&self.ledger.uri, registry, token) {
+            Link::Down { since } => match Connection::dial(&self.record.uri, registry, token) {
                 Ok(connection) => self.link = Link::Opening { since, connection },
                 // The listener's queue is full.
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
@@ -128,7 +128,7 @@ impl Disk {
         let mut answers = 0;
         let health = connection.receive(closed, |request, ticket, answer| {
             answers += 1;
-            self.ledger.answered(request, &ticket, answer, job, tally);
+            self.record.answered(request, &ticket, answer, job, tally);
         });
         match health {
             Ok(()) => self.finish_opening(tally),
@@ -145,7 +145,7 @@ impl Disk {
             };
             let (offset, length) =
                 (bytes.start, u32::try_from(bytes.end - bytes.start).expect("at most 32 MiB"));
-            let history = &mut self.ledger.history;
+            let history = &mut self.record.history;
             let operation = match command {
                 Command::Read => history.begin_read(offset, length),
                 _ => history.begin_write(offset, length, command == Command::Zero),
@@ -167,11 +167,11 @@ impl Disk {
     }
 
     /// Hangs up. What is still unanswered counts as failed, with no known outcome.
-    pub(crate) fn close(mut self, tally: &mut Tally) -> Ledger {
+    pub(crate) fn close(mut self, tally: &mut Tally) -> Record {
         if !self.is_idle() {
             self.give_up(nbd::Error::Late(self.options.patience), tally);
         }
-        self.ledger
+        self.record
     }
 
     fn next_operation(&mut self, job: &Job, rng: &mut SmallRng) -> Option<(Instant, Command, Range<u64>)> {
@@ -182,7 +182,7 @@ impl Disk {
         }
         let (command, bytes) = match job {
             Job::Fill => (Command::Write, area.next(self.cursor?, SWEEP_BYTES)),
-            Job::ReadBack => (Command::Read, self.ledger.history.next_written(self.cursor?, SWEEP_BYTES)),
+            Job::ReadBack => (Command::Read, self.record.history.next_written(self.cursor?, SWEEP_BYTES)),
             Job::Mixed(mix) => {
                 self.backlog.front()?;
                 let can_zero = connection.export().is_some_and(|export| export.can_zero);
@@ -195,7 +195,7 @@ impl Disk {
                         || !connection.in_flight().any(|(other, _)| conflicts(other, command, bytes))
                 };
                 // If every draw collides, something is in flight, and its answer brings us back here.
-                let draws = std::iter::repeat_with(|| mix.draw_bytes(*area, self.ledger.number as u64, rng));
+                let draws = std::iter::repeat_with(|| mix.draw_bytes(*area, self.record.number as u64, rng));
                 let bytes = draws.take(32).find(is_free)?;
                 return Some((self.backlog.pop_front()?, command, bytes));
             }
@@ -207,7 +207,7 @@ impl Disk {
     fn finish_opening(&mut self, tally: &mut Tally) {
         let Link::Opening { connection, .. } = &self.link else { return };
         let Some(export) = connection.export() else { return };
-        let uri = self.ledger.uri.clone();
+        let uri = self.record.uri.clone();
         let Some(area) = self.options.area.within(export.size) else {
             tally.report.fail(&uri, "the export is smaller than one block");
             return self.link = Link::Lost(StartError::TooSmall(uri));
@@ -216,7 +216,7 @@ impl Disk {
         let Link::Opening { mut connection, .. } = std::mem::replace(&mut self.link, placeholder) else {
             return;
         };
-        let history = &mut self.ledger.history;
+        let history = &mut self.record.history;
         for (request, ticket) in self.replays.drain(..) {
             let operation = ticket.operation.clone();
             if request.command != Command::Read {
@@ -244,7 +244,7 @@ impl Disk {
     }
 
     fn give_up(&mut self, error: nbd::Error, tally: &mut Tally) {
-        let uri = self.ledger.uri.clone();
+        let uri = self.record.uri.clone();
         tally.report.fail(&uri, &error);
         let lost = Link::Lost(StartError::Open { uri, source: error });
         if let Link::Open { connection, .. } = std::mem::replace(&mut self.link, lost) {
@@ -253,7 +253,7 @@ impl Disk {
         tally.report.errors += (self.replays.len() + self.backlog.len()) as u64;
         self.backlog.clear();
         for (request, ticket) in self.replays.drain(..) {
-            self.ledger.abandon(request, &ticket);
+            self.record.abandon(request, &ticket);
         }
     }
 
@@ -271,7 +271,7 @@ fn conflicts(other: &Request, command: Command, bytes: &Range<u64>) -> bool {
     overlaps && (other.command, command) != (Command::Read, Command::Read)
 }
 
-impl Ledger {
+impl Record {
     fn answered(
         &mut self,
         request: Request,

@@ -8,7 +8,7 @@ use std::{io, mem, panic};
 use rand::distr::weighted::WeightedIndex;
 use rustix::process::{Resource, Rlimit};
 
-use crate::disk::{Job, Ledger};
+use crate::disk::{Job, Record};
 use crate::history::{History, Value};
 use crate::nbd::{self, Uri};
 use crate::report::{Latencies, Report, Written};
@@ -18,7 +18,7 @@ use crate::workload::Workload;
 
 /// Exports, and the history of all that was done to them. They are open only while a load runs.
 pub struct Disks {
-    ledgers: Vec<Ledger>,
+    records: Vec<Record>,
     pub options: Options,
 }
 
@@ -35,18 +35,18 @@ impl Disks {
 
     fn holding(initial: Value, uris: impl IntoIterator<Item = Uri>) -> Self {
         let run = rand::random();
-        let ledger = |(number, uri)| Ledger {
+        let record = |(number, uri)| Record {
             number,
             uri,
             history: History::new(run, number as u64, initial),
             stalled: false,
         };
-        Self { ledgers: uris.into_iter().enumerate().map(ledger).collect(), options: Options::default() }
+        Self { records: uris.into_iter().enumerate().map(record).collect(), options: Options::default() }
     }
 
     /// Makes later loads reach the same exports at another address, such as another gateway's.
     pub fn move_to(&mut self, address: &nbd::Address) {
-        self.ledgers.iter_mut().for_each(|ledger| ledger.uri.address = address.clone());
+        self.records.iter_mut().for_each(|record| record.uri.address = address.clone());
     }
 
     /// Returns once every disk is open and the workload is running in the background.
@@ -75,17 +75,17 @@ impl Disks {
     fn launch(&mut self, job: &Job, workload: &Workload) -> Result<Load<'_>, StartError> {
         allow_many_sockets();
         let weight = |disk| if let Job::Mixed(mix) = job { mix.weight(disk) } else { 1.0 };
-        let total: f64 = (0..self.ledgers.len()).map(weight).sum();
-        let mut crews = (0..self.options.threads.max(1).min(self.ledgers.len()) as u64)
+        let total: f64 = (0..self.records.len()).map(weight).sum();
+        let mut crews = (0..self.options.threads.max(1).min(self.records.len()) as u64)
             .map(|index| {
                 Ok(Crew::new(Worker::new(job.clone(), self.options, workload.seed ^ (index << 32))?))
             })
             .collect::<io::Result<Vec<_>>>()?;
-        let team = Arc::new(Team::new(crews.len(), self.ledgers.len() * self.options.depth));
-        for ledger in self.ledgers.drain(..) {
+        let team = Arc::new(Team::new(crews.len(), self.records.len() * self.options.depth));
+        for record in self.records.drain(..) {
             let idlest =
                 crews.iter_mut().min_by(|a, b| a.share.total_cmp(&b.share)).expect("a disk has a crew");
-            idlest.adopt(weight(ledger.number) / total, ledger);
+            idlest.adopt(weight(record.number) / total, record);
         }
         if let Err(error) = open_all(&mut crews) {
             self.restore(crews.into_iter().map(|crew| crew.worker.close()));
@@ -98,9 +98,9 @@ impl Disks {
         Ok(Load { disks: self, shared, threads })
     }
 
-    fn restore(&mut self, ledgers: impl Iterator<Item = Vec<Ledger>>) {
-        self.ledgers.extend(ledgers.flatten());
-        self.ledgers.sort_by_key(|ledger| ledger.number);
+    fn restore(&mut self, records: impl Iterator<Item = Vec<Record>>) {
+        self.records.extend(records.flatten());
+        self.records.sort_by_key(|record| record.number);
     }
 }
 
@@ -116,13 +116,13 @@ impl Crew {
         Self { worker, weights: Vec::new(), share: 0.0 }
     }
 
-    fn adopt(&mut self, share: f64, ledger: Ledger) {
-        self.worker.adopt(ledger);
+    fn adopt(&mut self, share: f64, record: Record) {
+        self.worker.adopt(record);
         self.weights.push(share);
         self.share += share;
     }
 
-    fn spawn(self, member: usize, team: Arc<Team>, workload: Option<&Workload>) -> JoinHandle<Vec<Ledger>> {
+    fn spawn(self, member: usize, team: Arc<Team>, workload: Option<&Workload>) -> JoinHandle<Vec<Record>> {
         let Self { mut worker, weights, share } = self;
         let schedule = workload.map(|workload| Schedule {
             pace: workload.pace,
@@ -161,7 +161,7 @@ fn allow_many_sockets() {
 pub struct Load<'a> {
     disks: &'a mut Disks,
     shared: Vec<Arc<Shared>>,
-    threads: Vec<JoinHandle<Vec<Ledger>>>,
+    threads: Vec<JoinHandle<Vec<Record>>>,
 }
 
 impl Load<'_> {

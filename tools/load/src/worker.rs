@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::disk::{Disk, Job, Ledger};
+use crate::disk::{Disk, Job, Record};
 use crate::report::Tally;
 use crate::start::{Options, StartError};
 use crate::workload::Pace;
@@ -98,8 +98,8 @@ impl Worker {
         })
     }
 
-    pub(crate) fn adopt(&mut self, ledger: Ledger) {
-        self.disks.push(Disk::new(ledger, self.options, &self.job));
+    pub(crate) fn adopt(&mut self, record: Record) {
+        self.disks.push(Disk::new(record, self.options, &self.job));
     }
 
     pub(crate) fn shared(&self) -> Arc<Shared> {
@@ -134,7 +134,7 @@ impl Worker {
         }
     }
 
-    pub(crate) fn close(self) -> Vec<Ledger> {
+    pub(crate) fn close(self) -> Vec<Record> {
         let mut tally = self.shared.tally();
         self.disks.into_iter().map(|disk| disk.close(&mut tally)).collect()
     }

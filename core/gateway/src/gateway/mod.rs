@@ -13,8 +13,8 @@ use self::requests::Ticket;
 use crate::attachment::{Attached, Opener};
 use crate::context::Context;
 use crate::guest::GuestRequest;
-use crate::ledger::Ledger;
 use crate::links::Links;
+use crate::numbered::Numbered;
 use crate::operations::{News, Operations, Owner};
 use crate::scheduler::Scheduler;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
@@ -33,7 +33,7 @@ pub struct Gateway {
     clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
     /// Clients that named a disk which this gateway has not heard of yet.
     strangers: Vec<(String, Opener)>,
-    requests: Ledger<GuestRequest>,
+    requests: Numbered<GuestRequest>,
     scheduler: Scheduler<Ticket>,
     /// When each disk next needs [`Gateway::tend`].
     timers: BTreeSet<(Time, DiskId)>,
@@ -78,7 +78,7 @@ impl Gateway {
             disks: BTreeMap::new(),
             clients: BTreeMap::new(),
             strangers: Vec::new(),
-            requests: Ledger::default(),
+            requests: Numbered::default(),
             timers: BTreeSet::new(),
             submitted: 0,
             gave_way: 0,

@@ -17,7 +17,7 @@ use paddock_store::{Owner, Settings, Store};
 use paddock_types::{NodeId, StoreId};
 
 use self::hub::Hub;
-use self::thread::Crew;
+use self::thread::Common;
 use crate::ending::Spawner;
 use crate::shared::{DataPath, FIRST, ToData};
 use crate::turns::Turns;
@@ -56,6 +56,6 @@ impl OpenStore {
         spawner: Spawner,
     ) -> Result<(), DaemonError> {
         let hub = Mutex::new(Hub::new(handle.clone(), Arc::clone(&data), self.store, self.driver));
-        Arc::new(Crew { handle, data, hub, spawner }).start(FIRST, self.turns)
+        Arc::new(Common { handle, data, hub, spawner }).start(FIRST, self.turns)
     }
 }

@@ -25,7 +25,7 @@ use crate::{DaemonError, Handle};
 const ROUNDS: usize = 8;
 
 /// What every data thread is started with.
-pub(super) struct Crew {
+pub(super) struct Common {
     pub(super) handle: Handle,
     pub(super) data: Arc<DataPath>,
     pub(super) hub: Mutex<Hub>,
@@ -34,7 +34,7 @@ pub(super) struct Crew {
 
 struct DataThread<'a> {
     me: usize,
-    crew: &'a Arc<Crew>,
+    common: &'a Arc<Common>,
     turns: Turns<ToData>,
     links: Links,
     gauge: Gauge,
@@ -44,14 +44,14 @@ struct DataThread<'a> {
 
 type Held<'a> = MutexGuard<'a, Hub>;
 
-impl Crew {
+impl Common {
     /// A thread never ends, because io_uring would cancel what it has submitted. Without links it sleeps.
     pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<ToData>) -> Result<(), DaemonError> {
         let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, turns.registry())?;
-        let (crew, thread) = (Arc::clone(self), turns.thread());
+        let (common, thread) = (Arc::clone(self), turns.thread());
         self.spawner.spawn("data", move || {
             let (gauge, inputs, posts) = Default::default();
-            DataThread { me, crew: &crew, turns, links, gauge, inputs, posts }.run()
+            DataThread { me, common: &common, turns, links, gauge, inputs, posts }.run()
         })?;
         self.data.add_thread(me, thread);
         Ok(())
@@ -139,11 +139,11 @@ impl DataThread<'_> {
 
     /// Takes the inputs through the replica and the device, and sends the replies. Says whether that was all.
     fn answer(&mut self) -> Result<bool, DaemonError> {
-        let (mut hub, mut rounds) = (self.crew.hold(), 0);
+        let (mut hub, mut rounds) = (self.common.hold(), 0);
         hub.run(self.me, self.inputs.drain(..));
         while rounds < ROUNDS {
             let performed;
-            (hub, performed) = self.crew.step(hub, Driver::drive)?;
+            (hub, performed) = self.common.step(hub, Driver::drive)?;
             if !performed && !hub.replica.store().has_done() {
                 break;
             }
@@ -159,10 +159,10 @@ impl DataThread<'_> {
 
     /// Does a slice of background work, and returns until when the thread may sleep.
     fn tend(&mut self) -> Result<Time, DaemonError> {
-        let mut hub = self.crew.hold();
+        let mut hub = self.common.hold();
         let (mut slice, mut performed) = (hub.driver.slice(), true);
         while performed {
-            (hub, performed) = self.crew.step(hub, |driver, store| driver.tend(store, &mut slice))?;
+            (hub, performed) = self.common.step(hub, |driver, store| driver.tend(store, &mut slice))?;
         }
         if !slice.is_spent() {
             return Ok(if hub.replica.store().has_done() { Time::ZERO } else { hub.deadline(self.me) });
@@ -195,7 +195,7 @@ impl DataThread<'_> {
 
     /// Gives links to another thread, if the load calls for that.
     fn review(&mut self, now: Time, reading: Reading) {
-        let mut hub = self.crew.hold();
+        let mut hub = self.common.hold();
         hub.collect(self.me, &mut self.posts);
         self.deliver();
         hub.lent.retain(|&link, owner| *owner != self.me || self.links.has(link));
@@ -209,7 +209,7 @@ impl DataThread<'_> {
         if links.is_empty() {
             return;
         }
-        if let Err(error) = self.crew.ensure_started(to) {
+        if let Err(error) = self.common.ensure_started(to) {
             return warn!("cannot start another data thread: {error}");
         }
         debug!(?reading, links = links.len(), "data thread {} gives links to thread {to}", self.me);

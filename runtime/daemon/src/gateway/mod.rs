@@ -32,7 +32,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::config::{GatewayConfig, GatewayError, NbdTls};
 use self::crew::Crew;
-use self::nbd::{Doors, Lobby};
+use self::nbd::{Listeners, Lobby};
 use self::vhost::Folder;
 use crate::{Handle, turns};
 
@@ -53,8 +53,8 @@ impl Gateways {
         raise_file_limit();
         let crew = Arc::new(Crew::new(handle.clone(), config));
         let mut entrances = Vec::new();
-        if let Some(doors) = Doors::bind(config)? {
-            let lobby = Lobby::new(doors, handle.clone(), crew.clone())?;
+        if let Some(listeners) = Listeners::bind(config)? {
+            let lobby = Lobby::new(listeners, handle.clone(), crew.clone())?;
             entrances
                 .push(Entrance { close: lobby.closer(), thread: spawn("nbd-lobby".into(), || lobby.run())? });
         }

@@ -22,7 +22,7 @@ pub(super) struct Stats {
 pub(super) struct WorkerStats {
     kinds: [KindStats; Kind::ALL.len()],
     pub(super) turns: Count,
-    pub(super) polite_requests: Count,
+    pub(super) gave_way: Count,
     pub(super) open_disks: Count,
     clients: Count,
     held_bytes: Count,
@@ -170,10 +170,10 @@ impl Collector for Stats {
             ("gateway_errors", "Requests that failed", Counter, self.by_kind(|it| &it.errors)),
             ("gateway_requests", "Requests answered", Counter, self.by_worker(WorkerStats::operations)),
             (
-                "gateway_polite_requests",
+                "gateway_gave_way",
                 "Requests of busy disks that gave way to quiet ones",
                 Counter,
-                self.by_worker(|it| it.polite_requests.get()),
+                self.by_worker(|it| it.gave_way.get()),
             ),
             ("gateway_turns", "Rounds of the event loop", Counter, self.by_worker(|it| it.turns.get())),
             ("gateway_disks", "Disks with a client", Gauge, self.by_worker(|it| it.open_disks.get())),

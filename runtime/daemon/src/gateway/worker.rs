@@ -193,7 +193,7 @@ impl Worker {
             self.window.wake(now);
         }
         if now >= self.report_at {
-            self.stats.polite_requests.set(self.core.gave_way());
+            self.stats.gave_way.set(self.core.gave_way());
             self.handle.report_gateway(
                 self.index,
                 GatewayReport { traffic: self.window.latest(), ..self.core.report() },

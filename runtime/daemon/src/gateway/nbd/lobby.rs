@@ -22,19 +22,19 @@ use crate::gateway::listener::{self, PathListener};
 use crate::gateway::{GatewayConfig, GatewayError, NbdTls};
 use crate::mailbox::Mailbox;
 
-const DOORS: Token = Token(0);
+const LISTENERS: Token = Token(0);
 const MAIL: Token = Token(1);
 const MAX_VISITORS: usize = 4096;
 const ACCEPTS_PER_TURN: usize = 64;
 /// A list of 40,000 disks is a megabyte, so only a few visitors may leave so much unread.
 const LONG_ANSWER_BYTES: usize = 32 << 10;
 const MAX_LONG_ANSWERS: usize = 16;
-/// How often to look again, while a visitor waits for news or a door cannot be opened.
+/// How often to look again, while a visitor waits for news or accepting fails.
 const RETRY: Duration = Duration::from_millis(10);
 const TIDY: Duration = Duration::from_secs(1);
 
 /// The sockets on which NBD is served.
-pub(in crate::gateway) struct Doors {
+pub(in crate::gateway) struct Listeners {
     unix: Option<PathListener>,
     tcp: Option<TcpListener>,
     tls: Option<Arc<ServerConfig>>,
@@ -42,7 +42,7 @@ pub(in crate::gateway) struct Doors {
 
 pub(in crate::gateway) struct Lobby {
     poll: Poll,
-    doors: Doors,
+    listeners: Listeners,
     handle: Handle,
     barrier: Barrier,
     crew: Arc<Crew>,
@@ -50,13 +50,13 @@ pub(in crate::gateway) struct Lobby {
     /// In order of arrival.
     visitors: BTreeMap<Token, Visitor>,
     last_token: Token,
-    /// Who gets a step in this turn, and who gets one after [`RETRY`]. The doors may be among them.
+    /// Who gets a step in this turn, and who gets one after [`RETRY`]. The listeners may be among them.
     busy: BTreeSet<Token>,
     hopeful: BTreeSet<Token>,
     long_answers: BTreeSet<Token>,
 }
 
-impl Doors {
+impl Listeners {
     /// `None` if NBD is not to be served.
     pub(in crate::gateway) fn bind(config: &GatewayConfig) -> Result<Option<Self>, GatewayError> {
         let tls = config.tls.as_ref().map(NbdTls::load).transpose()?;
@@ -67,19 +67,23 @@ impl Doors {
 }
 
 impl Lobby {
-    pub(in crate::gateway) fn new(mut doors: Doors, handle: Handle, crew: Arc<Crew>) -> io::Result<Self> {
+    pub(in crate::gateway) fn new(
+        mut listeners: Listeners,
+        handle: Handle,
+        crew: Arc<Crew>,
+    ) -> io::Result<Self> {
         let poll = Poll::new()?;
-        if let Some(unix) = &mut doors.unix {
-            unix.register(poll.registry(), DOORS)?;
+        if let Some(unix) = &mut listeners.unix {
+            unix.register(poll.registry(), LISTENERS)?;
         }
-        if let Some(tcp) = &mut doors.tcp {
-            poll.registry().register(tcp, DOORS, Interest::READABLE)?;
+        if let Some(tcp) = &mut listeners.tcp {
+            poll.registry().register(tcp, LISTENERS, Interest::READABLE)?;
         }
         let mailbox = Arc::new(Mailbox::new(poll.registry(), MAIL)?);
         let (visitors, busy, hopeful, long_answers) = Default::default();
         Ok(Self {
             poll,
-            doors,
+            listeners,
             barrier: Barrier::new(handle.clone()),
             handle,
             crew,
@@ -116,7 +120,7 @@ impl Lobby {
             }
             for token in mem::take(&mut self.busy) {
                 match token {
-                    DOORS => self.accept(),
+                    LISTENERS => self.accept(),
                     MAIL => {
                         for mail in self.mailbox.take() {
                             let ToLobby::Refused(visitor) = mail else { return };
@@ -138,9 +142,9 @@ impl Lobby {
 
     fn accept(&mut self) {
         for _ in 0..ACCEPTS_PER_TURN {
-            let Doors { unix, tcp, tls } = &self.doors;
-            let by_path = unix.as_ref().map(|door| Ok((Socket::unix(door.accept()?)?, None)));
-            let by_tcp = tcp.as_ref().map(|door| Ok((Socket::tcp(door.accept()?.0)?, tls.clone())));
+            let Listeners { unix, tcp, tls } = &self.listeners;
+            let by_path = unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?)?, None)));
+            let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
             let mut any = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {
                 match accepted {
@@ -152,7 +156,7 @@ impl Lobby {
                     // Most likely out of files. No further event will come for those who are queued.
                     Err(error) => {
                         tracing::debug!(%error, "cannot accept an NBD client");
-                        self.hopeful.insert(DOORS);
+                        self.hopeful.insert(LISTENERS);
                     }
                 }
             }
@@ -160,7 +164,7 @@ impl Lobby {
                 return;
             }
         }
-        self.busy.insert(DOORS);
+        self.busy.insert(LISTENERS);
     }
 
     fn admit(&mut self, mut visitor: Visitor) {

@@ -7,4 +7,4 @@ mod lobby;
 mod socket;
 mod visitor;
 
-pub(super) use lobby::{Doors, Lobby};
+pub(super) use lobby::{Listeners, Lobby};

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 const MOST_RECENT: usize = 1024;
 
 #[derive(Debug)]
-pub(crate) struct Ledger<T> {
+pub(crate) struct Numbered<T> {
     lingering: BTreeMap<u64, T>,
     recent: VecDeque<Option<T>>,
     /// The number of the first place in `recent`. Those that linger are all lower.
@@ -16,13 +16,13 @@ pub(crate) struct Ledger<T> {
     len: usize,
 }
 
-impl<T> Default for Ledger<T> {
+impl<T> Default for Numbered<T> {
     fn default() -> Self {
         Self { lingering: BTreeMap::new(), recent: VecDeque::new(), start: 0, len: 0 }
     }
 }
 
-impl<T> Ledger<T> {
+impl<T> Numbered<T> {
     pub(crate) fn len(&self) -> usize {
         self.len
     }
@@ -101,22 +101,22 @@ mod tests {
 
     #[test]
     fn it_is_an_ordered_map_whatever_lingers() {
-        let (mut ledger, mut model, mut next) = (Ledger::default(), BTreeMap::new(), 0);
+        let (mut numbered, mut model, mut next) = (Numbered::default(), BTreeMap::new(), 0);
         let mut random = fastrand::Rng::with_seed(1);
         for step in 0..20_000 {
             next += if step % 5000 == 0 { 3000 } else { random.u64(1..3) };
-            ledger.insert(next, step);
+            numbered.insert(next, step);
             model.insert(next, step);
             for reach in [4, 4, 8, 2000] {
                 let number = (next + 1).saturating_sub(random.u64(..reach));
-                assert_eq!(ledger.get(number), model.get(&number));
-                assert_eq!(ledger.get_mut(number), model.get_mut(&number));
+                assert_eq!(numbered.get(number), model.get(&number));
+                assert_eq!(numbered.get_mut(number), model.get_mut(&number));
                 let expected = model.range(number..).map(|(&number, value)| (number, value));
-                assert!(ledger.iter_from(number).take(20).eq(expected.take(20)));
-                assert_eq!(ledger.remove(number), model.remove(&number));
+                assert!(numbered.iter_from(number).take(20).eq(expected.take(20)));
+                assert_eq!(numbered.remove(number), model.remove(&number));
             }
-            assert!(ledger.len() == model.len() && ledger.recent.len() <= MOST_RECENT);
+            assert!(numbered.len() == model.len() && numbered.recent.len() <= MOST_RECENT);
         }
-        assert!(!ledger.lingering.is_empty());
+        assert!(!numbered.lingering.is_empty());
     }
 }
