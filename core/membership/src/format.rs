@@ -65,8 +65,8 @@ impl State {
                 if member.state.is_present() { said(Peer::Node(node)) } else { self.format() },
             )
         });
-        let alone = self.gateways().filter(|(_, it)| it.live && self.member_named(&it.name).is_none());
-        members.chain(alone.map(move |(gateway, it)| (it.name.as_str(), said(Peer::Gateway(gateway)))))
+        let alone = self.lone_gateways().map(move |(id, it)| (it.name.as_str(), said(Peer::Gateway(id))));
+        members.chain(alone)
     }
 }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use paddock_types::{NodeId, SlotId};
 use rustc_hash::FxHashMap;
 
+use crate::words::natural;
 use crate::{Disk, Intent, Member, MemberState, State, Step, Unsafe};
 
 impl State {
@@ -70,8 +71,6 @@ impl State {
 
     /// Splits the cluster into groups that are safe to stop, one group at a time: its zones.
     pub fn waves(&self) -> Vec<Vec<NodeId>> {
-        // Shorter names first, so that n9 comes before n10.
-        let natural = |name: &str| (name.len(), name.to_owned());
         let mut zones: BTreeMap<_, BTreeMap<_, _>> = BTreeMap::new();
         for (node, member) in self.members().filter(|(_, member)| member.state != MemberState::Out) {
             zones.entry(natural(&member.zone)).or_default().insert(natural(&member.name), node);

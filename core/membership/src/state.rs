@@ -166,6 +166,11 @@ impl State {
         self.gateways.iter().map(|(&id, gateway)| (id, gateway))
     }
 
+    /// The live gateways that run alone. A node's own comes and goes with the node.
+    pub fn lone_gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
+        self.gateways().filter(|(_, gateway)| gateway.live && self.member_named(&gateway.name).is_none())
+    }
+
     /// `None` for a slot that no disk uses.
     pub fn slot(&self, slot: SlotId) -> Option<Slot> {
         Some(Slot {

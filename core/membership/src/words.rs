@@ -1,4 +1,4 @@
-//! Lists and counts, as a person would write them.
+//! Lists, counts and the order of names, as a person would write them.
 
 use std::time::Duration;
 
@@ -24,4 +24,9 @@ pub fn span(span: Duration) -> String {
         seconds @ ..3600 => format!("{}m {}s", seconds / 60, seconds % 60),
         seconds => format!("{}h {}m", seconds / 3600, seconds / 60 % 60),
     }
+}
+
+/// A key by which n9 sorts before n10.
+pub fn natural(name: &str) -> (usize, &str) {
+    (name.len(), name)
 }

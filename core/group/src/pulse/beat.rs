@@ -90,13 +90,13 @@ impl Stay {
         }
     }
 
-    /// A node's own gateway comes and goes with the node, and is left out.
     pub(super) fn all(state: &State) -> impl Iterator<Item = Self> {
         let nodes = state.members().filter(|(_, member)| member.state.is_present());
-        let gateways =
-            state.gateways().filter(|(_, member)| member.live && state.member_named(&member.name).is_none());
+
         let nodes = nodes.map(|(node, member)| Self::Node { node, return_epoch: member.return_epoch });
-        nodes.chain(gateways.map(|(gateway, member)| Self::Gateway { gateway, since: member.since }))
+        nodes.chain(
+            state.lone_gateways().map(|(gateway, member)| Self::Gateway { gateway, since: member.since }),
+        )
     }
 
     pub(crate) fn peer(self) -> Peer {

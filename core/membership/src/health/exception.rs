@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Findings, Health, Level, running};
 use crate::report::store_of;
 use crate::space::Space;
-use crate::words::{count, list, span};
+use crate::words::{count, list, natural, span};
 use crate::{BlockId, Disk, Intent, Member, MemberState, Reports, State};
 
 const NEAR_FULL_PERCENT: u64 = 80;
@@ -205,7 +205,7 @@ impl Found<'_> {
     }
 
     fn names(&mut self, code: Code, lead: &str, mut nodes: Vec<String>) {
-        nodes.sort_by_key(|name| (name.len(), name.clone()));
+        nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
         if !nodes.is_empty() {
             let message = format!("{lead}: {}", list(&nodes));
             self.list.push(Exception { code, message, next: code.next_step().into(), nodes });

@@ -199,7 +199,6 @@ impl Health {
 /// The processes that should be heartbeating: present nodes, and live gateways that run alone.
 fn running(state: &State) -> impl Iterator<Item = Peer> {
     let nodes = state.members().filter(|(_, member)| member.state.is_present());
-    let alone =
-        state.gateways().filter(|(_, gateway)| gateway.live && state.member_named(&gateway.name).is_none());
-    nodes.map(|(node, _)| Peer::Node(node)).chain(alone.map(|(gateway, _)| Peer::Gateway(gateway)))
+    let alone = state.lone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));
+    nodes.map(|(node, _)| Peer::Node(node)).chain(alone)
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use paddock_membership::words::natural;
 use paddock_membership::{Access, Command, View};
 use paddock_types::GatewayId;
 use serde::Deserialize;
@@ -44,7 +45,7 @@ fn gateways_in(view: &View) -> Vec<Gateway> {
         is_node: view.member_named(&gateway.name).is_some(),
         disks: disks.get(&id).copied().unwrap_or_default(),
     }));
-    gateways.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    gateways.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
     gateways
 }
 

@@ -1,5 +1,6 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Member, MemberState, View};
 use paddock_types::{NodeId, Peer};
 
@@ -22,8 +23,7 @@ pub(super) async fn list(
 pub(crate) fn nodes_in(survey: &Survey) -> Vec<Node> {
     let mut nodes: Vec<Node> =
         survey.view.members().map(|(node, member)| describe(survey, node, member)).collect();
-    // Shorter names first, so that n9 comes before n10.
-    nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
+    nodes.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
     nodes
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use paddock_membership::words::list;
+use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Code, Command, Level, View};
 
 use super::Answer;
@@ -74,7 +74,7 @@ pub(crate) fn status_in(survey: &Survey) -> Status {
     let health = membership::Health::of(&survey.view, &survey.reports);
     let holder = |node| Some(SeatHolder { node: survey.view.name_of(node), seat: survey.seat_of(node)? });
     let mut seats: Vec<SeatHolder> = survey.view.seats().filter_map(holder).collect();
-    seats.sort_by(|a, b| (a.node.len(), &a.node).cmp(&(b.node.len(), &b.node)));
+    seats.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
     let of_seats = seat_exception(&seats, survey);
     let settled = of_seats.is_none() && health.is_settled(Duration::MAX);
 
