@@ -18,9 +18,7 @@ use hyper_util::rt::TokioIo;
 use paddock_membership::{MemberState, StoreReport, View};
 use paddock_replica::{Counters, MergeBytes};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeMetric, text};
-use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -28,6 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::DaemonError;
+use crate::exposition::Exposition;
 use crate::pages::Origin;
 use crate::shared::Shared;
 
@@ -104,18 +103,18 @@ struct Readings(Weak<Shared>);
 impl Collector for Readings {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Some(shared) = self.0.upgrade() else { return Ok(()) };
-        let mut page = Page(encoder);
+        let mut out = Exposition(encoder);
         let expires =
             shared.endpoint.identity().expires.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        page.gauge(
+        out.gauge(
             "credential_expiry_timestamp_seconds",
             "When this process's credential expires",
             expires.as_secs(),
         )?;
-        page.cluster(shared.views.latest().as_deref())?;
+        of_cluster(&mut out, shared.views.latest().as_deref())?;
         let Some(data) = &shared.data else { return Ok(()) };
         let lease = data.lease() - shared.clock.now();
-        page.gauge(
+        out.gauge(
             "lease_remaining_seconds",
             "How much longer the node may serve unheard",
             lease.as_secs_f64(),
@@ -123,76 +122,39 @@ impl Collector for Readings {
         let reports = shared.reports();
         let (store, counters) = (reports.store.unwrap_or_default(), reports.counters);
         drop(reports);
-        page.replica(store, counters)
+        of_replica(&mut out, store, counters)
     }
 }
 
-struct Page<'a>(DescriptorEncoder<'a>);
+fn of_cluster(out: &mut Exposition<'_>, view: Option<&View>) -> fmt::Result {
+    let read = |number: fn(&View) -> u64| view.map_or(0, number);
+    out.gauge("epoch", "The installed epoch", read(|view| view.epoch().0))?;
+    out.gauge("position", "The last installed entry of the event log", read(|view| view.position().0))?;
+    out.gauge("format", "The format that the cluster uses", read(|view| view.format().0.into()))?;
+    let states = [
+        ("up", MemberState::Up),
+        ("catching_up", MemberState::CatchingUp),
+        ("away", MemberState::Away),
+        ("out", MemberState::Out),
+    ];
+    let members = || view.into_iter().flat_map(|view| view.members());
+    let count = |(label, state)| (label, members().filter(|(_, it)| it.state == state).count() as u64);
+    out.gauges("nodes", "Members by state, in the installed epoch", "state", states.map(count))
+}
 
-impl Page<'_> {
-    fn cluster(&mut self, view: Option<&View>) -> fmt::Result {
-        self.gauge("epoch", "The installed epoch", view.map_or(0, |view| view.epoch().0))?;
-        self.gauge(
-            "position",
-            "The last installed entry of the event log",
-            view.map_or(0, |view| view.position().0),
-        )?;
-        self.gauge(
-            "format",
-            "The format that the cluster uses",
-            view.map_or(0, |view| u64::from(view.format().0)),
-        )?;
-        let mut family = self.0.encode_descriptor(
-            "nodes",
-            "Members by state, in the installed epoch",
-            None,
-            MetricType::Gauge,
-        )?;
-        for (label, state) in [
-            ("up", MemberState::Up),
-            ("catching_up", MemberState::CatchingUp),
-            ("away", MemberState::Away),
-            ("out", MemberState::Out),
-        ] {
-            let count =
-                view.map_or(0, |view| view.members().filter(|(_, member)| member.state == state).count());
-            family.encode_family(&[("state", label)])?.encode_gauge(&(count as u64))?;
-        }
-        Ok(())
-    }
-
-    fn replica(&mut self, store: StoreReport, counters: Counters) -> fmt::Result {
-        self.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
-        self.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
-        self.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
-        self.counter("replica_reads", "Reads served to gateways", counters.reads)?;
-        self.counter(
-            "replica_snapshot_reads",
-            "Reads served of snapshots and of clones' images",
-            counters.snapshot_reads,
-        )?;
-        self.counter("replica_writes", "Writes stored for gateways", counters.writes)?;
-        self.counter(
-            "stale_epoch_refusals",
-            "Requests refused for their epoch",
-            counters.stale_epoch_refusals,
-        )?;
-        self.counter("damaged_blocks", "Blocks that failed their checksum", counters.damaged_blocks)?;
-        self.counter("scrubbed_bytes", "Data that scrubs have checked", counters.scrubbed_bytes)?;
-        let help = "All that merges received, digests and stamps included";
-        let mut family = self.0.encode_descriptor("merge_received_bytes", help, None, MetricType::Counter)?;
-        let MergeBytes { catch_up, repair, moves } = counters.merge_received_bytes;
-        for (reason, bytes) in [("catch_up", catch_up), ("repair", repair), ("move", moves)] {
-            ConstCounter::new(bytes).encode(family.encode_family(&[("reason", reason)])?)?;
-        }
-        Ok(())
-    }
-
-    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
-        ConstCounter::new(value).encode(self.0.encode_descriptor(name, help, None, MetricType::Counter)?)
-    }
-
-    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
-        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
-    }
+fn of_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) -> fmt::Result {
+    let Counters { reads, snapshot_reads, writes, stale_epoch_refusals, damaged_blocks, .. } = counters;
+    out.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
+    out.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
+    out.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
+    out.counter("replica_reads", "Reads served to gateways", reads)?;
+    out.counter("replica_snapshot_reads", "Reads served of snapshots and of clones' images", snapshot_reads)?;
+    out.counter("replica_writes", "Writes stored for gateways", writes)?;
+    out.counter("stale_epoch_refusals", "Requests refused for their epoch", stale_epoch_refusals)?;
+    out.counter("damaged_blocks", "Blocks that failed their checksum", damaged_blocks)?;
+    out.counter("scrubbed_bytes", "Data that scrubs have checked", counters.scrubbed_bytes)?;
+    let MergeBytes { catch_up, repair, moves } = counters.merge_received_bytes;
+    let help = "All that merges received, digests and stamps included";
+    let by_reason = [("catch_up", catch_up), ("repair", repair), ("move", moves)];
+    out.counters("merge_received_bytes", help, "reason", by_reason)
 }

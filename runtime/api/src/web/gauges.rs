@@ -6,9 +6,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use paddock_daemon::Exposition;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, text};
-use prometheus_client::metrics::MetricType;
+use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::registry::Registry;
 
 use super::overview::Overview;
@@ -24,86 +24,54 @@ pub(super) fn page(overview: Overview) -> String {
 
 impl Collector for Overview {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let mut page = Page(encoder);
+        let mut out = Exposition(encoder);
         let status = &self.status;
-        page.gauge("quorum", "Whether this node reaches a majority of the seats", u64::from(status.quorum))?;
+        out.gauge("quorum", "Whether this node reaches a majority of the seats", u64::from(status.quorum))?;
         // What a cut-off node last knew would only contradict the others.
         if !status.quorum {
             return Ok(());
         }
-        page.status(status)?;
-        page.gauge("disks_stalled", "Disks with too few running copies", self.stalled_disks as u64)?;
+        of_status(&mut out, status)?;
+        out.gauge("disks_stalled", "Disks with too few running copies", self.stalled_disks as u64)?;
         let grace = self.nodes.iter().filter_map(|it| it.node.grace_left_seconds).min();
         let help = "The least grace left of any node that is away, if one is";
-        page.gauge(
+        out.gauge(
             "grace_left_seconds",
             help,
             grace.map_or(f64::NAN, |left| Duration::from_secs(left).as_secs_f64()),
         )?;
         let wait = Duration::from_millis(self.guests.waiting.first().map_or(0, |disk| disk.score.into()));
         let help = "How long the oldest unanswered request of any guest has waited, if over a second";
-        page.gauge("longest_wait_seconds", help, wait.as_secs_f64())
+        out.gauge("longest_wait_seconds", help, wait.as_secs_f64())
     }
 }
 
-struct Page<'a>(DescriptorEncoder<'a>);
-
-impl Page<'_> {
-    fn status(&mut self, status: &Status) -> fmt::Result {
-        let Status { nodes, slots, seats, exceptions, .. } = status;
-        self.gauge("health", "0 ok, 1 warning, 2 degraded, 3 stalled", status.health as u64)?;
-        self.gauge("disks", "Disks that exist", status.disks as u64)?;
-        self.gauge(
-            "used_bytes",
-            "Space holding data on running nodes, counting every copy",
-            status.used_bytes,
-        )?;
-        self.gauge("capacity_bytes", "The most data that the running nodes hold", status.capacity_bytes)?;
-        self.gauge(
-            "to_move_bytes",
-            "What moves and rebuilds have yet to copy, estimated",
-            status.bytes_to_move,
-        )?;
-        self.gauge("seats", "Nodes that order events", seats.len() as u64)?;
-        self.gauge(
-            "seats_voting",
-            "Seats that vote",
-            seats.iter().filter(|it| it.seat.votes()).count() as u64,
-        )?;
-        let nodes =
-            [("up", nodes.up), ("catching_up", nodes.catching_up), ("away", nodes.away), ("out", nodes.out)];
-        self.family("nodes", "Members, by state", "state", nodes)?;
-        let slots = [
-            ("in_use", slots.in_use),
-            ("degraded", slots.degraded),
-            ("moving", slots.moving),
-            ("stalled", slots.stalled),
-            ("lost", slots.lost),
-        ];
-        self.family("slots", "Slots, by conditions that may overlap", "condition", slots)?;
-        let applies = |code| (code, usize::from(exceptions.iter().any(|exception| exception.code == code)));
-        self.family(
-            "exception",
-            "Whether `paddock status` shows this code",
-            "code",
-            Exception::codes().map(applies),
-        )
-    }
-
-    fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
-        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
-    }
-
-    fn family(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &str,
-        counts: impl IntoIterator<Item = (&'static str, usize)>,
-    ) -> fmt::Result {
-        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        counts
-            .into_iter()
-            .try_for_each(|(of, count)| family.encode_family(&[(label, of)])?.encode_gauge(&(count as u64)))
-    }
+fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
+    let Status { nodes, slots, seats, exceptions, .. } = status;
+    out.gauge("health", "0 ok, 1 warning, 2 degraded, 3 stalled", status.health as u64)?;
+    out.gauge("disks", "Disks that exist", status.disks as u64)?;
+    out.gauge("used_bytes", "Space holding data on running nodes, counting every copy", status.used_bytes)?;
+    out.gauge("capacity_bytes", "The most data that the running nodes hold", status.capacity_bytes)?;
+    out.gauge("to_move_bytes", "What moves and rebuilds have yet to copy, estimated", status.bytes_to_move)?;
+    out.gauge("seats", "Nodes that order events", seats.len() as u64)?;
+    out.gauge("seats_voting", "Seats that vote", seats.iter().filter(|it| it.seat.votes()).count() as u64)?;
+    let widen = |(label, count): (&'static str, usize)| (label, count as u64);
+    let nodes =
+        [("up", nodes.up), ("catching_up", nodes.catching_up), ("away", nodes.away), ("out", nodes.out)];
+    out.gauges("nodes", "Members, by state", "state", nodes.map(widen))?;
+    let slots = [
+        ("in_use", slots.in_use),
+        ("degraded", slots.degraded),
+        ("moving", slots.moving),
+        ("stalled", slots.stalled),
+        ("lost", slots.lost),
+    ];
+    out.gauges("slots", "Slots, by conditions that may overlap", "condition", slots.map(widen))?;
+    let applies = |code| (code, u64::from(exceptions.iter().any(|exception| exception.code == code)));
+    out.gauges(
+        "exception",
+        "Whether `paddock status` shows this code",
+        "code",
+        Exception::codes().map(applies),
+    )
 }

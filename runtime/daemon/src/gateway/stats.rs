@@ -11,6 +11,8 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
+use crate::exposition::Exposition;
+
 const BUCKETS: usize = Latencies::BUCKETS;
 
 #[derive(Debug)]
@@ -150,52 +152,34 @@ impl Stats {
         Ok(())
     }
 
-    fn by_kind(&self, count: fn(&KindStats) -> &Count) -> Vec<(&'static str, String, u64)> {
-        Kind::ALL.iter().map(|&(kind, name)| ("kind", name.to_owned(), self.sum(kind, count))).collect()
+    fn by_kind(&self, count: fn(&KindStats) -> &Count) -> [(&'static str, u64); Kind::ALL.len()] {
+        Kind::ALL.map(|(kind, name)| (name, self.sum(kind, count)))
     }
 
     /// Leaves out the workers that never started.
-    fn by_worker(&self, count: fn(&WorkerStats) -> u64) -> Vec<(&'static str, String, u64)> {
+    fn by_worker(&self, count: fn(&WorkerStats) -> u64) -> impl Iterator<Item = (usize, u64)> {
         let started = self.workers.iter().enumerate().filter(|(_, worker)| worker.turns.get() > 0);
-        started.map(|(index, worker)| ("worker", index.to_string(), count(worker))).collect()
+        started.map(move |(index, worker)| (index, count(worker)))
     }
 }
 
 impl Collector for Stats {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        use MetricType::{Counter, Gauge};
         self.encode_latency(&mut encoder)?;
-        let families = [
-            ("gateway_bytes", "Data that guests read and wrote", Counter, self.by_kind(|it| &it.bytes)),
-            ("gateway_errors", "Requests that failed", Counter, self.by_kind(|it| &it.errors)),
-            ("gateway_requests", "Requests answered", Counter, self.by_worker(WorkerStats::operations)),
-            (
-                "gateway_gave_way",
-                "Requests of busy disks that gave way to quiet ones",
-                Counter,
-                self.by_worker(|it| it.gave_way.get()),
-            ),
-            ("gateway_turns", "Rounds of the event loop", Counter, self.by_worker(|it| it.turns.get())),
-            ("gateway_disks", "Disks with a client", Gauge, self.by_worker(|it| it.open_disks.get())),
-            ("gateway_clients", "Connections to disks", Gauge, self.by_worker(|it| it.clients.get())),
-            (
-                "gateway_held_bytes",
-                "Memory lent to requests",
-                Gauge,
-                self.by_worker(|it| it.held_bytes.get()),
-            ),
-        ];
-        for (name, help, kind, values) in families {
-            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
-            for (label, of, value) in values {
-                let labels = [(label, of)];
-                let mut metric = family.encode_family(&labels)?;
-                match kind {
-                    Counter => metric.encode_counter::<NoLabelSet, _, u64>(&value, None)?,
-                    _ => metric.encode_gauge(&value)?,
-                }
-            }
-        }
-        Ok(())
+        let (mut out, each) = (Exposition(encoder), |count| self.by_worker(count));
+        out.counters(
+            "gateway_bytes",
+            "Data that guests read and wrote",
+            "kind",
+            self.by_kind(|it| &it.bytes),
+        )?;
+        out.counters("gateway_errors", "Requests that failed", "kind", self.by_kind(|it| &it.errors))?;
+        out.counters("gateway_requests", "Requests answered", "worker", each(WorkerStats::operations))?;
+        let help = "Requests of busy disks that gave way to quiet ones";
+        out.counters("gateway_gave_way", help, "worker", each(|it| it.gave_way.get()))?;
+        out.counters("gateway_turns", "Rounds of the event loop", "worker", each(|it| it.turns.get()))?;
+        out.gauges("gateway_disks", "Disks with a client", "worker", each(|it| it.open_disks.get()))?;
+        out.gauges("gateway_clients", "Connections to disks", "worker", each(|it| it.clients.get()))?;
+        out.gauges("gateway_held_bytes", "Memory lent to requests", "worker", each(|it| it.held_bytes.get()))
     }
 }

@@ -1,0 +1,46 @@
+//! Writes numbers that were just read off some state, in the form that Prometheus scrapes.
+
+use std::fmt;
+
+use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeLabelValue, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+
+/// The answer to one scrape. The plural methods write one value for each value of a label.
+pub struct Exposition<'a>(pub DescriptorEncoder<'a>);
+
+impl Exposition<'_> {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl EncodeGaugeValue) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    pub fn gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (impl EncodeLabelValue, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        values
+            .into_iter()
+            .try_for_each(|(of, value)| family.encode_family(&[(label, of)])?.encode_gauge(&value))
+    }
+
+    pub(crate) fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
+    }
+
+    pub(crate) fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (impl EncodeLabelValue, u64)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        values.into_iter().try_for_each(|(of, value)| {
+            family.encode_family(&[(label, of)])?.encode_counter::<NoLabelSet, _, u64>(&value, None)
+        })
+    }
+}
