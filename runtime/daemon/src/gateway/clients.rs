@@ -1,6 +1,5 @@
 //! A worker's clients: who has the next turn, what each may hold, and what becomes of one that is gone.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +11,10 @@ use paddock_membership::State;
 use paddock_types::Time;
 use slab::Slab;
 
-use super::admission::Share;
 use super::desk::{Books, Desk, Work};
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
+use super::line::Line;
+use super::open_disks::OpenDisks;
 use super::stats::WorkerStats;
 use super::window::Activity;
 
@@ -26,16 +26,13 @@ const STALL_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct Clients {
     /// A client's key is its token.
     clients: Slab<Client>,
-    disks: Slab<OpenDisk>,
-    disk_keys: BTreeMap<String, usize>,
+    disks: OpenDisks,
     arrivals: u64,
     work: Work,
-    to_receive: Vec<usize>,
-    to_send: Vec<usize>,
-    /// Memory came back after the deferred clients had had their turn.
-    worth_retrying: bool,
-    /// Someone in `to_receive` was not merely deferred.
-    has_input: bool,
+    to_receive: Line,
+    to_send: Line,
+    /// Otherwise all in `to_receive` were deferred, and no memory has come back since.
+    may_receive: bool,
     stopping: bool,
     reconnect_on_growth: bool,
 }
@@ -43,8 +40,7 @@ pub(super) struct Clients {
 struct Client {
     stage: Stage,
     books: Books,
-    in_to_receive: bool,
-    in_to_send: bool,
+
     /// What it was last told of its disk.
     size: u64,
     /// It is hung up on as soon as all that was taken from it has been answered.
@@ -58,24 +54,16 @@ enum Stage {
     Gone,
 }
 
-struct OpenDisk {
-    name: String,
-    clients: Vec<usize>,
-    share: Share,
-}
-
 impl Clients {
     pub(super) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
         Self {
             clients: Slab::new(),
-            disks: Slab::new(),
-            disk_keys: BTreeMap::new(),
+            disks: OpenDisks::default(),
             arrivals: 0,
             work: Work::new(registry, stats),
-            to_receive: Vec::new(),
-            to_send: Vec::new(),
-            worth_retrying: false,
-            has_input: false,
+            to_receive: Line::default(),
+            to_send: Line::default(),
+            may_receive: false,
             stopping: false,
             reconnect_on_growth,
         }
@@ -87,8 +75,7 @@ impl Clients {
 
     /// When the loop must next run, unless an event comes first.
     pub(super) fn deadline(&self, now: Time) -> Time {
-        if self.has_input || !self.to_send.is_empty() || (self.worth_retrying && !self.to_receive.is_empty())
-        {
+        if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             now
         } else if self.work.pool.is_exhausted() {
             now + STALL_LIMIT / 10
@@ -101,7 +88,7 @@ impl Clients {
     pub(super) fn follow(&mut self, now: Time, core: &mut Gateway, state: &State) {
         let mut unaware = Vec::new();
         for (key, client) in &mut self.clients {
-            let export = Export::of(state, &self.disks[client.books.disk].name);
+            let export = Export::of(state, &self.disks.by_key[client.books.disk].name);
             if let (Stage::Open(front), Some(export)) = (&mut client.stage, export)
                 && export.size > client.size
             {
@@ -121,11 +108,7 @@ impl Clients {
     ) {
         self.drop_the_dead(now, core, &name);
         let key = self.clients.vacant_key();
-        if self
-            .disk_keys
-            .get(&name)
-            .is_some_and(|&disk| self.disks[disk].clients.len() >= MAX_CLIENTS_PER_DISK)
-        {
+        if self.disks.clients_of(&name).len() >= MAX_CLIENTS_PER_DISK {
             return tracing::warn!(
                 disk = name,
                 "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already"
@@ -137,16 +120,11 @@ impl Clients {
         self.arrivals += 1;
         let id = ClientId(self.arrivals << u32::BITS | key as u64);
         core.open(now, id, &name);
-        let disk = *self.disk_keys.entry(name).or_insert_with_key(|name| {
-            self.disks.insert(OpenDisk { name: name.clone(), clients: Vec::new(), share: Share::default() })
-        });
-        self.disks[disk].clients.push(key);
-        let books = Books::new(id, disk);
+        let books = Books::new(id, self.disks.join(name, key));
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
             books,
-            in_to_receive: false,
-            in_to_send: false,
+
             size: u64::MAX,
             dismissed: false,
         });
@@ -155,8 +133,7 @@ impl Clients {
     /// A client that reconnects replays what was not answered, and then writes newer data. Whatever its
     /// old connection has not submitted by now must never be, or it could land on top of that.
     fn drop_the_dead(&mut self, now: Time, core: &mut Gateway, name: &str) {
-        let siblings = self.disk_keys.get(name).map(|&disk| self.disks[disk].clients.clone());
-        for key in siblings.unwrap_or_default() {
+        for key in self.disks.clients_of(name).to_vec() {
             if matches!(&self.clients[key].stage, Stage::Open(front) if front.has_hung_up()) {
                 self.hang_up(now, core, key, &Gone::Left);
             }
@@ -175,7 +152,7 @@ impl Clients {
         let Stage::Opening(applicant) = mem::replace(&mut client.stage, Stage::Gone) else {
             panic!("a client was opened twice")
         };
-        let name = &self.disks[client.books.disk].name;
+        let name = &self.disks.by_key[client.books.disk].name;
         match result {
             Ok(export) => match applicant.accept(name, export) {
                 Ok(front) => {
@@ -211,29 +188,24 @@ impl Clients {
 
     /// Gives each client that has requests one turn.
     pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
-        (self.has_input, self.worth_retrying) = (false, false);
-        let mut due = mem::take(&mut self.to_receive);
+        self.may_receive = false;
         // The first in line gets what a shared disk has to spare, so the line must move.
-        if due.len() > 1 {
-            due.rotate_left(1);
-        }
-        due.retain(|&key| {
-            let (dismissed, (Stage::Open(front), mut desk)) =
-                (self.clients[key].dismissed, self.desk(now, core, key))
-            else {
-                return false;
-            };
-            let appetite = if dismissed { Ok(Appetite::Done) } else { front.receive(&mut desk) };
-            self.has_input |= matches!(appetite, Ok(Appetite::More));
-            let again = matches!(appetite, Ok(Appetite::More | Appetite::Deferred));
-            self.clients[key].in_to_receive = again;
-            match appetite {
-                Ok(_) => self.want_send(key),
-                Err(gone) => self.hang_up(now, core, key, &gone),
+        self.to_receive.rotate();
+        for _ in 0..self.to_receive.len() {
+            let key = self.to_receive.next().expect("a turn takes no other client out of the line");
+            let dismissed = self.clients[key].dismissed;
+            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
+            match if dismissed { Ok(Appetite::Done) } else { front.receive(&mut desk) } {
+                Ok(Appetite::Done) => {}
+                Ok(Appetite::More) => self.want_receive(key),
+                Ok(Appetite::Deferred) => self.to_receive.join(key),
+                Err(gone) => {
+                    self.hang_up(now, core, key, &gone);
+                    continue;
+                }
             }
-            again
-        });
-        self.to_receive = due;
+            self.to_send.join(key);
+        }
     }
 
     pub(super) fn done(
@@ -245,41 +217,37 @@ impl Clients {
     ) {
         let ticket = ticket.try_into().expect("a ticket is a key");
         let key = key_of(self.work.client_of(ticket));
-        self.worth_retrying = true;
+        self.may_receive = true;
         let (stage, mut desk) = self.desk(now, core, key);
         let tag = desk.close(ticket, result.is_ok());
         let Stage::Open(front) = stage else { return self.close_if_drained(now, core, key) };
         match front.complete(tag, result) {
             Some(next) => desk.submit(tag, next),
-            None => self.want_send(key),
+            None => self.to_send.join(key),
         }
     }
 
     /// Gives each client that has answers one write.
     pub(super) fn send(&mut self, now: Time, core: &mut Gateway) {
         let held_before = self.work.pool.held_bytes();
-        let mut due = mem::take(&mut self.to_send);
-        due.retain(|&key| {
-            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { return false };
-            let more = front.send(&mut desk);
-            let again = matches!(more, Ok(true));
-            let client = &mut self.clients[key];
-            client.in_to_send = again;
-            match more {
-                Ok(false) if client.dismissed && client.books.is_drained() => {
+        for _ in 0..self.to_send.len() {
+            let key = self.to_send.next().expect("a turn takes no other client out of the line");
+            let dismissed = self.clients[key].dismissed;
+            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
+            match front.send(&mut desk) {
+                Ok(true) => self.to_send.join(key),
+                Ok(false) if dismissed && desk.books.is_drained() => {
                     self.hang_up(now, core, key, &Gone::Left)
                 }
-                Ok(_) => {}
+                Ok(false) => {}
                 Err(gone) => self.hang_up(now, core, key, &gone),
             }
-            again
-        });
-        self.to_send = due;
+        }
         if self.work.pool.is_exhausted() {
             self.evict_the_stalled(now, core);
         }
-        self.worth_retrying |= self.work.pool.held_bytes() < held_before;
-        self.work.stats.note(self.clients.len(), self.disks.len(), self.work.pool.held_bytes());
+        self.may_receive |= self.work.pool.held_bytes() < held_before;
+        self.work.stats.note(self.clients.len(), self.disks.by_key.len(), self.work.pool.held_bytes());
     }
 
     /// Takes no more requests. Each client is hung up on once its I/O has been answered.
@@ -291,12 +259,12 @@ impl Clients {
     }
 
     pub(super) fn take_activity(&mut self, now: Time) -> Vec<Activity<'_>> {
-        let mut oldest = vec![now; self.disks.capacity()];
+        let mut oldest = vec![now; self.disks.by_key.capacity()];
         for (client, started) in self.work.requests() {
             let oldest = &mut oldest[self.clients[key_of(client)].books.disk];
             *oldest = started.min(*oldest);
         }
-        let disks = self.disks.iter_mut();
+        let disks = self.disks.by_key.iter_mut();
         disks
             .map(|(key, disk)| Activity {
                 disk: &disk.name,
@@ -316,7 +284,7 @@ impl Clients {
         core.hurry(now, client.books.id);
         match client.stage {
             Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
-            Stage::Open(_) => self.want_send(key),
+            Stage::Open(_) => self.to_send.join(key),
             Stage::Gone => {}
         }
     }
@@ -333,7 +301,7 @@ impl Clients {
 
     fn hang_up(&mut self, now: Time, core: &mut Gateway, key: usize, why: &Gone) {
         let client = &mut self.clients[key];
-        why.log(&self.disks[client.books.disk].name);
+        why.log(&self.disks.by_key[client.books.disk].name);
         client.stage = Stage::Gone;
         self.close_if_drained(now, core, key);
     }
@@ -348,33 +316,23 @@ impl Clients {
     }
 
     fn forget(&mut self, key: usize) {
-        let books = self.clients.remove(key).books;
-        self.to_receive.retain(|&other| other != key);
-        self.to_send.retain(|&other| other != key);
-        let disk = &mut self.disks[books.disk];
-        self.worth_retrying = true;
-        disk.clients.retain(|&other| other != key);
-        if disk.clients.is_empty() {
-            self.disk_keys.remove(&self.disks.remove(books.disk).name);
-        }
+        self.disks.leave(self.clients.remove(key).books.disk, key);
+        self.to_receive.leave(key);
+        self.to_send.leave(key);
+        self.may_receive = true;
     }
 
     fn want_receive(&mut self, key: usize) {
-        self.has_input = true;
-        if !mem::replace(&mut self.clients[key].in_to_receive, true) {
-            self.to_receive.push(key);
-        }
-    }
-
-    fn want_send(&mut self, key: usize) {
-        if !mem::replace(&mut self.clients[key].in_to_send, true) {
-            self.to_send.push(key);
-        }
+        self.to_receive.join(key);
+        self.may_receive = true;
     }
 
     fn desk<'a>(&'a mut self, now: Time, core: &'a mut Gateway, key: usize) -> (&'a mut Stage, Desk<'a>) {
         let Client { stage, books, .. } = &mut self.clients[key];
-        (stage, Desk { now, core, work: &mut self.work, share: &mut self.disks[books.disk].share, books })
+        (
+            stage,
+            Desk { now, core, work: &mut self.work, share: &mut self.disks.by_key[books.disk].share, books },
+        )
     }
 }
 
