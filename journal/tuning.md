@@ -21,7 +21,7 @@ CPU µs for each operation.
 - **aws-lc gained nothing**, not even on 1 MiB transfers (881-979 writes a second against 893-1,045), although its bare
   cipher is a quarter faster. It does build with gcc alone.
 - **Fat LTO** gained about 9% on reads and nothing on writes, and took the build from 101 s to 237 s. It is not the default.
-- **The ledger stayed.** Looking up requests in trees was about a sixth of a gateway worker's time. Ids rise and most
+- **The ledger stayed** (it is now called `Numbered`). Looking up requests in trees was about a sixth of a gateway worker's time. Ids rise and most
   requests end soon, so the recent ones now lie in a queue. The series differ in more than this, so the 6 to 8% of CPU saved
   between their first rows is the most that it can claim.
 - **Fewer gateway workers** are the largest lever on CPU, because each wake-up then carries more. Reads cost 50-52 µs with

@@ -54,7 +54,7 @@ pub(crate) struct Restart {
     seats: Vec<NodeId>,
     /// Those, and any that may have been seated since.
     asked: BTreeSet<NodeId>,
-    testimonies: BTreeMap<NodeId, Heard>,
+    testimonies: BTreeMap<NodeId, Account>,
     fence: Option<u64>,
     /// A seat has heard, or the log holds, a later mark than the disk has.
     refuted: bool,
@@ -65,7 +65,8 @@ pub(crate) struct Restart {
     head_start_until: Option<Time>,
 }
 
-pub(crate) struct Heard {
+/// A testimony as it was heard, with what came along.
+pub(crate) struct Account {
     pub(crate) at: Time,
     pub(crate) testimony: Testimony,
     pub(crate) coming_seats: Option<Vec<NodeId>>,
@@ -129,7 +130,7 @@ impl Restart {
         Testimony { session: inquiry.session, position: order.committed(), mark, has_leader, sighting }
     }
 
-    pub(crate) fn hear(&mut self, from: NodeId, heard: Heard) {
+    pub(crate) fn hear(&mut self, from: NodeId, heard: Account) {
         let Testimony { session, sighting, .. } = heard.testimony;
         if session == self.session && (self.asked.contains(&from) || self.is_sole()) {
             self.refuted |= sighting.is_some_and(|sighting| !self.found.covers(sighting.mark));

@@ -11,7 +11,7 @@ use crate::codec::fits_an_entry;
 use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
 use crate::message::{Body, Inquiry, Request, Statement, Testimony};
-use crate::restart::Heard;
+use crate::restart::Account;
 use crate::witness::sightings::LastWords;
 use crate::{Exit, Message, Output};
 
@@ -162,7 +162,7 @@ impl Control {
         last_words: LastWords,
     ) {
         if let Some(seat) = &mut self.seat {
-            seat.restart.hear(from, Heard { at: now, testimony, coming_seats, last_words });
+            seat.restart.hear(from, Account { at: now, testimony, coming_seats, last_words });
         }
         self.behind(now, testimony.position, Some(from));
     }
