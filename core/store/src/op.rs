@@ -57,6 +57,22 @@ pub enum Op {
     },
 }
 
+impl Op {
+    /// None if it bears on every slot.
+    pub(crate) fn slot(&self) -> Option<SlotId> {
+        match *self {
+            Self::Write { object, .. } | Self::Promise { object, .. } | Self::Release { object, .. } => {
+                Some(object.slot)
+            }
+            Self::Read { slot, .. }
+            | Self::BeginTenure { slot, .. }
+            | Self::DropSlot { slot, .. }
+            | Self::DropLayer { slot, .. } => Some(slot),
+            Self::Barrier | Self::Boot { .. } => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Done {
     Ok,

@@ -91,7 +91,7 @@ impl Store {
                 checked.push(version, data);
             }
         }
-        self.enqueue(token, Job::Barrier(Done::Blocks(checked.finish())));
+        self.enqueue(token, Job::Answer(checked.finish()));
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use paddock_types::{Allowance, BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp, Time};
+use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp};
 use rustc_hash::FxHashSet;
 
 use super::Attempt;
@@ -26,92 +26,54 @@ pub(super) struct Queue {
     waiting: VecDeque<(u64, Job)>,
     /// The slots of the waiting jobs.
     slots: FxHashSet<SlotId>,
+    /// For each boot that has yet to take effect, the losses found since it was submitted.
+    losses_since_boots: VecDeque<Losses>,
     /// Something has happened that a job may have waited for.
     pub(super) stirred: bool,
 }
 
 #[derive(Debug)]
 pub(super) enum Job {
-    Write {
-        object: ObjectId,
-        blocks: Blocks,
-        allowance: Allowance,
-    },
-    Promise {
-        object: ObjectId,
-        versions: Blocks,
-        allowance: Allowance,
-        until: Time,
-    },
-    Release {
-        object: ObjectId,
-        versions: Blocks,
-    },
-    Read(Read),
+    Op(Op),
     /// Records that a block failed its checksum. It has no reply.
     Condemn {
         object: ObjectId,
         block: u16,
         stamp: Stamp,
     },
-    /// Empties a slot, and gives it a tenure or none.
-    Tenure(SlotId, Option<Epoch>),
-    Remove(RangeInclusive<ObjectId>),
-    /// `losses` are those found since it was submitted.
-    Boot {
-        epoch: Epoch,
-        losses: Losses,
-    },
-    /// Replies once all that came before is durable.
-    Barrier(Done),
+    /// Gives a read's answer once all that came before is durable.
+    Answer(Blocks),
 }
 
 impl Job {
     /// None if it must follow every earlier job.
     fn slot(&self) -> Option<SlotId> {
         match self {
-            Self::Write { object, .. }
-            | Self::Promise { object, .. }
-            | Self::Release { object, .. }
-            | Self::Condemn { object, .. } => Some(object.slot),
-            Self::Read(read) => Some(read.slot),
-            Self::Tenure(slot, _) => Some(*slot),
-            Self::Remove(objects) => Some(objects.start().slot),
-            Self::Boot { .. } | Self::Barrier(_) => None,
+            Self::Op(op) => op.slot(),
+            Self::Condemn { object, .. } => Some(object.slot),
+            Self::Answer(_) => None,
         }
     }
 }
 
 impl Store {
     /// Starts an operation. Its result comes out of [`Store::poll_done`] with the same token.
-    pub fn submit(&mut self, token: u64, op: Op) {
-        let job = match op {
-            Op::Write { object, blocks, allowance } => {
-                assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted");
-                Job::Write { object, blocks, allowance }
+    pub fn submit(&mut self, token: u64, mut op: Op) {
+        match op {
+            Op::Write { ref blocks, .. } => {
+                assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted")
             }
-            Op::Promise { object, versions, allowance, until } => {
-                assert!(versions.is_valid(), "a promise was not vetted");
-                Job::Promise { object, versions, allowance, until }
-            }
-            Op::Release { object, versions } => Job::Release { object, versions },
-            Op::Read { slot, layers, index, range, with_data } => {
-                assert!(range.is_valid(), "a read was not vetted");
-                Job::Read(Read { slot, layers, index, range, with_data })
-            }
-            Op::BeginTenure { slot, tenure } => {
-                self.tenures.insert(slot, tenure);
-                Job::Tenure(slot, Some(tenure))
-            }
+            Op::Promise { ref versions, .. } => assert!(versions.is_valid(), "a promise was not vetted"),
+            Op::Read { range, .. } => assert!(range.is_valid(), "a read was not vetted"),
+            Op::BeginTenure { slot, tenure } => _ = self.tenures.insert(slot, tenure),
             Op::DropSlot { slot, tenure } if self.tenure(slot) == Some(tenure) => {
-                self.tenures.remove(&slot);
-                Job::Tenure(slot, None)
+                _ = self.tenures.remove(&slot)
             }
-            Op::DropLayer { slot, layer } => Job::Remove(layer_objects(slot, layer)),
-            Op::Boot { epoch } => Job::Boot { epoch, losses: Losses::None },
-            Op::Barrier | Op::DropSlot { .. } => Job::Barrier(Done::Ok),
-        };
-        self.enqueue(token, job);
+            Op::DropSlot { .. } => op = Op::Barrier,
+            Op::Boot { .. } => self.queue.losses_since_boots.push_back(Losses::None),
+            Op::Release { .. } | Op::DropLayer { .. } | Op::Barrier => {}
+        }
+        self.enqueue(token, Job::Op(op));
     }
 
     pub(super) fn enqueue(&mut self, token: u64, job: Job) {
@@ -149,47 +111,63 @@ impl Store {
     }
 
     fn fetch_ahead(&mut self, job: &Job) {
-        match job {
-            Job::Write { object, blocks, .. } | Job::Promise { object, versions: blocks, .. } => {
-                _ = self.fetch(*object, blocks.range())
+        match *job {
+            Job::Op(
+                Op::Write { object, ref blocks, .. } | Op::Promise { object, versions: ref blocks, .. },
+            ) => _ = self.fetch(object, blocks.range()),
+            Job::Op(Op::Read { slot, ref layers, index, range, .. }) => {
+                self.fetch_for(&Read { slot, layers, index, range })
             }
-            Job::Read(read) => self.fetch_for(read),
             _ => {}
         }
     }
 
     fn attempt(&mut self, token: u64, job: &Job) -> Attempt {
         match job {
-            Job::Write { object, blocks, allowance } => {
-                return self.write(token, *object, blocks, *allowance);
+            Job::Op(op) => self.attempt_op(token, op),
+            Job::Condemn { object, block, stamp } => self.condemn(*object, *block, *stamp),
+            Job::Answer(blocks) => self.answer_when_durable(token, Done::Blocks(blocks.clone())),
+        }
+    }
+
+    fn attempt_op(&mut self, token: u64, op: &Op) -> Attempt {
+        match *op {
+            Op::Write { object, ref blocks, allowance } => {
+                return self.write(token, object, blocks, allowance);
             }
-            Job::Promise { object, versions, allowance, until } => {
-                return self.promise(token, *object, versions, *allowance, *until);
+            Op::Promise { object, ref versions, allowance, until } => {
+                return self.promise(token, object, versions, allowance, until);
             }
-            Job::Release { object, versions } => {
-                self.promises.end(*object, versions);
+            Op::Release { object, ref versions } => {
+                self.promises.end(object, versions);
                 self.done.push_back((token, Ok(Done::Ok)));
                 return Attempt::Over;
             }
-            Job::Read(read) => return self.read(token, read),
-            Job::Condemn { object, block, stamp } => return self.condemn(*object, *block, *stamp),
-            Job::Barrier(done) => {
-                self.reply_after(self.journal.latest_sequence(), token, Ok(done.clone()));
-                return Attempt::Over;
+            Op::Read { slot, ref layers, index, range, with_data } => {
+                return self.read(token, &Read { slot, layers, index, range }, with_data);
             }
+            Op::Barrier => {}
             _ if !self.has_room() => return Attempt::Later,
-            Job::Tenure(slot, tenure) => {
-                self.remove(slot_objects(*slot));
-                self.change(Change::Tenure(*slot, *tenure));
-            }
-            Job::Remove(objects) => self.remove(objects.clone()),
-            Job::Boot { epoch, losses } => {
-                self.change(Change::Boot(*epoch));
-                self.change(Change::Losses(losses.clone()));
+            Op::BeginTenure { slot, tenure } => self.empty(slot, Some(tenure)),
+            Op::DropSlot { slot, .. } => self.empty(slot, None),
+            Op::DropLayer { slot, layer } => self.remove(layer_objects(slot, layer)),
+            Op::Boot { epoch } => {
+                let losses = self.queue.losses_since_boots.pop_front().expect("boots keep their order");
+                self.change(Change::Boot(epoch));
+                self.change(Change::Losses(losses));
             }
         }
-        self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
+        self.answer_when_durable(token, Done::Ok)
+    }
+
+    fn answer_when_durable(&mut self, token: u64, done: Done) -> Attempt {
+        self.reply_after(self.journal.latest_sequence(), token, Ok(done));
         Attempt::Over
+    }
+
+    fn empty(&mut self, slot: SlotId, tenure: Option<Epoch>) {
+        self.remove(slot_objects(slot));
+        self.change(Change::Tenure(slot, tenure));
     }
 
     /// The object's record, and whether the table pages of these blocks are there. Sends for the others.
@@ -206,10 +184,8 @@ impl Store {
         if !self.has_room() {
             return Attempt::Later;
         }
-        for (_, job) in &mut self.queue.waiting {
-            if let Job::Boot { losses, .. } = job {
-                *losses = losses.with(object.slot);
-            }
+        for losses in &mut self.queue.losses_since_boots {
+            *losses = losses.with(object.slot);
         }
         self.change(Change::Losses(self.contents.index.losses.with(object.slot)));
         self.remove(object..=object);

@@ -15,12 +15,11 @@ use crate::table::{Entry, whole_parts};
 use crate::table_cache::Presence;
 
 #[derive(Debug)]
-pub(super) struct Read {
+pub(super) struct Read<'a> {
     pub(super) slot: SlotId,
-    pub(super) layers: SmallVec<[LayerId; 2]>,
+    pub(super) layers: &'a [LayerId],
     pub(super) index: ObjectIndex,
     pub(super) range: BlockRange,
-    pub(super) with_data: bool,
 }
 
 /// The highest version of each block of a range.
@@ -45,7 +44,7 @@ enum Obstacle {
     Rotten(ObjectId),
 }
 
-impl Read {
+impl Read<'_> {
     fn object(&self, layer: LayerId) -> ObjectId {
         ObjectId { slot: self.slot, layer, index: self.index }
     }
@@ -56,13 +55,13 @@ impl Read {
 }
 
 impl Store {
-    pub(super) fn read(&mut self, token: u64, read: &Read) -> Attempt {
+    pub(super) fn read(&mut self, token: u64, read: &Read, with_data: bool) -> Attempt {
         if self.contents.index.losses.contains(read.slot) {
             self.done.push_back((token, Err(OpError::LostStamps)));
             return Attempt::Over;
         }
         match self.deciding_runs(read).and_then(|runs| self.find(read, &runs, read.range)) {
-            Ok(finding) => self.deliver(token, finding, read.with_data),
+            Ok(finding) => self.deliver(token, finding, with_data),
             Err(Obstacle::Loading) => return Attempt::Later,
             Err(Obstacle::Rotten(object)) => return self.lose(object, Some(token)),
         }
@@ -82,7 +81,7 @@ impl Store {
     fn deciding_runs(&mut self, read: &Read) -> Result<Runs, Obstacle> {
         let below = read.below();
         if !below.is_worth_remembering() {
-            return Ok(throughout(&read.layers, read.range));
+            return Ok(throughout(read.layers, read.range));
         }
         loop {
             if let Some(mut runs) = self.chains.winners(below, read.range) {

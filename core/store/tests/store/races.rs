@@ -73,6 +73,19 @@ fn a_loss_outlives_a_boot_submitted_before_it_was_found_and_any_compaction() {
 }
 
 #[test]
+fn a_loss_that_is_found_just_as_a_boot_is_submitted_outlives_it() {
+    let mut bench = one_block();
+    bench.reopen();
+    bench.device.damage(bench.first_table_offset(), &[0xFF; 4096]);
+    let load = begin_slow_read(&mut bench);
+    bench.store.complete(load.id, bench.device.perform(&load.action).unwrap());
+    assert_eq!(bench.store.lost(), Losses::None);
+    bench.store.submit(2, Op::Boot { epoch: Epoch(2) });
+    bench.settle();
+    assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
+}
+
+#[test]
 fn a_commit_found_in_the_page_cache_is_not_sealed_before_it_is_durable() {
     for seed in 0..200 {
         let mut bench = Bench::on(MemoryDevice::new(seed), settings(64 * MIB));
