@@ -19,7 +19,7 @@ pub struct Io {
     pub action: Action,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct IoId(pub(crate) usize);
 
 #[derive(Clone, Debug)]

@@ -1,6 +1,7 @@
 //! Writes numbers that were just read off some state, in the form that Prometheus scrapes.
 
 use std::fmt;
+use std::time::Duration;
 
 use prometheus_client::encoding::{DescriptorEncoder, EncodeGaugeValue, EncodeLabelValue, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -41,6 +42,26 @@ impl Exposition<'_> {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         values.into_iter().try_for_each(|(of, value)| {
             family.encode_family(&[(label, of)])?.encode_counter::<NoLabelSet, _, u64>(&value, None)
+        })
+    }
+
+    /// Each has the total of its times, and for each bucket where that ends and how many fell in it.
+    pub(crate) fn histograms(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (impl EncodeLabelValue, Duration, Vec<(f64, u64)>)>,
+    ) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        values.into_iter().try_for_each(|(of, total, buckets)| {
+            let count = buckets.iter().map(|&(_, count)| count).sum();
+            family.encode_family(&[(label, of)])?.encode_histogram::<NoLabelSet>(
+                total.as_secs_f64(),
+                count,
+                &buckets,
+                None,
+            )
         })
     }
 }

@@ -119,6 +119,9 @@ impl Collector for Readings {
             "How much longer the node may serve unheard",
             lease.as_secs_f64(),
         )?;
+        let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
+        let help = "Time from handing the store's device an operation to seeing it end";
+        out.histograms("device_operation_seconds", help, "kind", timings)?;
         let reports = shared.reports();
         let (store, counters) = (reports.store.unwrap_or_default(), reports.counters);
         drop(reports);

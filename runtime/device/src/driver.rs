@@ -3,15 +3,18 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_store::{Io, Settings, Store};
+use paddock_store::{Io, IoId, Settings, Store};
+use rustc_hash::FxHashMap;
 
 use crate::pool::Pool;
 use crate::queue::Queue;
 use crate::ring::Ring;
 use crate::room::Room;
+use crate::timings::Kind;
 use crate::{Batch, FileError, Progress, StoreFile};
 
 /// Background work of this size takes about a quarter of a millisecond in memory.
@@ -28,7 +31,8 @@ pub struct Driver {
     engine: Engine,
     /// None if operations are done inline.
     queue: Option<Box<dyn Queue>>,
-    pending: usize,
+    /// What the queue has, and since when.
+    pending: FxHashMap<IoId, (Kind, Instant)>,
     /// What inline commits have written since the last slice of background work.
     written_bytes: u64,
     progress: Progress,
@@ -83,7 +87,15 @@ impl Driver {
         let mut room = Room::new().map_err(failed)?;
         room.look(&file, &mut store).map_err(failed)?;
         Ok((
-            Self { file, engine, queue, pending: 0, written_bytes: 0, progress: Progress::new(), room },
+            Self {
+                file,
+                engine,
+                queue,
+                pending: FxHashMap::default(),
+                written_bytes: 0,
+                progress: Progress::new(),
+                room,
+            },
             store,
         ))
     }
@@ -92,7 +104,7 @@ impl Driver {
         self.engine
     }
 
-    /// For the thread that sends heartbeats. A batch that hangs shows in the thread that performs it instead.
+    /// For heartbeats and metrics. A batch that hangs shows in the thread that performs it instead.
     pub fn progress(&self) -> Progress {
         self.progress.clone()
     }
@@ -148,17 +160,18 @@ impl Driver {
 
     fn exchange(&mut self, store: &mut Store, poll: impl Fn(&mut Store) -> Option<Io>) -> io::Result<()> {
         let Some(queue) = &mut self.queue else { return Ok(()) };
-        let mut wait_begins = self.pending == 0;
+        let (mut wait_begins, now) = (self.pending.is_empty(), Instant::now());
         while let Some((id, outcome)) = queue.pop()? {
             store.complete(id, outcome);
-            self.pending -= 1;
+            let (kind, began) = self.pending.remove(&id).expect("it was pushed");
+            self.progress.timings().record(kind, now - began);
             wait_begins = true;
         }
         while let Some(io) = poll(store) {
+            self.pending.insert(io.id, (Kind::of(&io.action), now));
             queue.push(io);
-            self.pending += 1;
         }
-        if self.pending == 0 {
+        if self.pending.is_empty() {
             self.progress.rest();
         } else if wait_begins {
             self.progress.wait_from_now();

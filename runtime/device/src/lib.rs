@@ -12,9 +12,11 @@ mod progress;
 mod queue;
 mod ring;
 mod room;
+mod timings;
 
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine, Slice};
 pub use file::{FileError, StoreFile};
 pub use progress::Progress;
+pub use timings::{Timing, Timings};

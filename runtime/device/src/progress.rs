@@ -1,8 +1,10 @@
-//! Lets another thread see that the device hangs, so that heartbeats can stop (R2).
+//! Lets another thread see that the device hangs, so that heartbeats can stop (R2), and how long it takes otherwise.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
+
+use crate::Timings;
 
 const IDLE: u64 = u64::MAX;
 
@@ -11,11 +13,20 @@ pub struct Progress {
     origin: Instant,
     /// Microseconds from the origin to the start of the present wait, or `IDLE`.
     waiting_since: Arc<AtomicU64>,
+    timings: Arc<Timings>,
 }
 
 impl Progress {
     pub(crate) fn new() -> Self {
-        Self { origin: Instant::now(), waiting_since: Arc::new(AtomicU64::new(IDLE)) }
+        Self {
+            origin: Instant::now(),
+            waiting_since: Arc::new(AtomicU64::new(IDLE)),
+            timings: Arc::default(),
+        }
+    }
+
+    pub fn timings(&self) -> &Timings {
+        &self.timings
     }
 
     /// How long operations have been pending with none finishing. Zero if none is pending.

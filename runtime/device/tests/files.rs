@@ -2,6 +2,7 @@
 
 mod common;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{Duration, Instant};
@@ -92,6 +93,28 @@ fn an_operation_that_never_finishes_shows_as_a_stall() {
     node.driver.drive(&mut node.store).unwrap();
     std::thread::sleep(Duration::from_millis(20));
     assert!(progress.stalled_for() >= Duration::from_millis(20));
+}
+
+#[test]
+fn a_write_that_takes_long_is_timed_apart_from_its_sync() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Engine::Threads));
+    node.store.submit(0, write(object(1), range(1), 1, data(1)));
+    node.driver.drive(&mut node.store).unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    while !node.store.has_done() {
+        node.driver.drive(&mut node.store).unwrap();
+    }
+    let progress = node.driver.progress();
+    let counts = |after_seconds| {
+        let slower = |&(end, count): &(f64, u64)| if end > after_seconds { count } else { 0 };
+        let kinds = progress.timings().by_kind();
+        BTreeMap::from_iter(
+            kinds.map(|(kind, timing)| (kind, timing.buckets().iter().map(slower).sum::<u64>())),
+        )
+    };
+    assert_eq!((counts(0.0)["read"], counts(0.0)["sync"]), (0, 1));
+    assert!(counts(0.02)["write"] > 0);
 }
 
 #[test]

@@ -8,8 +8,7 @@ use std::time::Duration;
 use paddock_gateway::Io;
 use paddock_membership::Latencies;
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
-use prometheus_client::metrics::MetricType;
+use prometheus_client::encoding::DescriptorEncoder;
 
 use crate::exposition::Exposition;
 
@@ -132,24 +131,20 @@ impl Stats {
         self.workers.iter().map(|worker| count(&worker.kinds[kind as usize]).get()).sum()
     }
 
-    fn encode_latency(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        let help = "Time from taking a guest's request to its answer";
-        let mut family =
-            encoder.encode_descriptor("gateway_request_seconds", help, None, MetricType::Histogram)?;
-        for (kind, name) in Kind::ALL {
-            let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
-            let end = |bucket| {
-                if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::INFINITY }
-            };
-            let buckets: Vec<_> =
-                (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it]))).collect();
-            let (sum, count) =
-                (seconds(self.sum(kind, |stats| &stats.micros)), buckets.iter().map(|it| it.1).sum());
-            family
-                .encode_family(&[("kind", name)])?
-                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)?;
-        }
-        Ok(())
+    fn encode_latency(&self, out: &mut Exposition) -> fmt::Result {
+        let end = |bucket| {
+            if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::INFINITY }
+        };
+        let latencies = Kind::ALL.map(|(kind, name)| {
+            let buckets = (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it])));
+            (name, Duration::from_micros(self.sum(kind, |stats| &stats.micros)), buckets.collect())
+        });
+        out.histograms(
+            "gateway_request_seconds",
+            "Time from taking a guest's request to its answer",
+            "kind",
+            latencies,
+        )
     }
 
     fn by_kind(&self, count: fn(&KindStats) -> &Count) -> [(&'static str, u64); Kind::ALL.len()] {
@@ -164,9 +159,9 @@ impl Stats {
 }
 
 impl Collector for Stats {
-    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        self.encode_latency(&mut encoder)?;
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut out, each) = (Exposition(encoder), |count| self.by_worker(count));
+        self.encode_latency(&mut out)?;
         out.counters(
             "gateway_bytes",
             "Data that guests read and wrote",

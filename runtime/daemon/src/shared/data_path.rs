@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use paddock_device::Progress;
+use paddock_device::{Progress, Timings};
 use paddock_types::Time;
 
 use super::mail::ToData;
@@ -51,6 +51,10 @@ impl DataPath {
         if Time::from_micros(self.lease_micros.swap(until.as_micros(), Ordering::SeqCst)) <= clock.now() {
             self.mailbox().wake();
         }
+    }
+
+    pub(crate) fn device_timings(&self) -> &Timings {
+        self.device.timings()
     }
 
     /// How long the device, or a thread, has completed nothing although there was work.

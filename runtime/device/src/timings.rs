@@ -1,0 +1,64 @@
+//! How long the device takes, so that an operator can tell a slow disk from a slow node.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use paddock_store::Action;
+
+/// The first bucket ends here, and each of the others at four times the one before. The last has no end.
+const FIRST_END: Duration = Duration::from_micros(250);
+const BUCKETS: usize = 9;
+const KINDS: [&str; 4] = ["read", "write", "discard", "sync"];
+
+/// From handing an operation to the kernel until its end is seen. Those on a file in memory are not timed.
+#[derive(Debug, Default)]
+pub struct Timings([Timing; KINDS.len()]);
+
+/// Of one kind of operation.
+#[derive(Debug, Default)]
+pub struct Timing {
+    micros: AtomicU64,
+    counts: [AtomicU64; BUCKETS],
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kind(usize);
+
+impl Kind {
+    pub(crate) fn of(action: &Action) -> Self {
+        Self(match action {
+            Action::Read { .. } => 0,
+            Action::Write { .. } => 1,
+            Action::Discard { .. } => 2,
+            Action::Sync => 3,
+        })
+    }
+}
+
+impl Timings {
+    pub fn by_kind(&self) -> impl Iterator<Item = (&'static str, &Timing)> {
+        KINDS.into_iter().zip(&self.0)
+    }
+
+    pub(crate) fn record(&self, Kind(kind): Kind, took: Duration) {
+        let Timing { micros, counts } = &self.0[kind];
+        micros.fetch_add(took.as_micros().try_into().unwrap_or(u64::MAX), Ordering::Relaxed);
+        counts[ends().take_while(|&end| end < took).count()].fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl Timing {
+    pub fn total(&self) -> Duration {
+        Duration::from_micros(self.micros.load(Ordering::Relaxed))
+    }
+
+    /// Where each bucket ends, in seconds, and how many operations fell in it.
+    pub fn buckets(&self) -> Vec<(f64, u64)> {
+        let ends = ends().map(|end| end.as_secs_f64()).chain([f64::INFINITY]);
+        ends.zip(self.counts.iter().map(|count| count.load(Ordering::Relaxed))).collect()
+    }
+}
+
+fn ends() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(FIRST_END), |&end| Some(end * 4)).take(BUCKETS - 1)
+}
