@@ -69,7 +69,9 @@ impl Stage {
     /// The stage that follows from what the view says of the disk.
     pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
         let fence = Fence { disk: disk.id, generation: disk.generation };
-        let (is_mine, was_mine) = (disk.attachment == Some(me), self.role().is_none());
+        let is_mine = disk.attachment == Some(me);
+        // A guest that had the disk is fenced first. It must not go on as the destination of a later migration.
+        let was_mine = matches!(self.role(), None | Some(Role::Displaced(_)));
         let is_expected = !was_mine && disk.migration.is_some_and(|migration| migration.to == me.gateway);
         let role = if self.subject().is_some() && *disk.displaced == Some(me) {
             Role::Displaced(fence)

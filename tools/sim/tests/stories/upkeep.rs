@@ -1,10 +1,11 @@
 //! A disk that no guest has still gets its upkeep, from a caretaker.
 
+use paddock_gateway::IoError;
 use paddock_membership::{Access, Command};
-use paddock_sim::story::{Sim, Traffic};
+use paddock_sim::story::{Cluster, Sim, Traffic};
 use paddock_types::GatewayId;
 
-use crate::MOMENT;
+use crate::{MOMENT, monday};
 
 #[test]
 fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_up() {
@@ -28,4 +29,32 @@ fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_u
 
     cluster.command(Command::Snapshot { disk, name: "daily".into() });
     cluster.wait_until(|cluster| !cluster.state().disk(disk).unwrap().history.snapshots.is_empty());
+}
+
+#[test]
+fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_to_its_gateway() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let (disk, everyone) = (block.disk, cluster.everyone());
+    let is_live = |cluster: &Cluster| cluster.state().gateway(GatewayId::of("g1")).unwrap().live;
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old.gateway], &everyone);
+    cluster.wait_until(|cluster| !is_live(cluster));
+    let proposals = cluster.hold(Traffic::Events, &[old.gateway], &everyone);
+    cluster.command(Command::Snapshot { disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().disk(disk).unwrap().displaced.is_some());
+    cluster.lose(heartbeats);
+    let write = cluster.begin_write(old, block, "stale");
+    assert!(cluster.stalls(write));
+
+    // The gateway hears of all this at once.
+    let news = cluster.hold(Traffic::Events, &everyone, &[old.gateway]);
+    let new = cluster.open(cluster.gateway(2), block);
+    cluster.write(new, block, "tuesday");
+    cluster.release(proposals);
+    cluster.wait_until(is_live);
+    cluster.command(Command::Migrate { disk, to: Some(GatewayId::of("g1")) });
+    cluster.wait_until(|cluster| cluster.state().disk(disk).unwrap().migration.is_some());
+    cluster.lose(news);
+
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+    assert_eq!(cluster.read(new, block), "tuesday");
 }
