@@ -269,7 +269,9 @@ impl Operation {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
         let with_data = !matches!(purpose, Purpose::Status { .. } | Purpose::Transfer { copy: false, .. });
-        let may_bury = self.access() == Some(Access::Exclusive) && above.is_none();
+        // A visitor can meet a write that is on its way. It writes nothing, and so needs no lock to look beneath one.
+        let is_visit = matches!(self.subject, Subject::Visit(_));
+        let may_bury = (is_visit || self.access() == Some(Access::Exclusive)) && above.is_none();
         let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
         let disk = self.subject.disk();
         let question = Question { disk, target, index, range, with_data, caution, may_bury, carries_damage };

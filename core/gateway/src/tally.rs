@@ -43,7 +43,7 @@ pub(crate) struct Standard<'a> {
     pub rewrite_before: Option<Generation>,
     /// Every holder has caught up and answered.
     pub all_vouch: bool,
-    /// Only once every holder has answered, and only for a read that may draw a stamp.
+    /// Only once every holder has answered, and only for a read that may draw a stamp, or settles nothing.
     pub burial: Option<Burial<'a>>,
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
 use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
+use paddock_types::GatewayId;
 
 use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, World};
 use crate::check::Violation;
@@ -127,12 +128,16 @@ impl World {
 
     fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
         let Some(client) = self.guests.clients.get_mut(&id) else { return };
-        if self.order.head().disk(client.disk).is_none() {
+        let Some(disk) = self.order.head().disk(client.disk) else {
             // The name may be another disk's by now.
             return self.close(id);
-        }
-        let process = self.hosts[client.host.0].process.as_ref().expect("it has just answered");
-        client.generation = result.is_ok().then(|| process.generations[&client.disk]);
+        };
+        let host = &self.hosts[client.host.0];
+        let process = host.process.as_ref().expect("it has just answered");
+        let is_visit = disk.migration.is_some_and(|migration| migration.to == GatewayId::of(&host.name));
+        client.generation = result
+            .is_ok()
+            .then(|| if is_visit { disk.generation } else { process.generations[&client.disk] });
         let client = *client;
         trace!(self, Events, "client {} is answered: {:?}", id.0, result.as_ref().map(|_| client.generation));
         match result {

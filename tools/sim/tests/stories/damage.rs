@@ -3,6 +3,7 @@
 use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
+use paddock_types::GatewayId;
 
 use crate::{MOMENT, minutes, monday, strand_tuesday};
 
@@ -106,6 +107,25 @@ fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
 
     cluster.release(repairs);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_holder_and_rotted_there() {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let [rotten, sound, _] = cluster.holders(block);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
+    cluster.run_for(MOMENT);
+    let destination = cluster.open(cluster.gateway(2), block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, source, block, &[rotten]);
+    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(merges));
+    cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
+
+    let third = cluster.hold(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let read = cluster.begin_read(destination, block);
+    assert!(cluster.stalls(read));
+    cluster.release(third);
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
 /// Returns a guest of the clone, and its first block.
