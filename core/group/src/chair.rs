@@ -137,9 +137,7 @@ impl Chair {
         }
         self.wake_at = office.deadline();
         for event in events {
-            let proposal = Proposal { id: table.ids.draw(), event };
-            self.known.insert(proposal.id);
-            self.queue.push_back((now, proposal));
+            self.initiate(now, Proposal { id: table.ids.draw(), event });
         }
         let members = u32::try_from(table.state.members().len()).unwrap_or(u32::MAX);
         let dues =
@@ -164,6 +162,18 @@ impl Chair {
         } else {
             table.order.append(proposals);
             self.wake_at = Time::NEVER;
+        }
+    }
+
+    /// The steward's new plan takes the place of one that still waits, since it has all that is left of that.
+    /// Otherwise, whenever plans come faster than epochs, each would wait behind ever more old ones.
+    fn initiate(&mut self, now: Time, proposal: Proposal) {
+        let is_plan = |proposal: &Proposal| matches!(proposal.event, Event::Rebalance(_));
+        self.known.insert(proposal.id);
+        let waiting = is_plan(&proposal).then(|| self.queue.iter_mut().find(|(_, it)| is_plan(it)));
+        match waiting.flatten() {
+            Some((_, old)) => _ = self.known.remove(&std::mem::replace(old, proposal).id),
+            None => self.queue.push_back((now, proposal)),
         }
     }
 

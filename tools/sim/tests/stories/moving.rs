@@ -1,7 +1,9 @@
 //! A slot changes hands only when the newcomer has all that it must (R11).
 
+use std::time::Duration;
+
 use paddock_membership::Intent;
-use paddock_sim::story::{Ending, Traffic};
+use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
 use crate::{MOMENT, begin_move, minutes, monday, set_intent, seven_nodes, strand_tuesday};
 
@@ -91,4 +93,23 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
     cluster.wait_until(|cluster| cluster.holders(block).contains(&away.leaver));
     cluster.run_for(MOMENT);
     assert_eq!(cluster.read_from(&[away.leaver, away.stayers[0]], new, block), "monday");
+}
+
+#[test]
+fn a_steward_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_plans() {
+    let mut cluster = Sim::new()
+        .nodes(4)
+        .tune(|tunings| {
+            let group = &mut tunings.group;
+            (group.batch_bytes, group.epoch_gap) = (64, Duration::from_millis(100));
+            (group.steward.tick, group.steward.moves_into_node) = (Duration::from_millis(20), 4);
+            group.steward.pace = group.steward.tick;
+        })
+        .start();
+    let block = cluster.create_disk_of("web-1", 256 << 30);
+    let [leaver, ..] = cluster.holders(block);
+    set_intent(&mut cluster, leaver, Intent::Drain);
+
+    let is_drained = |cluster: &Cluster| cluster.state().slots_of(cluster.id(leaver)).next().is_none();
+    assert!(cluster.comes_within(Duration::from_secs(20), is_drained));
 }
