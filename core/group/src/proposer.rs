@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Event, Proposal, ProposalId, Session};
+use paddock_membership::{Event, Outcome, Proposal, ProposalId, Session, State};
 use paddock_types::Time;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -59,6 +59,19 @@ impl Proposer {
             (self.retry_at, self.retries) = (Time::NEVER, 0);
         }
         was_open
+    }
+
+    /// Gives up the commands whose outcomes a snapshot remembers. Sent again, they would push the log on, and
+    /// enough of them would call for the next snapshot, for ever.
+    pub(crate) fn settle(&mut self, state: &State) -> Vec<(ProposalId, Outcome)> {
+        self.hurry();
+        let mut settled = Vec::new();
+        self.unsent.retain(|&Proposal { id, ref event }| {
+            let outcome = state.outcome_of(id).filter(|_| matches!(event, Event::Command(_)));
+            settled.extend(outcome.map(|outcome| (id, outcome.clone())));
+            outcome.is_none()
+        });
+        settled
     }
 
     /// Whatever was sent is probably lost, since the seat that it went to is.

@@ -37,6 +37,7 @@ impl Control {
                 ids: &mut self.ids,
             };
             seat.chair.poll(now, &mut table, &mut self.outbox);
+            seat.recall.poll(now, self.ledger.state(), self.order.leads(), &mut self.outbox);
         }
         self.send_raft_messages();
         let whole = self.seat.as_ref().is_some_and(|seat| seat.restart.is_whole());
@@ -148,7 +149,7 @@ impl Control {
             let id = self.propose(now, Event::Barrier);
             self.seat.iter_mut().for_each(|seat| seat.barrier = Some(id));
         }
-        // A snapshot shows no outcomes. Proposals sent now would only push the log on, and call for another.
+        // Proposals sent now would not be seen ordered. They would only push the log on, and call for another snapshot.
         if self.follower.is_downloading() {
             return;
         }

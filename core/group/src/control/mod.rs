@@ -23,6 +23,7 @@ use crate::output::Outbox;
 use crate::presence::Presence;
 use crate::proposer::{Ids, Proposer};
 use crate::pulse::{Grant, Roll, Standing, Tidings};
+use crate::recall::Recall;
 use crate::restart::Restart;
 use crate::upload::{Encoded, Upload};
 use crate::witness::Witness;
@@ -60,6 +61,7 @@ struct Seat {
     restart: Restart,
     witness: Witness,
     chair: Chair,
+    recall: Recall,
     /// Proposed only to be seen ordered, which clears a restarted seat (R3).
     barrier: Option<ProposalId>,
 }
@@ -75,6 +77,7 @@ impl Control {
             restart: Restart::new(me, &config, order.mark(), last.whole, ledger.state(), now),
             witness: Witness::new(me, config.session, config.tuning.pledge, now),
             chair: Chair::new(me, config.tuning),
+            recall: Recall::new(),
             barrier: None,
         });
         Ok(Self {
@@ -198,10 +201,9 @@ impl Control {
     }
 
     pub fn deadline(&self) -> Time {
-        let seat = self
-            .seat
-            .iter()
-            .flat_map(|seat| [seat.restart.deadline(), seat.witness.deadline(), seat.chair.deadline()]);
+        let seat = self.seat.iter().flat_map(|seat| {
+            [seat.restart.deadline(), seat.witness.deadline(), seat.chair.deadline(), seat.recall.deadline()]
+        });
         let deadlines = [
             self.order.deadline(),
             self.keeper.deadline(),

@@ -182,11 +182,16 @@ impl Control {
         {
             return self.outbox.push(Output::Exit(Exit::Forked));
         }
+        let mut settled = Vec::new();
         if snapshot.state.position() > self.position() && self.order.skip_to(snapshot.tip(), &snapshot.state)
         {
             self.ledger = Ledger::new(snapshot, self.config.tuning.history_epochs);
             self.keeper.start_over();
+            settled = self.proposer.settle(self.ledger.state());
         }
         self.install(now);
+        for (id, outcome) in settled {
+            self.outbox.push(Output::Ordered { id, position: self.position(), outcome });
+        }
     }
 }

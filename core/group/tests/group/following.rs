@@ -162,6 +162,40 @@ fn files_stay_bounded_and_a_node_away_longer_than_the_log_still_returns() {
 }
 
 #[test]
+fn a_proposer_that_loads_a_snapshot_takes_its_outcomes_from_that() {
+    let mut cluster = Cluster::new(1, 9, 3, Tuning { log_entries: 4, ..Tuning::default() });
+    let proposer = cluster.all().find(|host| !cluster.seats().contains(host)).unwrap();
+    cluster.control_cuts.extend(cluster.all().map(|other| (other, proposer)));
+    cluster.tell(proposer, |process, now| process.control.propose(now, creation("wanted")));
+    cluster.wait(seconds(1), "it is ordered", |cluster| cluster.newest.disk_named("wanted").is_some());
+    cluster.control_cuts.extend(cluster.all().map(|other| (proposer, other)));
+    (0..20).for_each(|_| cluster.order(cluster.leader(), Event::Barrier, seconds(1)).unwrap());
+
+    cluster.control_cuts.clear();
+    let newest = cluster.newest.position();
+    cluster.wait(seconds(3), "it has the snapshot", |cluster| cluster.position(proposer) >= newest);
+    assert_eq!(Vec::from_iter(cluster.process(proposer).outcomes.values()), [&Ok(())]);
+}
+
+#[test]
+fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
+    let mut cluster = Cluster::of(4, 4);
+    let grace = Command::SetGrace(seconds(1));
+    cluster.order(0, Event::Command(grace), seconds(1)).unwrap();
+    cluster.kill([3]);
+    let successors = Vec::from_iter((0..7).map(|zone| cluster.add_node(4 + zone)));
+    cluster.start(successors);
+    for known in 0..3 {
+        cluster.run_for(seconds(10));
+        cluster.kill([known]);
+    }
+    cluster.run_for(seconds(10));
+
+    cluster.start([3]);
+    cluster.wait(seconds(10), "it has returned", |cluster| cluster.newest.is_present(cluster.id(3)));
+}
+
+#[test]
 fn six_hundred_nodes_agree_and_only_the_seats_traffic_grows() {
     let idle_traffic = |cluster: &mut Cluster| {
         cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
