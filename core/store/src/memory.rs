@@ -110,6 +110,13 @@ impl MemoryDevice {
         self.current = self.durable.clone();
     }
 
+    /// A loss of power that keeps no unsynced write.
+    pub fn lose_unsynced(&mut self) {
+        self.in_flight.clear();
+        self.unsynced.clear();
+        self.lose_power();
+    }
+
     /// The next sync fails, and the writes that it should have saved fare as in a loss of power.
     pub fn fail_next_sync(&mut self) {
         self.fail_next_sync = true;

@@ -144,9 +144,12 @@ impl World {
         let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.dice.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.dice.bits().to_le_bytes()[0] | 1)));
-        let (Ok(before), Ok(after)) = (self.inspect(host), self.inspect_device(host, &device)) else {
-            return false;
-        };
+        // The last commit passes for torn only if its seal is lost, so that must not be left to chance.
+        let [before, after] = [self.host(host).media.device.clone(), device.clone()].map(|mut device| {
+            device.lose_unsynced();
+            self.inspect_device(host, &device)
+        });
+        let (Ok(before), Ok(after)) = (before, after) else { return false };
         let unnoticed = after.store.lost() == Losses::None && !after.store.mark().covers(before.store.mark());
         if unnoticed && self.erasure(host, after.store.mark()) != Some(Harm::Erasure) {
             return false;
