@@ -1,7 +1,12 @@
 //! Reads every block now and then, so that damage is found while good copies still exist.
+//!
+//! A pass goes once round the store. It begins where the last one stopped, and after a restart anywhere,
+//! or passes that are cut short would never come to the same last slots.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use paddock_placement::SLOT_COUNT;
 use paddock_store::Done;
 use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time};
 
@@ -14,9 +19,11 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 512 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Scrub {
-    /// The object being read, while a pass is under way, and its pages of data still to read.
-    object: Option<ObjectId>,
+    /// The object that was begun last, and its pages of data still to read.
+    object: ObjectId,
     pages: Vec<BlockRange>,
+    /// What is left of the pass, the nearest stretch last. Empty between passes.
+    ahead: Vec<RangeInclusive<ObjectId>>,
     /// `None` while the store is reading for us.
     due: Option<Time>,
     pub progress: ScrubProgress,
@@ -35,13 +42,20 @@ pub struct ScrubProgress {
 
 impl Scrub {
     pub(crate) fn new(cx: &Context) -> Self {
-        let due = Some(cx.now + cx.tuning.scrub_rest);
-        Self { object: None, pages: Vec::new(), due, progress: ScrubProgress::default() }
+        let slot =
+            fastrand::Rng::with_seed(cx.view.position().0 << 32 | u64::from(cx.me.0)).u32(..SLOT_COUNT);
+        Self {
+            object: *whole_slot(SlotId(slot)).start(),
+            pages: Vec::new(),
+            ahead: Vec::new(),
+            due: Some(cx.now + cx.tuning.scrub_rest),
+            progress: ScrubProgress::default(),
+        }
     }
 
-    /// Starts a pass from the beginning, at the pace of a merge, because an operator is waiting.
+    /// Starts a whole pass from where the last has come to, at the pace of a merge, because an operator is waiting.
     pub(crate) fn start(&mut self, now: Time) {
-        self.object = None;
+        self.ahead.clear();
         self.progress = ScrubProgress { running: true, ..ScrubProgress::default() };
         self.due = self.due.map(|_| now);
     }
@@ -54,25 +68,30 @@ impl Scrub {
         if self.due.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
-        let from = match (self.object, self.pages.pop()) {
-            (Some(object), Some(page)) => {
-                return cx.submit(Job::Scrub(object), read_one_layer(object, page, true));
-            }
-            (Some(object), None) => after(object),
-            (None, _) => {
-                self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
-                cx.store.hasten_checkpoint();
-                Some(ObjectId::default())
-            }
-        };
-        let last = *whole_slot(SlotId(u32::MAX)).end();
-        self.pages.clear();
-        self.object = from.and_then(|from| cx.store.objects(from..=last).next()).map(|(object, _)| object);
-        match self.object {
-            // Reading all of an object's versions makes the store check its table, too.
-            Some(object) => cx.submit(Job::Scrub(object), read_one_layer(object, BlockRange::OBJECT, false)),
-            None => (self.progress.running, self.due) = (false, Some(cx.now + cx.tuning.scrub_rest)),
+        if let Some(page) = self.pages.pop() {
+            return cx.submit(Job::Scrub(self.object), read_one_layer(self.object, page, true));
         }
+        if self.ahead.is_empty() {
+            self.begin_pass(cx);
+        }
+        while let Some(stretch) = self.ahead.pop() {
+            let end = *stretch.end();
+            if let Some((object, _)) = { cx.store.objects(stretch).next() } {
+                self.object = object;
+                self.ahead.extend(after(object).map(|next| next..=end));
+                // Reading all of an object's versions makes the store check its table, too.
+                return cx.submit(Job::Scrub(object), read_one_layer(object, BlockRange::OBJECT, false));
+            }
+        }
+        (self.progress.running, self.due) = (false, Some(cx.now + cx.tuning.scrub_rest));
+    }
+
+    fn begin_pass(&mut self, cx: &mut Context) {
+        self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
+        cx.store.prepare_scrub();
+        let last = *whole_slot(SlotId(u32::MAX)).end();
+        self.ahead = vec![ObjectId::default()..=self.object];
+        self.ahead.extend(after(self.object).map(|next| next..=last));
     }
 
     pub(crate) fn store_done(

@@ -135,9 +135,10 @@ impl Store {
         }
     }
 
-    /// Has the journal's writes and the notes put in their places soon. Until then they are read from memory,
-    /// so nothing would notice if they rotted on the device.
-    pub fn hasten_checkpoint(&mut self) {
+    /// Forgets the tables that were used last, and has the journal's writes and the notes put in their places soon.
+    /// While these are read from memory, nothing would notice if they rotted on the device.
+    pub fn prepare_scrub(&mut self) {
+        self.contents.tables.trim(0);
         self.is_hastened = true;
     }
 

@@ -92,7 +92,7 @@ fn a_scrub_has_noted_pages_written_again_so_that_their_rot_is_gone() {
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
     checkpoint(&mut bench);
     bench.device.damage(table, &[0xFF; 4096]);
-    bench.store.hasten_checkpoint();
+    bench.store.prepare_scrub();
     bench.settle();
     bench.lose_power();
     assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(2, Data))));

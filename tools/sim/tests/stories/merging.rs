@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use paddock_sim::story::{Cluster, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 
 use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
 
@@ -70,6 +71,67 @@ fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
     cluster.scrub(rotten);
     cluster.run_for(MOMENT);
     assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+}
+
+#[test]
+fn a_scrub_finds_rot_in_a_table_that_is_in_memory() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, ..] = cluster.holders(block);
+    cluster.write(guest, block.plus(2), "tuesday");
+    cluster.settle();
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
+    cluster.rot_stamps(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+
+    cluster.scrub(rotten);
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+}
+
+#[test]
+fn a_scrub_that_is_asked_for_again_and_again_still_reaches_the_last_block() {
+    let (mut cluster, node, last) = slow_to_scrub();
+    for _ in 0..20 {
+        cluster.scrub(node);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(cluster.copy_on(node, last), Some("monday"));
+}
+
+#[test]
+fn a_node_that_reboots_before_each_scrub_has_ended_still_comes_to_the_last_block() {
+    let (mut cluster, node, last) = slow_to_scrub();
+    for _ in 0..30 {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.start(node);
+        cluster.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(cluster.copy_on(node, last), Some("monday"));
+}
+
+/// A node that takes over 10 s to scrub, and the last block in its order, which has rotted.
+fn slow_to_scrub() -> (Cluster, HostId, Block) {
+    let mut cluster = Sim::new()
+        .auditing_one_write_in(0)
+        .tune(|tunings| {
+            let replica = &mut tunings.replica;
+            (replica.busy_bytes_per_second, replica.idle_bytes_per_second) = (16 << 10, 16 << 10);
+            replica.scrub_rest = Duration::from_secs(2);
+        })
+        .start();
+    let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let blocks = Vec::from_iter((0..64).map(|object| first.plus(object * u64::from(OBJECT_BLOCKS))));
+    blocks.iter().for_each(|&block| cluster.write(guest, block, "monday"));
+    let last = blocks.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
+    let [node, ..] = cluster.holders(last);
+    cluster.settle();
+    cluster.stop(node, Ending::Goodbye);
+    cluster.start(node);
+    cluster.settle();
+    cluster.rot_block_unnoticed(node, last);
+    (cluster, node, last)
 }
 
 #[test]
