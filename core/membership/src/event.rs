@@ -177,9 +177,13 @@ impl Event {
         else {
             return false;
         };
-        let held_by_another = |disk: &Disk| disk.attachment.is_some_and(|holder| holder.gateway != proposer);
+        // With no holder it may be a late word of the last one, unless the disk is not for this gateway at all.
+        let is_another_s = |disk: &Disk| match disk.attachment {
+            Some(holder) => holder.gateway != proposer,
+            None => !disk.is_open_to(proposer),
+        };
         generation.position() > state.position()
-            || state.disk(disk).is_some_and(|disk| disk.generation == generation && held_by_another(disk))
+            || state.disk(disk).is_some_and(|disk| disk.generation == generation && is_another_s(disk))
     }
 
     /// An upper estimate of its size on the wire.

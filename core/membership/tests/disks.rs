@@ -147,6 +147,21 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
 }
 
 #[test]
+fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_opened_it() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (owner, stranger) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
+    attach(&mut cluster, owner).unwrap();
+    cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap();
+    set_access(&mut cluster, Access::Only(owner.gateway)).unwrap();
+
+    let Disk { id: disk, generation, .. } = *cluster.disk("d1");
+    for event in [Event::Swept { disk, generation }, Event::Drained { disk, generation }] {
+        let is_barred = |by: Attachment| event.speaks_for_another(Peer::Gateway(by.gateway), &cluster.state);
+        assert_eq!([owner, stranger].map(is_barred), [false, true], "{event:?}");
+    }
+}
+
+#[test]
 fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_next() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let [source, destination, next] = ["g1", "g2", "g3"].map(|name| hello(&mut cluster, name, 1));
