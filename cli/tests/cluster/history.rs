@@ -259,6 +259,18 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
 }
 
 #[test]
+fn a_disk_is_not_exported_under_its_guest_since_the_image_would_be_of_no_one_moment() {
+    let rig = Rig::with(&options());
+    rig.run("disk create vm 8M");
+    let export = format!("disk export vm {}", rig.dir().join("vm.raw").display());
+
+    let guest = rig.client("vm");
+    assert!(refusal(&rig, &export).contains("is in use"));
+    drop(guest);
+    rig.run(&export);
+}
+
+#[test]
 fn a_migrating_disk_is_read_on_both_sides_and_moves_with_the_first_write() {
     let rig = Rig::with(&Options { gateways: 2, ..options() });
     rig.run("disk create vm 16M");

@@ -4,8 +4,6 @@ use std::fs::File;
 use std::io::{BufReader, BufWriter};
 use std::ops::Range;
 use std::path::Path;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use paddock_api::types::{Disk, Kind, Problem};
 use paddock_load::nbd::Map;
@@ -15,9 +13,6 @@ use super::diff::{self, Check, DiffError, Header, Record};
 use super::{Copier, HOLE_BYTES, about, copy, create, gateway};
 use crate::commands::history::{SnapshotName, take_snapshot};
 use crate::context::{Outcome, progress_bar};
-
-/// The command before this one may have had the disk open a moment ago.
-const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Like the other copies, the first two return the bytes of data that they copied.
 impl Copier<'_> {
@@ -73,7 +68,7 @@ impl Copier<'_> {
     }
 
     fn check_fit(&self, name: &str, header: &Header, changes: &[Range<u64>]) -> Outcome<Disk> {
-        let (disk, Header { source, from, to, .. }) = (self.unused(name)?, header);
+        let (disk, Header { source, from, to, .. }) = (self.unused(name, "stop its VM first")?, header);
         let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
         if !self.map(name, Map::ChangedSince(from), disk.size)?.is_empty() {
             return Err(conflict("changed", format!("{name} has been written since {from}"))
@@ -88,17 +83,6 @@ impl Copier<'_> {
                 .next(format!("apply it to a copy of {source}@{from}")));
         }
         Ok(disk)
-    }
-
-    fn unused(&self, name: &str) -> Outcome<Disk> {
-        let began = Instant::now();
-        while began.elapsed() < RELEASE_PATIENCE {
-            match self.admin.disk(name)? {
-                Disk { in_use: true, .. } => thread::sleep(RELEASE_PATIENCE / 30),
-                disk => return Ok(disk),
-            }
-        }
-        Err(Problem::new(Kind::Conflict, "in_use", format!("{name} is in use")).next("stop its VM first"))
     }
 
     /// A sum over blocks, so it is the same however the ranges are cut, and whether zeroes are holes or not.

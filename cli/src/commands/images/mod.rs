@@ -8,15 +8,17 @@ use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use paddock_api::Client;
-use paddock_api::types::{Kind, Problem};
+use paddock_api::types::{Disk, Kind, Problem};
 use paddock_load::Uri;
 use paddock_load::nbd::{self, Map, Mapper};
 use serde_json::json;
 
 use self::diff::{Check, DiffError};
+use super::history::SnapshotName;
 use crate::context::{Context, Outcome, failed, progress_bar};
 use crate::words::size;
 
@@ -25,6 +27,8 @@ const PIECE_BYTES: u32 = 16 << 20;
 const HOLE_BYTES: usize = 4096;
 /// Without a quorum, I/O waits. So does a copy.
 const PATIENCE: Duration = Duration::from_secs(3600);
+/// The command before this one may have had the disk open a moment ago.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -36,7 +40,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         gateway: Gateway,
     },
-    /// Write a disk or snapshot to a new raw image with holes, or only its changes to a diff
+    /// Write a snapshot or an unused disk to a new raw image with holes, or only its changes to a diff
     #[command(after_help = "\
 Examples:
   paddock disk export web-1@monday web-1.raw
@@ -123,6 +127,10 @@ impl Copier<'_> {
     }
 
     fn export(&self, name: &str, path: &Path) -> Outcome<u64> {
+        // Under a running guest, the image would be of no one moment.
+        if name.parse::<SnapshotName>().is_err() {
+            self.unused(name, &format!("paddock disk snapshot {name} SNAPSHOT, and export that"))?;
+        }
         let mut disk = self.open(name)?;
         let length = disk.export().size;
         let ranges = self.map(name, Map::Data, length)?;
@@ -133,6 +141,17 @@ impl Copier<'_> {
             };
             copy(&ranges, |offset, length| disk.read(offset, length).map_err(gateway), write)
         })
+    }
+
+    fn unused(&self, name: &str, otherwise: &str) -> Outcome<Disk> {
+        let began = Instant::now();
+        while began.elapsed() < RELEASE_PATIENCE {
+            match self.admin.disk(name)? {
+                Disk { in_use: true, .. } => thread::sleep(RELEASE_PATIENCE / 30),
+                disk => return Ok(disk),
+            }
+        }
+        Err(Problem::new(Kind::Conflict, "in_use", format!("{name} is in use")).next(otherwise))
     }
 
     fn open(&self, name: &str) -> Outcome<nbd::Client> {
