@@ -5,8 +5,7 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use paddock_api::Client;
-use paddock_api::types::{Disk, Kind, Problem};
-use paddock_load::Uri;
+use paddock_api::types::{Disk, Kind, Problem, nbd_uri};
 use serde_json::json;
 
 use crate::context::{Consent, Context, Outcome, spinner};
@@ -75,8 +74,7 @@ impl Command {
             Self::Snapshot { name, snapshot } => {
                 let name = SnapshotName { disk: name, snapshot };
                 take_snapshot(client, &name)?;
-                let (name, uri) =
-                    (name.to_string(), Uri::unix(client.socket(), name.to_string()).to_string());
+                let (name, uri) = (name.to_string(), nbd_uri(client.socket(), &name.to_string()));
                 context
                     .show(&json!({ "name": name, "uri": uri }), format!("took {name}, read-only at {uri}"));
             }
@@ -89,7 +87,7 @@ impl Command {
                 let clone = client.clone_snapshot(&snapshot.disk, &snapshot.snapshot, &new)?;
                 context.show(
                     &clone,
-                    format!("created {new} from {snapshot}, at {}", Uri::unix(client.socket(), &new)),
+                    format!("created {new} from {snapshot}, at {}", nbd_uri(client.socket(), &new)),
                 );
             }
             Self::RollBack { snapshot: name, consent } => {

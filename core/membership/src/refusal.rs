@@ -47,7 +47,7 @@ pub enum Refusal {
          next:  paddock status"
     )]
     NeedsFormat { needed: Format, current: Format },
-    #[error("no such snapshot\n  next:  paddock disk info {disk}")]
+    #[error("no such snapshot\n  next:  paddock disk snapshots {disk}")]
     NoSuchSnapshot { disk: String },
     #[error("{name} already exists\n  next:  choose another name")]
     SnapshotExists { name: String },

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use paddock_api::types::nbd_uri;
 use serde::{Deserialize, Serialize};
 
 use crate::error::cannot;
@@ -114,7 +114,6 @@ impl Manifest {
 impl Process {
     /// Where an NBD client opens a disk through this process.
     pub fn uri(&self, disk: &str) -> String {
-        const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
-        format!("nbd+unix:///{disk}?socket={}", utf8_percent_encode(&self.socket.to_string_lossy(), ESCAPED))
+        nbd_uri(&self.socket, disk)
     }
 }

@@ -1,3 +1,7 @@
+use std::path::Path;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
 use super::Disk;
 
 super::json! {
@@ -50,6 +54,24 @@ impl Connection {
   <target dev='vda' bus='virtio'/>
 </disk>"
         );
-        Self { uri: format!("nbd+unix:///{name}?socket={socket}"), qemu, libvirt, disk }
+        Self { uri: nbd_uri(socket, name), qemu, libvirt, disk }
+    }
+}
+
+/// Where an NBD client opens a disk or a snapshot, through the gateway that has this socket.
+pub fn nbd_uri(socket: impl AsRef<Path>, export: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+    format!(
+        "nbd+unix:///{export}?socket={}",
+        utf8_percent_encode(&socket.as_ref().to_string_lossy(), ESCAPED)
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_uri_survives_any_path() {
+        let uri = super::nbd_uri("/srv/a b&c/nbd.sock", "web-1@monday");
+        assert_eq!(uri, "nbd+unix:///web-1@monday?socket=/srv/a%20b%26c/nbd.sock");
     }
 }

@@ -9,7 +9,7 @@ mod problem;
 mod rescue;
 mod status;
 
-pub use connection::{Attachment, Connection, Gateway};
+pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
 pub use maintenance::{Plan, Reservation, Wave};
