@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use paddock_membership::{Outcome, ProposalId, Refusal, View};
-use paddock_types::{Epoch, NodeId, Peer, Position};
+use paddock_types::{Epoch, NodeId, Peer, Position, SlotId};
 
 use crate::order::Tip;
 use crate::{Census, Message, Notice, Unencoded, Write};
@@ -26,7 +26,11 @@ pub enum Output {
     Ordered { id: ProposalId, position: Position, outcome: Outcome },
     /// Answers [`Control::request_return`](crate::Control::request_return). Follows the `Install` that
     /// contains the epoch.
-    Returned(Epoch),
+    Returned {
+        epoch: Epoch,
+        /// The slots that its store must empty first (R10).
+        forfeited: Vec<SlotId>,
+    },
     /// Answers [`Control::request_census`](crate::Control::request_census).
     Census(Arc<Census>),
     /// Pass this to [`Pulse::notice`](crate::Pulse::notice).

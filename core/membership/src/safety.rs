@@ -28,6 +28,11 @@ impl State {
         self.slots.nodes(slot).is_some_and(|holders| !two_of(holders, counts))
     }
 
+    /// The slots that the node must rebuild, and for which the other holders make its own copy needless.
+    pub fn replaceable_slots(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
+        self.distrusted_slots(node).filter(|&slot| !self.is_lost(slot) && !self.is_accepted(slot))
+    }
+
     /// What accepting the loss would give up on.
     pub fn lost_slots(&self) -> Vec<SlotId> {
         self.slots().map(|(slot, _)| slot).filter(|&slot| self.is_lost(slot)).collect()

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use paddock_membership::{Event, StoreReport, View};
 use paddock_store::Store;
-use paddock_types::{Epoch, Losses, Mark, NodeId, Position, Time};
+use paddock_types::{Epoch, Losses, Mark, NodeId, Position, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use crate::context::Context;
@@ -74,9 +74,9 @@ impl Replica {
         self.standing.lease_until = until;
     }
 
-    pub fn returned(&mut self, now: Time, epoch: Epoch) {
+    pub fn returned(&mut self, now: Time, epoch: Epoch, forfeited: &[SlotId]) {
         self.cx.now = now;
-        self.standing.returned(&mut self.cx, epoch);
+        self.standing.returned(&mut self.cx, epoch, forfeited);
     }
 
     pub fn request(&mut self, now: Time, caller: Caller, request: Request) {

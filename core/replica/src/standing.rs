@@ -4,7 +4,7 @@
 //! answers nothing and writes nothing. The mark that it reports is thus the mark that it found.
 
 use paddock_store::Op;
-use paddock_types::{Epoch, Losses, Time};
+use paddock_types::{Epoch, Losses, SlotId, Time};
 
 use crate::Output;
 use crate::context::Context;
@@ -52,10 +52,16 @@ impl Standing {
         }
     }
 
-    pub(crate) fn returned(&mut self, cx: &mut Context, epoch: Epoch) {
+    pub(crate) fn returned(&mut self, cx: &mut Context, epoch: Epoch, forfeited: &[SlotId]) {
         let Stage::Returning(reported) = &self.stage else { return };
         // Booting forgets losses, so it must not forget one that the cluster was never told of.
         self.stage = if *reported == cx.store.lost() {
+            // The boot is durable no sooner than these, so after a crash they are asked for again.
+            for &slot in forfeited {
+                if let Some(tenure) = cx.store.tenure(slot) {
+                    cx.submit(Job::Nobody, Op::DropSlot { slot, tenure });
+                }
+            }
             cx.submit(Job::Standing, Op::Boot { epoch });
             Stage::Booting(epoch)
         } else {

@@ -151,9 +151,9 @@ impl ControlThread {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                Output::Returned(epoch) => {
+                Output::Returned { epoch, forfeited } => {
                     let data = self.shared.data.as_ref().expect("only a node returns");
-                    data.mailbox().post(ToData::Input(Input::Returned(epoch)));
+                    data.mailbox().post(ToData::Input(Input::Returned { epoch, forfeited }));
                 }
                 Output::Census(census) => {
                     self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))

@@ -111,7 +111,7 @@ impl Process {
             }
             Output::Exit(exit) => return Some(Effect::Exit(exit)),
             Output::Ordered { id, outcome, .. } => assert!(self.outcomes.insert(id, outcome).is_none()),
-            Output::Returned(epoch) => {
+            Output::Returned { epoch, .. } => {
                 (self.returned, self.returning) = (Some(epoch), false);
                 let view = self.control.view().expect("it has returned").clone();
                 assert!(view.epoch() >= epoch, "a return is told of before it is installed");

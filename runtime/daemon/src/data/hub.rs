@@ -96,7 +96,7 @@ impl Hub {
             Input::Request(caller, request) => self.replica.request(now, caller, request),
             Input::Reply(from, reply) => self.replica.reply(now, from, reply),
             Input::Disconnected(node) => self.replica.disconnected(now, node),
-            Input::Returned(epoch) => self.replica.returned(now, epoch),
+            Input::Returned { epoch, forfeited } => self.replica.returned(now, epoch, &forfeited),
             Input::Scrub { start, answer } => {
                 if start {
                     self.replica.start_scrub(now);

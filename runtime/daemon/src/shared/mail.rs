@@ -6,7 +6,7 @@ use paddock_group::{Census, Encoded, News, Notice};
 use paddock_membership::{Entry, EpochRecord, Event, Outcome, ProposalId};
 use paddock_net::Accepted;
 use paddock_replica::{Caller, ScrubProgress};
-use paddock_types::{Epoch, Losses, Mark, NodeId, Position};
+use paddock_types::{Epoch, Losses, Mark, NodeId, Position, SlotId};
 use paddock_wire::{Reply, Request};
 use tokio::sync::oneshot;
 
@@ -41,6 +41,6 @@ pub(crate) enum Input {
     Request(Caller, Request),
     Reply(NodeId, Reply),
     Disconnected(NodeId),
-    Returned(Epoch),
+    Returned { epoch: Epoch, forfeited: Vec<SlotId> },
     Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
 }

@@ -7,7 +7,7 @@ use paddock_gateway::{ClientId, Export, Io, IoError, OpenError, Outcome};
 use paddock_group::{Beat, Census, Exit, Message, News, Notice, Write};
 use paddock_membership::{Entry, Event, View};
 use paddock_replica::Caller;
-use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Position, Time};
+use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Position, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
@@ -63,7 +63,7 @@ pub(crate) enum ToPulse {
 pub(crate) enum ToData {
     Install(Arc<View>),
     Lease(Time),
-    Returned(Epoch),
+    Returned { epoch: Epoch, forfeited: Vec<SlotId> },
     Request(Caller, Request),
     Reply(NodeId, Reply),
     Disconnected(NodeId),

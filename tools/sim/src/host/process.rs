@@ -168,7 +168,9 @@ impl Process {
                 }
                 group::Output::Install(view) => Effect::Install(view),
                 group::Output::Ordered { .. } => continue,
-                group::Output::Returned(epoch) => Effect::Hand(Input::Data(ToData::Returned(epoch))),
+                group::Output::Returned { epoch, forfeited } => {
+                    Effect::Hand(Input::Data(ToData::Returned { epoch, forfeited }))
+                }
                 group::Output::Census(census) => Effect::Census(census),
                 group::Output::Pulse(notice) => Effect::Hand(Input::Pulse(ToPulse::Notice(notice))),
                 group::Output::Exit(exit) => Effect::Exit(exit),
@@ -235,7 +237,7 @@ impl Process {
         match input {
             ToData::Install(view) => replica.install(now, view),
             ToData::Lease(until) => replica.set_lease(until),
-            ToData::Returned(epoch) => replica.returned(now, epoch),
+            ToData::Returned { epoch, forfeited } => replica.returned(now, epoch, &forfeited),
             ToData::Request(caller, request) => {
                 let link = Link::numbered(caller.link);
                 out.push(Effect::Took {

@@ -6,7 +6,7 @@ use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Thread, Traffic};
 use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
 use paddock_wire::Refusal;
 
-use crate::{MOMENT, begin_move, minutes, monday, seven_nodes};
+use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
 
 fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
     cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
@@ -177,4 +177,47 @@ fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
     cluster.settle();
+}
+
+#[test]
+fn a_disk_that_is_put_back_after_its_replacement_was_swept_brings_no_dead_writers_write_with_it() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [holder, ..] = cluster.holders(block);
+    strand_tuesday(&mut cluster, old, block, &[holder]);
+    let first_disk = cluster.back_up(holder);
+    cluster.wipe(holder);
+    cluster.start(holder);
+    cluster.settle();
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    assert_eq!(cluster.read(new, block), "monday");
+
+    cluster.restore(holder, first_disk);
+    cluster.start(holder);
+    cluster.settle();
+    assert_eq!(cluster.read(new, block), "monday");
+}
+
+#[test]
+fn disks_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [first, second, behind] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[first, second], guest, block, "tuesday");
+    let disks = [first, second].map(|node| (node, cluster.back_up(node)));
+    for node in [first, second] {
+        cluster.wipe(node);
+        cluster.start(node);
+    }
+    cluster.run_for(cluster.lease() * 5);
+    assert_eq!(cluster.copy_on(behind, block), Some("monday"));
+
+    for (node, disk) in disks {
+        cluster.restore(node, disk);
+        cluster.start(node);
+    }
+    cluster.lose(merges);
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    cluster.settle();
+    assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
 }
