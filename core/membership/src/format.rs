@@ -24,8 +24,10 @@ impl Format {
     pub const ACCESS: Self = Self(3);
     /// Of the same release: holders say when they are nearly full, and gateways then ask for room first.
     pub const ROOM: Self = Self::ACCESS;
+    /// No new event, but stores write what earlier programs cannot read.
+    pub const SHADOWS: Self = Self(4);
     /// The latest that this program understands.
-    pub const NEWEST: Self = Self::ACCESS;
+    pub const NEWEST: Self = Self::SHADOWS;
 }
 
 /// What is supposed of a process that has not said more.

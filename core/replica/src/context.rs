@@ -75,9 +75,11 @@ impl Context {
 
     /// The store keeps to its old format for as long as the cluster may go back to an older program.
     pub(crate) fn follow_format(&mut self) {
-        if self.view.format() >= Format::ACCESS {
-            self.store.raise_format();
-        }
+        self.store.raise_format(match self.view.format() {
+            format if format >= Format::SHADOWS => paddock_store::Format::Shadows,
+            format if format >= Format::ACCESS => paddock_store::Format::Notes,
+            _ => paddock_store::Format::First,
+        });
     }
 
     pub(crate) fn submit(&mut self, job: Job, op: Op) {

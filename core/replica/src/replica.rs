@@ -188,7 +188,7 @@ impl Replica {
 
     fn run_background(&mut self) {
         self.service.expire(&mut self.cx);
-        self.cx.store.lapse_promises(self.cx.now);
+        self.cx.store.lapse(self.cx.now);
         let Some(merge) = &mut self.merge else { return };
         if merge.run(&mut self.cx) {
             self.serve(Service::release);

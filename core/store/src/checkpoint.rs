@@ -9,9 +9,10 @@ use crate::Action;
 use crate::catalogue::Log;
 use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
-use crate::frame::Kind;
+use crate::frame::{self, Kind};
 use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, LABELS, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::shadow::Reach;
 use crate::space::Space;
 
 /// How many requests it has in flight when writes are about to wait for it.
@@ -23,7 +24,7 @@ const LONGEST_WRITE_PAGES: usize = 64;
 #[derive(Debug)]
 pub(crate) struct Checkpoint {
     pub(crate) seal: Seal,
-    label: Label,
+    pub(crate) label: Label,
     seal_frames: [Bytes; 2],
     root_frame: Bytes,
     /// The first is under way.
@@ -46,6 +47,23 @@ pub(crate) struct Root {
     /// The last commit before that round.
     pub(crate) sequence: u64,
     pub(crate) log: Log,
+    /// They follow the rest, so a root without any is as it was in the first format.
+    #[serde(skip)]
+    pub(crate) shadows: Vec<Reach>,
+}
+
+impl Root {
+    pub(crate) fn encode(&self, label: &Label) -> Bytes {
+        let mut body = Vec::new();
+        frame::append(&mut body, self);
+        self.shadows.iter().for_each(|reach| frame::append(&mut body, reach));
+        label.key(Kind::Root).wrap(&body)
+    }
+
+    pub(crate) fn decode(label: &Label, frame: &[u8]) -> Option<Self> {
+        let (root, rest) = postcard::take_from_bytes(label.key(Kind::Root).unwrap(frame)?).ok()?;
+        Some(Self { shadows: frame::split(rest)?, ..root })
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -97,8 +115,8 @@ impl Saving {
 impl Checkpoint {
     pub(crate) fn begin(label: &Label, seal: Seal, contents: &mut Contents, space: &mut Space) -> Self {
         let (log, freed) = contents.freeze(space);
-        let root = Root { round: seal.round + 1, sequence: seal.sequence, log };
-        let root_frame = label.key(Kind::Root).encode(&root);
+        let shadows = contents.shadows.reaches();
+        let root_frame = Root { round: seal.round + 1, sequence: seal.sequence, log, shadows }.encode(label);
         assert!(root_frame.len() <= ROOT_PAGES * PAGE_BYTES, "the catalogue outgrew the root");
         let seal_frames = CHECKPOINT_SEALS.map(|page| label.key(Kind::Seal).and(page).encode(&seal));
         Self {

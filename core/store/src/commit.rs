@@ -20,7 +20,7 @@ use crate::device::read_pages;
 use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
 use crate::label::Label;
-use crate::layout::{LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::layout::{Extent, LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::parity::Sector;
 use crate::table::Entry;
 
@@ -46,6 +46,8 @@ pub(crate) struct Header {
 pub(crate) enum Item {
     Change(Change),
     Write(Written),
+    /// A write of one run, whose data went to this shadow of its object.
+    Shadowed(Written, Extent),
 }
 
 /// The blocks that a write did replace, and its object's record afterwards.
@@ -62,7 +64,7 @@ pub(crate) struct Written {
 pub(crate) struct Run {
     pub(crate) range: BlockRange,
     pub(crate) version: Version,
-    /// The data went straight to the extent, and is not in the journal.
+    /// The data went straight to the extent or its shadow, and is not in the journal.
     pub(crate) in_place: bool,
 }
 
@@ -74,6 +76,11 @@ pub(crate) struct Seal {
 }
 
 impl Written {
+    /// It has no checksums yet.
+    pub(crate) fn new(object: ObjectId, record: Record, runs: impl IntoIterator<Item = Run>) -> Self {
+        Self { object, record, runs: runs.into_iter().collect(), checksums: SmallVec::new() }
+    }
+
     /// Each block's number and entry, and whether it was written in place.
     pub(crate) fn blocks(&self) -> impl Iterator<Item = (u16, Entry, bool)> {
         let mut checksums = self.checksums.iter().copied();

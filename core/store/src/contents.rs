@@ -1,6 +1,6 @@
 //! What the store holds, with every change that has been journalled, durable yet or not.
 //!
-//! A running store and recovery change it through the same two methods, so they cannot disagree.
+//! A running store and recovery change it through the same few methods, so they cannot disagree.
 
 use std::collections::BTreeMap;
 use std::{io, iter};
@@ -15,8 +15,9 @@ use crate::commit::Written;
 use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
-use crate::layout::{Place, TABLE_PAGES};
+use crate::layout::{Extent, Place, TABLE_PAGES};
 use crate::notes::{MOST_NOTES_PER_WRITE, Note};
+use crate::shadow::{Reach, Shadow, Shadows};
 use crate::space::Space;
 use crate::table::{self, Entry, TablePage};
 use crate::table_cache::{Presence, TableCache};
@@ -38,6 +39,7 @@ pub(crate) struct Contents {
     dirty: BTreeMap<u64, Pending>,
     /// Those that the running checkpoint has yet to write.
     pub(crate) frozen: BTreeMap<u64, Pending>,
+    pub(crate) shadows: Shadows,
     holes: u64,
     /// What this round has stopped using.
     pub(crate) freed: Vec<Place>,
@@ -61,6 +63,7 @@ impl Contents {
             takes_notes: false,
             dirty,
             frozen,
+            shadows: Shadows::default(),
             holes: 0,
             freed: Vec::new(),
         }
@@ -79,6 +82,9 @@ impl Contents {
     pub(crate) fn write(&mut self, written: &Written, data: impl IntoIterator<Item = Option<Bytes>>) {
         let &Written { object, record, .. } = written;
         let old = self.index.get(object).unwrap_or_default();
+        if let Some(shadow) = old.extent.and_then(|home| self.shadows.remove(home)) {
+            self.fold(shadow);
+        }
         for page in
             (0..TABLE_PAGES).filter(|&part| old.page(part).is_none()).filter_map(|part| record.page(part))
         {
@@ -108,8 +114,42 @@ impl Contents {
         self.change(&Change::Object(object, record));
     }
 
+    /// A write whose blocks went to a shadow. If it ends the object, its record has that for its extent.
+    pub(crate) fn write_shadowed(
+        &mut self,
+        written: &Written,
+        extent: Extent,
+        blocks: impl IntoIterator<Item = Bytes>,
+    ) {
+        let home = self.index.get(written.object).and_then(|old| old.extent).expect("data is overwritten");
+        let start = written.runs[0].range.start;
+        let begun = if start > 0 { self.shadows.remove(home) } else { None };
+        let mut shadow = begun.unwrap_or_else(|| Shadow::new(home, extent));
+        assert_eq!((shadow.extent, shadow.reach().blocks), (extent, start), "a shadow has a gap");
+        self.write(written, iter::repeat(None));
+        if written.record.extent == Some(extent) {
+            assert_eq!(self.freed.pop(), Some(Place::Extent(home)));
+            self.freed.push(Place::Spare(home));
+        } else {
+            shadow.grow(blocks);
+            self.shadows.insert(shadow);
+        }
+    }
+
+    /// Has this round's checkpoint take a shadow's data home.
+    pub(crate) fn fold(&mut self, Shadow { home, extent, blocks, .. }: Shadow) {
+        self.dirty.extend(home.pages().zip(blocks));
+        self.freed.push(Place::Spare(extent));
+    }
+
+    pub(crate) fn fold_shadows(&mut self) {
+        while let Some(shadow) = self.shadows.pop() {
+            self.fold(shadow);
+        }
+    }
+
     pub(crate) fn pending(&self, page: u64) -> Option<&Pending> {
-        self.dirty.get(&page).or_else(|| self.frozen.get(&page))
+        self.shadows.pending(page).or_else(|| self.dirty.get(&page)).or_else(|| self.frozen.get(&page))
     }
 
     /// The entries of blocks whose table pages are present.
@@ -191,6 +231,7 @@ impl Contents {
     pub(crate) fn freeze(&mut self, space: &mut Space) -> (Log, Vec<Place>) {
         assert!(self.frozen.is_empty(), "a checkpoint began before the last one ended");
         let mut freed = std::mem::take(&mut self.freed);
+        self.drop_homeless_shadows(&mut freed);
         self.freeze_tables(&freed);
         let catalogue = self.catalogue.freeze(&self.tables.noted, space, &mut freed);
         let log = self.catalogue.log.clone();
@@ -199,6 +240,15 @@ impl Contents {
         self.holes = 0;
         self.catalogue.begin_round(&self.index, &mut self.tables.noted);
         (log, freed)
+    }
+
+    fn drop_homeless_shadows(&mut self, freed: &mut Vec<Place>) {
+        for Reach { home, extent, .. } in self.shadows.reaches() {
+            if freed.contains(&Place::Extent(home)) {
+                self.shadows.remove(home);
+                freed.push(Place::Spare(extent));
+            }
+        }
     }
 
     fn freeze_tables(&mut self, freed: &[Place]) {

@@ -16,6 +16,7 @@ use crate::label::Label;
 use crate::layout::{FULL_COMMIT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
 use crate::op::Reply;
 use crate::parity::{self, Sector};
+use crate::table::checksum;
 
 #[derive(Debug)]
 pub(crate) struct Journal {
@@ -114,10 +115,20 @@ impl Journal {
         frame::append(&mut self.gathering.items, item);
     }
 
-    /// Adds the data of a run, in the order of the items and their runs.
-    pub(crate) fn add_data(&mut self, data: Bytes, in_place_at: Option<u64>) {
+    /// Adds the data of a run, in the order of the items and their runs, and gives its blocks' checksums.
+    pub(crate) fn add_data(
+        &mut self,
+        data: Bytes,
+        in_place_at: Option<u64>,
+        checksums: &mut impl Extend<u32>,
+    ) {
         let batch = &mut self.gathering;
-        parity::add(&mut batch.parity, &data);
+        // Both at once, so that a large run is fetched from memory only once.
+        checksums.extend(data.chunks(PAGE_BYTES).map(|block| {
+            let checksum = checksum(block);
+            parity::add(&mut batch.parity, block);
+            checksum
+        }));
         if let Some(page) = in_place_at {
             batch.in_place_pages += pages_in(&data);
             batch.in_place.push((page, data));

@@ -12,12 +12,21 @@ use crate::frame::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, LARGEST_OP_PAGES, PAGE, PAGE_BYTES};
 use crate::{Action, Device, OpenError, Owner, Settings};
 
-/// A new store has this one, so that the program before can still open it.
-const FIRST_FORMAT: u32 = 1;
-/// The catalogue has notes. A program that knows none would take such a store for ruined.
-const FORMAT: u32 = 2;
+const FIRST_FORMAT: u32 = Format::First as u32;
+const LATEST_FORMAT: u32 = Format::Shadows as u32;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What a store may write. A program that does not know its format would take it for ruined, and so refuses it.
+#[derive(Clone, Copy, Debug)]
+pub enum Format {
+    /// A new store has this one, so that every program can open it.
+    First = 1,
+    /// The catalogue has notes.
+    Notes = 2,
+    /// Commits and roots name shadows.
+    Shadows = 3,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
     /// Comes first in every format.
     format: u32,
@@ -49,8 +58,10 @@ impl Label {
             Key::LABEL.decode::<u32>(bytes).map(|format| (format, Key::LABEL.decode(bytes)))
         });
         match found {
-            Some((FIRST_FORMAT..=FORMAT, Some(label))) => Ok(label),
-            Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, known: FORMAT }),
+            Some((FIRST_FORMAT..=LATEST_FORMAT, Some(label))) => Ok(label),
+            Some((found, _)) if found > LATEST_FORMAT => {
+                Err(OpenError::NewerFormat { found, known: LATEST_FORMAT })
+            }
             None if pages().all(|(_, bytes)| bytes == [0; PAGE_BYTES]) => Err(OpenError::Blank),
             _ => Err(OpenError::Foreign),
         }
@@ -66,12 +77,12 @@ impl Label {
         }
     }
 
-    pub(crate) fn has_notes(&self) -> bool {
-        self.format >= FORMAT
+    pub(crate) fn has(&self, format: Format) -> bool {
+        self.format >= format as u32
     }
 
-    pub(crate) fn raise_format(&mut self) {
-        self.format = FORMAT;
+    pub(crate) fn raise_format(&mut self, format: Format) {
+        self.format = self.format.max(format as u32);
     }
 
     pub(crate) fn frame(&self) -> Bytes {

@@ -9,6 +9,7 @@
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use bytes::Bytes;
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
 use serde::{Deserialize, Serialize};
 
@@ -89,17 +90,23 @@ pub(crate) fn pages_in(bytes: &[u8]) -> u64 {
     (bytes.len() / PAGE_BYTES) as u64
 }
 
+pub(crate) fn blocks_of(data: &Bytes) -> impl Iterator<Item = Bytes> {
+    data.chunks(BLOCK_BYTES).map(|block| data.slice_ref(block))
+}
+
 /// A part of the device that an object can take and give back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Place {
     Extent(Extent),
     Table(Table),
+    /// A folded shadow, or the home that a shadow has replaced. It is kept for the next shadow.
+    Spare(Extent),
 }
 
 impl Place {
     pub(crate) fn pages(self) -> Range<u64> {
         match self {
-            Self::Extent(extent) => extent.pages(),
+            Self::Extent(extent) | Self::Spare(extent) => extent.pages(),
             Self::Table(table) => table.pages(),
         }
     }

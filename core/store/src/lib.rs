@@ -6,8 +6,9 @@
 //! A write changes the [`contents`] in memory and joins the next commit of the [`journal`]. Later
 //! a [`checkpoint`] puts its data in the object's extent, its [`index`] record in the [`catalogue`],
 //! and its stamp in the object's [`table`] or, for now, among the catalogue's [`notes`]. The journal's
-//! share between two checkpoints is a *round*. [`layout`] says where each of these lies, and
-//! [`recovery`] reads them back.
+//! share between two checkpoints is a *round*. A large write keeps its data out of the journal, if it
+//! replaces none or can go to a [`shadow`]. [`layout`] says where each of these lies, and [`recovery`]
+//! reads them back.
 
 #![allow(rustdoc::private_intra_doc_links)]
 
@@ -30,6 +31,7 @@ mod op;
 mod parity;
 mod recovery;
 mod settings;
+mod shadow;
 mod space;
 mod store;
 mod table;
@@ -39,6 +41,7 @@ mod unsettled;
 pub use device::{Action, Device, Io, IoId, Outcome};
 pub use error::OpenError;
 pub use inspect::{InspectedBlock, Inspection};
+pub use label::Format;
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError};
 pub use settings::{Owner, Settings};

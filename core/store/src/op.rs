@@ -14,7 +14,7 @@ pub enum Op {
         allowance: Allowance,
     },
     /// Sets aside the room that a write of these versions would take, until it comes or the promise
-    /// [lapses](crate::Store::lapse_promises). Fails as that write would.
+    /// [lapses](crate::Store::lapse). Fails as that write would.
     Promise {
         object: ObjectId,
         versions: Blocks,

@@ -1,12 +1,21 @@
 //! One extra sector from which any one other can be rebuilt.
 
-use crate::layout::SECTOR_BYTES;
+use crate::layout::{PAGE_BYTES, SECTOR_BYTES};
+
+const PAGE_SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
 
 pub(crate) type Sector = [u8; SECTOR_BYTES];
 
 /// Adds each sector of `bytes` to the sum. Adding a sector twice takes it out again.
 pub(crate) fn add(sum: &mut Sector, bytes: &[u8]) {
-    for sector in bytes.as_chunks::<SECTOR_BYTES>().0 {
+    let (pages, sectors) = bytes.as_chunks::<SECTOR_BYTES>().0.as_chunks::<PAGE_SECTORS>();
+    // A page at a time, so that the sum is loaded and stored an eighth as often.
+    for page in pages {
+        for (at, sum) in sum.iter_mut().enumerate() {
+            *sum = page.iter().fold(*sum, |sum, sector| sum ^ sector[at]);
+        }
+    }
+    for sector in sectors {
         sum.iter_mut().zip(sector).for_each(|(sum, byte)| *sum ^= byte);
     }
 }

@@ -1,6 +1,6 @@
 //! Reads a store back from its device: the root, the catalogue and its notes, then at most two rounds of the journal.
 //!
-//! It reads no extent but to check the very last commit, and it writes nothing.
+//! It reads no extent but the shadows, and those that the very last commit wrote to, and it writes nothing.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,8 +16,11 @@ use crate::device::read_pages;
 use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEALS, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table};
+use crate::layout::{
+    CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table, blocks_of,
+};
 use crate::notes::{Found, Note};
+use crate::shadow::{Reach, Shadow};
 use crate::table::checksum;
 use crate::table_cache::Presence;
 use crate::{Device, OpenError, parity};
@@ -29,7 +32,7 @@ pub(crate) struct Recovered {
     pub(crate) end: Seal,
     /// Pages to put right before anything else is written.
     pub(crate) repairs: Vec<(u64, Bytes)>,
-    /// For each page of an extent whose data waits in the journal, the page it waits in.
+    /// For each page of an extent whose data waits in the journal or a shadow, the page it waits in.
     pub(crate) journalled: BTreeMap<u64, u64>,
     /// Objects with a table page that is beyond repair.
     rotten: Vec<(ObjectId, Option<Table>)>,
@@ -70,7 +73,9 @@ impl Recovered {
         let end = Seal { round: root.round + 1, sequence: root.sequence };
         let mut recovered = Self::new(label, index, catalogue, end, repairs);
         recovered.apply_notes(device, notes)?;
+        root.shadows.into_iter().try_for_each(|reach| recovered.read_shadow(device, reach))?;
         recovered.replay(device, label, root.round)?;
+        recovered.contents.fold_shadows();
         recovered.remove_rotten();
         Ok(recovered)
     }
@@ -87,6 +92,17 @@ impl Recovered {
                 let _ = self.contents.tables.set(page, note.block, note.entry, false);
             }
         }
+        Ok(())
+    }
+
+    /// Rotten data is taken as it is. The first read finds the block damaged.
+    fn read_shadow(&mut self, device: &mut dyn Device, reach: Reach) -> io::Result<()> {
+        let Reach { home, extent, blocks } = reach;
+        let (data, mut shadow) =
+            (read_pages(device, extent.page(0), blocks.into())?, Shadow::new(home, extent));
+        shadow.grow(blocks_of(&data));
+        self.contents.shadows.insert(shadow);
+        self.journalled.extend(home.pages().zip(extent.pages()).take(blocks.into()));
         Ok(())
     }
 
@@ -146,25 +162,37 @@ impl Recovered {
             match item {
                 Item::Change(change) => self.contents.change(&change),
                 Item::Write(written) => {
-                    let blocks = blocks.by_ref().take(written.checksums.len()).collect();
-                    self.apply_write(device, &written, blocks)?;
+                    self.load_tables(device, &written)?;
+                    self.apply_write(&written, &mut blocks);
+                }
+                Item::Shadowed(written, extent) => {
+                    self.load_tables(device, &written)?;
+                    self.apply_shadowed(&written, extent, &mut blocks);
                 }
             }
         }
         Ok(())
     }
 
-    fn apply_write(
-        &mut self,
-        device: &mut dyn Device,
-        written: &Written,
-        blocks: Vec<Block>,
-    ) -> io::Result<()> {
+    fn load_tables(&mut self, device: &mut dyn Device, written: &Written) -> io::Result<()> {
         for run in &written.runs {
             if self.contents.load(device, written.object, run.range)? == Presence::Rotten {
                 self.rotten.push((written.object, written.record.table));
             }
         }
+        Ok(())
+    }
+
+    fn apply_shadowed(&mut self, written: &Written, extent: Extent, blocks: impl Iterator<Item = Block>) {
+        let mut data = Vec::new();
+        for ((page, ..), block) in data_blocks(written).zip(blocks) {
+            self.journalled.insert(page, block.page);
+            data.push(block.bytes.expect("a shadow is read"));
+        }
+        self.contents.write_shadowed(written, extent, data);
+    }
+
+    fn apply_write(&mut self, written: &Written, blocks: impl Iterator<Item = Block>) {
         let mut data = Vec::new();
         for ((page, _, in_place), block) in data_blocks(written).zip(blocks) {
             // Rotten data is left out. Its stamp stays, and the first read finds the block damaged.
@@ -175,7 +203,6 @@ impl Recovered {
             data.push(block.bytes.filter(|_| is_used));
         }
         self.contents.write(written, data);
-        Ok(())
     }
 
     fn remove_rotten(&mut self) {
@@ -194,17 +221,16 @@ fn read_root(
     label: &Label,
     repairs: &mut Vec<(u64, Bytes)>,
 ) -> io::Result<Option<Root>> {
-    let key = label.key(Kind::Root);
     let mut roots = Vec::new();
     for page in ROOTS {
-        roots.push(key.decode::<Root>(&read_pages(device, page, ROOT_PAGES)?));
+        roots.push(Root::decode(label, &read_pages(device, page, ROOT_PAGES)?));
     }
     let Some(newest) = roots.iter().flatten().max_by_key(|root| root.round) else { return Ok(None) };
     let stale = ROOTS
         .into_iter()
         .zip(&roots)
         .filter(|(_, root)| root.as_ref().is_none_or(|root| root.round < newest.round));
-    repairs.extend(stale.map(|(page, _)| (page, key.encode(newest))));
+    repairs.extend(stale.map(|(page, _)| (page, newest.encode(label))));
     Ok(Some(newest.clone()))
 }
 
@@ -218,11 +244,21 @@ fn read_blocks(device: &mut dyn Device, commit: &Commit, also_in_place: bool) ->
     let mut journal_page = commit.first_data_page();
     let mut blocks = Vec::new();
     for item in &commit.items {
-        let Item::Write(written) = item else { continue };
+        let (written, shadow) = match item {
+            Item::Change(_) => continue,
+            Item::Write(written) => (written, None),
+            Item::Shadowed(written, extent) => (written, Some(extent.page(0))),
+        };
         for (extent_page, expected, in_place) in data_blocks(written) {
-            let page = if in_place { extent_page } else { journal_page };
+            let page = match shadow {
+                Some(first_page) => first_page + extent_page % EXTENT_PAGES,
+                None if in_place => extent_page,
+                None => journal_page,
+            };
             journal_page += u64::from(!in_place);
-            let bytes = (also_in_place || !in_place).then(|| read_pages(device, page, 1)).transpose()?;
+            let bytes = (also_in_place || !in_place || shadow.is_some())
+                .then(|| read_pages(device, page, 1))
+                .transpose()?;
             blocks.push(Block { page, expected, bytes });
         }
     }

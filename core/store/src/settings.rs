@@ -1,5 +1,7 @@
 //! Whose store it is, and how much it may use.
 
+use std::time::Duration;
+
 use paddock_types::{NodeId, StoreId};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +23,12 @@ pub struct Settings {
     pub backlog_bytes: u64,
     /// Memory for the stamp tables that were used last, or have notes. Long chains of layers may take a third more.
     pub cache_bytes: u64,
-    /// Writes of this size skip the journal where they replace no data.
+    /// Writes of this size skip the journal where they replace no data, or can go to a shadow.
     pub large_write_bytes: u64,
+    /// How many extents shadows may have, in a store with room for sixteen times as many. Each holds its data in memory too.
+    pub most_shadows: u64,
+    /// A shadow is folded once it has not grown for so long.
+    pub shadow_patience: Duration,
 }
 
 /// A store opens only for the owner that formatted it.
@@ -44,6 +50,8 @@ impl Settings {
             backlog_bytes: 64 * MIB,
             cache_bytes: 32 * MIB,
             large_write_bytes: 64 * KIB,
+            most_shadows: 16,
+            shadow_patience: Duration::from_secs(1),
         }
     }
 
@@ -55,6 +63,7 @@ impl Settings {
             backlog_bytes: 128 * KIB,
             cache_bytes: 16 * KIB,
             large_write_bytes: 12 * KIB,
+            most_shadows: 2,
             ..self
         }
     }

@@ -8,10 +8,10 @@ use std::ops::Range;
 
 use paddock_types::{Allowance, OBJECT_BYTES};
 
-use crate::OpenError;
 use crate::index::Index;
 use crate::label::Label;
 use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Place, Table};
+use crate::{OpenError, Settings};
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;
@@ -31,6 +31,10 @@ pub(crate) struct Space {
     /// Freed for good, but not yet discarded.
     to_discard: VecDeque<Place>,
     discarding: usize,
+    /// Free, but not discarded: a file system takes longer over new space than over a second write.
+    spares: Vec<Extent>,
+    /// How many extents have gone to shadows, and have not come back as spares.
+    lent: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -41,13 +45,15 @@ pub(crate) struct Limits {
     /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
     pub(crate) sparse: bool,
     pub(crate) most_objects: u64,
+    most_shadows: u64,
     extents: Range<u32>,
     /// Kept back, because a checkpoint cannot fail for lack of space.
     catalogue_extents: u64,
 }
 
 impl Limits {
-    pub(crate) fn new(label: &Label, capacity_bytes: u64) -> Result<Self, OpenError> {
+    pub(crate) fn new(label: &Label, settings: &Settings) -> Result<Self, OpenError> {
+        let &Settings { capacity_bytes, most_shadows, .. } = settings;
         let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
         let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
         let most_objects = MOST_OBJECTS.min(u64::from(end) * 8);
@@ -65,6 +71,7 @@ impl Limits {
             room_bytes: u64::MAX,
             sparse: label.fixed_bytes.is_none(),
             most_objects,
+            most_shadows,
             extents: label.first_extent()..end,
             catalogue_extents,
         })
@@ -72,6 +79,11 @@ impl Limits {
 
     pub(crate) fn capacity_bytes(&self) -> u64 {
         self.capacity_bytes.min(self.room_bytes)
+    }
+
+    /// How many extents shadows may have, beside so much data.
+    pub(crate) fn shadows(&self, capacity_bytes: u64) -> u64 {
+        self.most_shadows.min(capacity_bytes.div_ceil(16 * OBJECT_BYTES))
     }
 
     pub(crate) fn used_bytes(&self, index: &Index) -> u64 {
@@ -95,9 +107,11 @@ impl Limits {
 impl Space {
     pub(crate) fn new(limits: Limits, taken: impl Iterator<Item = Place>) -> Self {
         let (mut extents, mut tables) = (Vec::new(), Vec::new());
+        let mut lent = 0;
         for place in taken {
+            lent += u64::from(matches!(place, Place::Spare(_)));
             match place {
-                Place::Extent(extent) => extents.push(extent),
+                Place::Extent(extent) | Place::Spare(extent) => extents.push(extent),
                 Place::Table(table) => tables.push(table),
             }
         }
@@ -123,18 +137,28 @@ impl Space {
             table_counts,
             to_discard: VecDeque::new(),
             discarding: 0,
+            spares: Vec::new(),
+            lent,
         }
     }
 
     pub(crate) fn has(&self, extent: bool, table: bool) -> bool {
         let wanted = u64::from(extent) + u64::from(table && self.free_tables.is_empty());
-        let free = (self.free_extents.len() + self.untouched.len()) as u64;
+        let free = (self.free_extents.len() + self.untouched.len() + self.spares.len()) as u64;
         wanted <= free.saturating_sub(self.limits.catalogue_extents)
     }
 
     pub(crate) fn take_extent(&mut self) -> Extent {
         let extent = self.free_extents.pop_first().or_else(|| self.untouched.next().map(Extent::new));
-        extent.expect("space is checked or kept back before it is taken")
+        extent.or_else(|| self.spares.pop()).expect("space is checked or kept back before it is taken")
+    }
+
+    /// An extent for a shadow, if one can be spared. A [`Place::Spare`] must come back for it.
+    pub(crate) fn lend(&mut self) -> Option<Extent> {
+        (self.lent < self.limits.shadows(self.limits.capacity_bytes()) && self.has(true, true)).then(|| {
+            self.lent += 1;
+            self.spares.pop().unwrap_or_else(|| self.take_extent())
+        })
     }
 
     pub(crate) fn take_table(&mut self) -> Table {
@@ -149,11 +173,17 @@ impl Space {
 
     /// Takes back places that no recovery will touch again.
     pub(crate) fn release(&mut self, places: Vec<Place>) {
-        self.to_discard.extend(places);
+        for place in places {
+            match place {
+                Place::Spare(_) => self.free(place),
+                _ => self.to_discard.push_back(place),
+            }
+        }
     }
 
-    pub(crate) fn is_releasing(&self) -> bool {
-        self.discarding > 0 || !self.to_discard.is_empty()
+    /// Whether places are on their way back, or will be once the shadows are folded.
+    pub(crate) fn expects_more(&self) -> bool {
+        self.lent > 0 || self.discarding > 0 || !self.to_discard.is_empty()
     }
 
     /// One at a time: a discard is slow, and a file system may hold up writes while it runs.
@@ -165,7 +195,15 @@ impl Space {
 
     pub(crate) fn discarded(&mut self, place: Place) {
         self.discarding -= 1;
+        self.free(place);
+    }
+
+    fn free(&mut self, place: Place) {
         match place {
+            Place::Spare(extent) => {
+                self.lent -= 1;
+                self.spares.push(extent);
+            }
             Place::Extent(extent) => _ = self.free_extents.insert(extent),
             Place::Table(table) => self.free_table(table),
         }

@@ -25,6 +25,6 @@ mod world;
 
 pub use check::{Anomaly, Violation};
 pub use guest::Value;
-pub use run::{ARCHIVE_SEEDS, CROWDED_SEEDS, FULL_SEEDS, Failure, run};
+pub use run::{ARCHIVE_SEEDS, CROWDED_SEEDS, FULL_SEEDS, Failure, STREAM_SEEDS, run};
 pub use totals::{Fault, Totals, Work};
 pub use trace::{Detail, Trace};

@@ -93,6 +93,14 @@ impl Setup {
         }
     }
 
+    /// Lifts the bounds under which whole objects would take too long.
+    pub(crate) fn widen(&mut self) {
+        let Tunings { replica, gateway, .. } = &mut self.tunings;
+        (replica.page_blocks, replica.busy_bytes_per_second) = (128, 96 << 20);
+        (replica.hold_bytes, gateway.window_bytes) = (64 << 20, 32 << 20);
+        (self.capacity_bytes, self.sectors) = (AMPLE_BYTES, Sectors::whole_blocks());
+    }
+
     /// Makes the stores too small for most loads, and mostly unequal.
     pub(crate) fn cramp(&mut self, dice: &mut Dice) {
         self.capacity_bytes = dice.pick(&[16, 32, 64, 128, 256]) << 10;

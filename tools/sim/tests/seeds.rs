@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, FULL_SEEDS, Fault, Totals, Trace, Work, run};
+use paddock_sim::{
+    ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, FULL_SEEDS, Fault, STREAM_SEEDS, Totals, Trace, Work, run,
+};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
@@ -58,6 +60,11 @@ fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
     }
     // These stores have a reserve of a block or two.
     assert!(totals.work.get(&Work::StallsForRoom).is_none_or(|&stalls| stalls < SEEDS / 20));
+}
+
+#[test]
+fn objects_that_are_overwritten_in_order_keep_every_promise_through_every_kind_of_fault() {
+    run_all(STREAM_SEEDS..STREAM_SEEDS + SEEDS / 10);
 }
 
 #[test]

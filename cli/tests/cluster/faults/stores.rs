@@ -37,6 +37,25 @@ fn a_wiped_founder_is_rebuilt_and_founds_no_second_cluster() {
 }
 
 #[test]
+fn an_overwrite_in_order_outlasts_the_death_of_all_its_holders_wherever_it_has_come_to() {
+    const MIB: usize = 1 << 20;
+    let rig = Rig::new();
+    rig.run("disk create stream 8M");
+    let (mut client, mut expected) = (rig.client("stream"), vec![0; 8 * MIB]);
+    let (holders, mut random) = (rig.holders("stream", 0), SmallRng::seed_from_u64(1));
+    for mebibytes in [8, 8 + 1, 8 + 3, 8 + 4] {
+        for at in (0..mebibytes).map(|nth| nth % 8 * MIB) {
+            random.fill_bytes(&mut expected[at..at + MIB]);
+            client.write(at as u64, &expected[at..at + MIB]).unwrap();
+        }
+        rig.kill(&holders).unwrap();
+        rig.start(&holders).unwrap();
+        assert!(client.read(0, 8 << 20).unwrap() == expected, "after {mebibytes} MiB");
+        rig.settle();
+    }
+}
+
+#[test]
 fn a_wiped_node_does_not_vouch_for_what_it_forgot() {
     a_holder_forgets_a_write(|rig, node| rig.wipe(&[node]).unwrap());
 }

@@ -135,10 +135,11 @@ impl Store {
         }
     }
 
-    /// Forgets the tables that were used last, and has the journal's writes and the notes put in their places soon.
-    /// While these are read from memory, nothing would notice if they rotted on the device.
+    /// Forgets the tables that were used last, and has the journal's writes, the shadows and the notes put in
+    /// their places soon. While these are read from memory, nothing would notice if they rotted on the device.
     pub fn prepare_scrub(&mut self) {
         self.contents.tables.trim(0);
+        self.contents.fold_shadows();
         self.is_hastened = true;
     }
 
@@ -148,7 +149,7 @@ impl Store {
         }
         let seal = self.journal.end_round();
         let mut checkpoint = Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space);
-        if std::mem::take(&mut self.must_relabel) {
+        if self.label != self.durable_label {
             checkpoint.relabel();
         }
         self.checkpoint = Some(checkpoint);
@@ -172,6 +173,7 @@ impl Store {
         let checkpoint = self.checkpoint.as_mut().expect("a checkpoint is running");
         if checkpoint.finished(saving, &mut self.contents) {
             self.space.release(std::mem::take(&mut checkpoint.freed));
+            self.durable_label = checkpoint.label;
             self.checkpoint = None;
         }
         self.queue.stirred = true;

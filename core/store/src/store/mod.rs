@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
-use paddock_types::{Allowance, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Time};
+use paddock_types::{Allowance, Digest, Epoch, Losses, Mark, OBJECT_BYTES, ObjectId, SlotId, Time};
 use slab::Slab;
 
 use self::delivery::Delivery;
@@ -29,7 +29,7 @@ use crate::layout::PAGE;
 use crate::op::Reply;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
-use crate::{Done, OpError, Settings};
+use crate::{Done, Format, OpError, Settings};
 
 /// Blocks and their versions, kept on one device.
 ///
@@ -41,6 +41,8 @@ use crate::{Done, OpError, Settings};
 #[derive(Debug)]
 pub struct Store {
     label: Label,
+    /// Once the format has risen, the device has the older one until a checkpoint is over.
+    durable_label: Label,
     settings: Settings,
     contents: Contents,
     unsettled: Unsettled,
@@ -48,8 +50,6 @@ pub struct Store {
     checkpoint: Option<Checkpoint>,
     /// The next one is not to wait for more writes.
     is_hastened: bool,
-    /// The label on the device still has the older format.
-    must_relabel: bool,
     space: Space,
     promises: Promises,
     /// As of the operations submitted, which may still be in the queue.
@@ -60,7 +60,7 @@ pub struct Store {
     ios: Ios,
     done: VecDeque<Reply>,
     /// Where the next single block is copied to.
-    spare: BytesMut,
+    singles: BytesMut,
 }
 
 impl Store {
@@ -127,9 +127,12 @@ impl Store {
         if has_places { limits.usable_bytes(allowance).saturating_sub(taken) } else { 0 }
     }
 
-    /// Frees the room that was promised until `now`, or earlier.
-    pub fn lapse_promises(&mut self, now: Time) {
+    /// Frees the room that was promised until `now`, or earlier, and the shadows whose writers have stopped.
+    pub fn lapse(&mut self, now: Time) {
         self.promises.lapse(now);
+        while let Some(shadow) = self.contents.shadows.pop_idle(now, self.settings.shadow_patience) {
+            self.contents.fold(shadow);
+        }
     }
 
     /// Says how much the store's file may still grow. A block device takes no notice.
@@ -137,24 +140,25 @@ impl Store {
     /// A write that fails on the device is fatal, so the store must be full before its file system is.
     pub fn set_room(&mut self, bytes: u64) {
         let journal = self.label.journal(0);
-        // Both journals, and as much again of what they hold, may not have taken their space yet.
-        let owed = 4 * (journal.end - journal.start) * PAGE;
+        let shadows = self.space.limits.shadows(self.used_bytes().saturating_add(bytes));
+        // Both journals, as much again of what they hold, and the shadows may not have taken their space yet.
+        let owed = 4 * (journal.end - journal.start) * PAGE + shadows * OBJECT_BYTES;
         if self.space.limits.sparse {
             self.space.limits.room_bytes = self.used_bytes().saturating_add(bytes.saturating_sub(owed));
         }
     }
 
-    /// Lets the store use its latest format, for good. Earlier programs will refuse it.
-    pub fn raise_format(&mut self) {
-        if !self.label.has_notes() {
-            self.label.raise_format();
-            self.must_relabel = true;
-            self.take_notes();
-        }
+    /// Lets the store use this format, for good. Programs that do not know it will refuse the store.
+    pub fn raise_format(&mut self, format: Format) {
+        self.label.raise_format(format);
+        self.take_notes();
     }
 
     /// Noted pages count as part of the cache, and leave the rest of it for reads.
     fn take_notes(&mut self) {
+        if !self.label.has(Format::Notes) {
+            return;
+        }
         let most_pages =
             (self.settings.cache_bytes / PAGE * 3 / 4).min(u64::from(self.label.backlog_pages) / 2);
         self.contents.takes_notes = true;

@@ -25,16 +25,14 @@ impl Store {
     /// fresh id, and with every slot listed as lost.
     pub fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (label, recovered) = find(device, &settings)?;
-        let limits = Limits::new(&label, settings.capacity_bytes)?;
+        let limits = Limits::new(&label, &settings)?;
         for (page, bytes) in &recovered.repairs {
             device.perform(&Action::write(*page, bytes.clone()))?;
         }
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         label.write(device)?;
         let mut store = Self::new(label, settings, limits, recovered);
-        if label.has_notes() {
-            store.take_notes();
-        }
+        store.take_notes();
         store.first_checkpoint(device)?;
         Ok(store)
     }
@@ -54,13 +52,13 @@ impl Store {
             checkpoint: None,
             is_hastened: false,
             promises: Promises::default(),
-            must_relabel: false,
+            durable_label: label,
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             deliveries: Slab::new(),
             ios: Ios::default(),
             done: VecDeque::new(),
-            spare: BytesMut::new(),
+            singles: BytesMut::new(),
         }
     }
 

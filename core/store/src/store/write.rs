@@ -2,7 +2,8 @@
 
 use bytes::{Bytes, BytesMut};
 use paddock_types::{
-    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, ObjectId, Stamp, Time, Version,
+    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, OBJECT_BLOCKS, ObjectId, Stamp, Time,
+    Version,
 };
 use smallvec::SmallVec;
 
@@ -10,9 +11,10 @@ use super::Attempt;
 use super::Store;
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};
-use crate::table::{checksum, part_of};
+use crate::layout::{Extent, blocks_of};
+use crate::table::part_of;
 use crate::table_cache::Presence;
-use crate::{Done, OpError};
+use crate::{Done, Format, OpError};
 
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
 const SHORTEST_KEPT_BYTES: usize = 64 << 10;
@@ -86,6 +88,7 @@ impl Store {
             self.carry_out(plan, range, &blocks.data);
             self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
         } else if self.is_freeing_space() {
+            self.contents.fold_shadows();
             return Attempt::Later;
         } else {
             self.done.push_back((token, Err(OpError::Full)));
@@ -134,14 +137,13 @@ impl Store {
     }
 
     fn plan(&self, object: ObjectId, old: Record, blocks: &Blocks) -> Plan {
-        let is_large = |bytes: usize| bytes as u64 >= self.settings.large_write_bytes;
         let (range, mut plan, mut data_at) = (blocks.range(), Plan::new(object, old), 0);
         for ((block, version), entry) in
             range.iter().zip(blocks.versions()).zip(self.contents.entries(old, range))
         {
             if version > entry.version {
                 // Safe where a torn write harms nothing, and no checkpoint or replay will write over it.
-                let in_place = is_large(blocks.data.len())
+                let in_place = self.is_large(blocks.data.len())
                     && version.has_data()
                     && !entry.version.has_data()
                     && old.extent.is_none_or(|extent| self.contents.pending(extent.page(block)).is_none());
@@ -149,8 +151,12 @@ impl Store {
             }
             data_at += usize::from(version.has_data()) * BLOCK_BYTES;
         }
-        plan.runs.iter_mut().for_each(|(run, _)| run.in_place &= is_large(run.range.bytes()));
+        plan.runs.iter_mut().for_each(|(run, _)| run.in_place &= self.is_large(run.range.bytes()));
         plan
+    }
+
+    fn is_large(&self, bytes: usize) -> bool {
+        bytes as u64 >= self.settings.large_write_bytes
     }
 
     fn is_within_limits(&self, plan: &Plan, allowance: Allowance) -> bool {
@@ -167,7 +173,7 @@ impl Store {
 
     fn is_freeing_space(&self) -> bool {
         let in_checkpoint = self.checkpoint.as_ref().is_some_and(|checkpoint| !checkpoint.freed.is_empty());
-        !self.contents.freed.is_empty() || in_checkpoint || self.space.is_releasing()
+        !self.contents.freed.is_empty() || in_checkpoint || self.space.expects_more()
     }
 
     fn carry_out(&mut self, plan: Plan, range: BlockRange, data: &Bytes) {
@@ -178,39 +184,63 @@ impl Store {
             return self
                 .change(Change::Object(object, Record { digest: new.digest, zeroed, ..Record::default() }));
         }
+        if let Some(shadow) = self.find_shadow(&plan) {
+            return self.journal_shadowed(&plan, shadow, data);
+        }
         let table = Some(old.table.unwrap_or_else(|| self.space.take_table()));
         let extent = (new.data_blocks > 0).then(|| old.extent.unwrap_or_else(|| self.space.take_extent()));
         self.journal_runs(object, Record { table, extent, ..new }, &plan.runs, data);
     }
 
-    /// Single blocks share a buffer. They leave with the same checkpoint, and it spares the allocator.
-    fn copy_block(&mut self, block: &[u8]) -> Bytes {
-        if self.spare.capacity() == 0 {
-            self.spare = BytesMut::with_capacity(SHORTEST_KEPT_BYTES);
+    /// A large overwrite at the start of a full object begins a shadow, and those that follow on go there too.
+    fn find_shadow(&mut self, plan: &Plan) -> Option<Extent> {
+        let [(Run { range, version, .. }, _)] = plan.runs[..] else { return None };
+        let home = plan.old.extent.filter(|_| plan.old.data_blocks == OBJECT_BLOCKS && version.has_data())?;
+        let is_worth_a_request = self.is_large(range.bytes()) || range.end == OBJECT_BLOCKS;
+        match range.start {
+            _ if !is_worth_a_request || !self.durable_label.has(Format::Shadows) => None,
+            0 => self.space.lend(),
+            start => self.contents.shadows.reach(home).filter(|it| it.blocks == start).map(|it| it.extent),
         }
-        self.spare.extend_from_slice(block);
-        self.spare.split().freeze()
+    }
+
+    fn journal_shadowed(&mut self, plan: &Plan, shadow: Extent, data: &Bytes) {
+        let (run, data_at) = plan.runs[0];
+        let extent = if run.range.end == OBJECT_BLOCKS { Some(shadow) } else { plan.old.extent };
+        let mut written =
+            Written::new(plan.object, Record { extent, ..plan.new }, [Run { in_place: true, ..run }]);
+        let bytes = self.keep(data, data_at, run);
+        self.journal.add_data(bytes.clone(), Some(shadow.page(run.range.start)), &mut written.checksums);
+        self.contents.write_shadowed(&written, shadow, blocks_of(&bytes));
+        self.journal.add(&Item::Shadowed(written, shadow));
+    }
+
+    /// The data of a run. Single blocks share a buffer: they leave with the same checkpoint, and it spares the allocator.
+    fn keep(&mut self, data: &Bytes, data_at: usize, run: Run) -> Bytes {
+        let slice = &data[data_at..][..run.range.bytes()];
+        match slice.len() {
+            BLOCK_BYTES => {
+                if self.singles.capacity() == 0 {
+                    self.singles = BytesMut::with_capacity(SHORTEST_KEPT_BYTES);
+                }
+                self.singles.extend_from_slice(slice);
+                self.singles.split().freeze()
+            }
+            ..SHORTEST_KEPT_BYTES => Bytes::copy_from_slice(slice),
+            _ => data.slice_ref(slice),
+        }
     }
 
     fn journal_runs(&mut self, object: ObjectId, record: Record, runs: &[(Run, usize)], data: &Bytes) {
-        let mut checksums = SmallVec::new();
+        let mut written = Written::new(object, record, runs.iter().map(|&(run, _)| run));
         let mut pending: SmallVec<[_; 1]> = SmallVec::new();
         for &(run, data_at) in runs.iter().filter(|(run, _)| run.version.has_data()) {
-            let slice = &data[data_at..][..run.range.bytes()];
-            let bytes = match slice.len() {
-                BLOCK_BYTES => self.copy_block(slice),
-                ..SHORTEST_KEPT_BYTES => Bytes::copy_from_slice(slice),
-                _ => data.slice_ref(slice),
-            };
-            checksums.extend(bytes.chunks(BLOCK_BYTES).map(checksum));
-            pending.extend(
-                bytes.chunks(BLOCK_BYTES).map(|block| (!run.in_place).then(|| bytes.slice_ref(block))),
-            );
+            let bytes = self.keep(data, data_at, run);
+            pending.extend(blocks_of(&bytes).map(|block| (!run.in_place).then_some(block)));
             let in_place_at =
                 record.extent.filter(|_| run.in_place).map(|extent| extent.page(run.range.start));
-            self.journal.add_data(bytes, in_place_at);
+            self.journal.add_data(bytes, in_place_at, &mut written.checksums);
         }
-        let written = Written { object, record, runs: runs.iter().map(|&(run, _)| run).collect(), checksums };
         self.contents.write(&written, pending);
         self.journal.add(&Item::Write(written));
     }

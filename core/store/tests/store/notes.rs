@@ -1,7 +1,7 @@
 //! Small writes leave their table pages alone, and nothing is the worse for it.
 
 use fastrand::Rng;
-use paddock_store::{Action, Inspection, Op, Settings};
+use paddock_store::{Action, Format, Inspection, Op, Settings};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time};
 
@@ -16,7 +16,7 @@ fn with_objects(objects: u32) -> Bench {
         Bench::new(Settings { cache_bytes: MIB / 4, backlog_bytes: MIB, ..settings(1024 * MIB).tiny() });
     (0..objects).for_each(|index| bench.apply(write(object(0, 0, index), 0..1, version(1, Data))));
     bench.reopen();
-    bench.store.raise_format();
+    bench.store.raise_format(Format::Notes);
     bench
 }
 
@@ -123,7 +123,7 @@ fn a_store_keeps_the_old_format_until_it_is_told_and_both_labels_say_so_before_t
     checkpoint(&mut bench);
     assert!(formats(&bench) == [1, 1] && bench.device.page(table) != before);
 
-    bench.store.raise_format();
+    bench.store.raise_format(Format::Notes);
     let root = bench.device.page(4096);
     bench.store.submit(0, write(object(0, 0, 0), 0..16, version(2, Data)));
     bench.store.submit(0, write(object(0, 0, 0), 0..16, version(3, Data)));

@@ -110,7 +110,7 @@ fn room_that_is_promised_goes_to_no_other_write_until_it_is_released_or_lapses()
     bench.apply(Op::Release { object: object(0, 0, 1), versions: versions.clone() });
     bench.apply(fill(15));
     assert_eq!(bench.attempt(fill(16)), Err(OpError::Full));
-    bench.store.lapse_promises(until);
+    bench.store.lapse(until);
     bench.apply(fill(16));
 }
 
@@ -274,9 +274,9 @@ fn what_is_not_ours_is_refused_untouched() {
     assert!(matches!(refusal(&ext4, OWNER), OpenError::Foreign));
 
     let mut newer = MemoryDevice::new(1);
-    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[3], u64::from_le_bytes(*b"PDCKlabl"));
-    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[3]].concat());
-    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 3, known: 2 }));
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[4], u64::from_le_bytes(*b"PDCKlabl"));
+    newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[4]].concat());
+    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 4, known: 3 }));
 }
 
 #[test]

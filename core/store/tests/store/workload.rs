@@ -1,14 +1,14 @@
 //! Random operations that collide often, with a record of what became of each.
 
 use fastrand::Rng;
-use paddock_store::{Done, MemoryDevice, Op, OpError, Settings};
+use paddock_store::{Done, Format, MemoryDevice, Op, OpError, Settings};
 use paddock_types::{
     Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
 };
 
-use crate::SEEDS_WITH_NOTES;
-use crate::bench::{Bench, MIB, settings, version};
+use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build, object};
+use crate::{SEEDS_WITH_NOTES, SEEDS_WITH_SHADOWS};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
@@ -18,6 +18,8 @@ pub(crate) struct Workload {
     pub(crate) history: Vec<(Op, Option<Result<Done, OpError>>)>,
     counter: u64,
     raises_format_after: Option<u64>,
+    /// For each slot that has a stream, the block that it has come to.
+    streams: Vec<u16>,
 }
 
 impl Workload {
@@ -37,7 +39,9 @@ impl Workload {
             settings.cache_bytes = random.choice([8 << 10, 32 << 10, MIB, settings.cache_bytes]).unwrap();
             random.choice([0, 0, 0, 40]).unwrap()
         });
+        let streams = vec![0; if seed >= SEEDS_WITH_SHADOWS { random.usize(1..=SLOTS.len()) } else { 0 }];
         Self {
+            streams,
             random,
             bench: Bench::on(device, settings),
             history: Vec::new(),
@@ -51,9 +55,13 @@ impl Workload {
         let pace = 1 << self.random.u8(1..6);
         for _ in 0..operations {
             if self.raises_format_after.is_some_and(|after| self.counter >= after) {
-                self.bench.store.raise_format();
+                self.bench.store.raise_format(if self.streams.is_empty() {
+                    Format::Notes
+                } else {
+                    Format::Shadows
+                });
             }
-            let op = self.draw();
+            let op = if self.streams.is_empty() { self.draw() } else { self.draw_with_streams() };
             self.bench.store.submit(self.history.len() as u64, op.clone());
             self.history.push((op, None));
             let steps = self.random.u8(..pace);
@@ -76,6 +84,30 @@ impl Workload {
     pub(crate) fn settle(&mut self) {
         self.step(usize::MAX).unwrap();
         assert!(self.history.iter().all(|(_, result)| result.is_some()), "an operation never finished");
+    }
+
+    /// A stream goes round the first object of its slot. Now and then it stops, or starts again too soon.
+    fn draw_with_streams(&mut self) -> Op {
+        if self.random.u8(..64) == 0 {
+            self.bench.store.prepare_scrub();
+        }
+        self.bench.store.lapse(Time::from_micros(self.counter * 100_000));
+        let slot = self.random.usize(..self.streams.len());
+        let object = object(SLOTS[slot].0, 0, 0);
+        let start = match self.random.u8(..32) {
+            0..8 => return self.draw(),
+            8..11 => return read(object, self.range()),
+            11 => {
+                self.counter += 1;
+                let range = self.range();
+                return self.write(object, range);
+            }
+            12 => 0,
+            _ => self.streams[slot],
+        };
+        let end = OBJECT_BLOCKS.min(start + self.random.choice([16, 16, 170, 400, 400, 1023, 1024]).unwrap());
+        (self.streams[slot], self.counter) = (end % OBJECT_BLOCKS, self.counter + 1);
+        write(object, start..end, version(self.counter, Content::Data))
     }
 
     fn draw(&mut self) -> Op {

@@ -39,6 +39,9 @@ pub const CROWDED_SEEDS: u64 = 2_000_000_000;
 /// Seeds from here on also have stores that are too small.
 pub const FULL_SEEDS: u64 = 3_000_000_000;
 
+/// Seeds from here on have none of that, but a guest that writes whole objects in order, again and again.
+pub const STREAM_SEEDS: u64 = 4_000_000_000;
+
 /// A seed that broke a promise.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("seed {seed} failed: {violation}\n  replay: cargo sim --seeds {seed} --trace")]
@@ -51,7 +54,9 @@ pub struct Failure {
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
         let mut run = Run::new(seed, trace)?;
-        run.archive = (seed >= ARCHIVE_SEEDS).then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
+        run.archive = (ARCHIVE_SEEDS..STREAM_SEEDS)
+            .contains(&seed)
+            .then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
         match run.storm().and_then(|()| run.calm()) {
             Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
             other => other?,
@@ -83,18 +88,23 @@ impl Run {
             // Enough seats that events are still ordered while two holders hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
         }
-        if seed >= CROWDED_SEEDS {
+        if (CROWDED_SEEDS..STREAM_SEEDS).contains(&seed) {
             setup.tunings.crowd(&mut dice, setup.settings.lease);
         }
-        if seed >= FULL_SEEDS {
+        if seed >= STREAM_SEEDS {
+            setup.widen();
+        } else if seed >= FULL_SEEDS {
             setup.cramp(&mut dice);
         }
         let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]) };
         let storm = setup.settings.lease * leases;
         let mut world = World::new(setup, dice.fork(), trace)?;
         let mut workload = Workload::draw(dice.fork(), &world, storm, duel);
-        if seed >= CROWDED_SEEDS {
+        if (CROWDED_SEEDS..STREAM_SEEDS).contains(&seed) {
             workload.impose_limits();
+        }
+        if seed >= STREAM_SEEDS {
+            workload.stream(&world);
         }
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
         Ok(Self { world, workload, archive: None, nemesis, storm, has_vouched: false })

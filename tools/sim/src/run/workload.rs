@@ -44,6 +44,8 @@ pub(super) struct Plan {
     pub(super) id: Option<DiskId>,
     /// Ranges of sectors. They are few and small, so that operations meet.
     pub(super) patches: Vec<Range<u64>>,
+    /// The block that a stream of writes round the first object has come to.
+    stream: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -84,6 +86,12 @@ impl Workload {
 
     pub(super) fn impose_limits(&mut self) {
         self.cues.at(Time::ZERO, Cue::Limit);
+    }
+
+    /// Most writes to the first disk follow one another, and its reads cover all that they wrote.
+    pub(super) fn stream(&mut self, world: &World) {
+        self.disks[0].stream = Some(0);
+        self.disks[0].patches.push(world.guests.sectors.of_blocks(0..OBJECT_BLOCKS.into()));
     }
 
     pub(super) fn due(&self) -> Time {
@@ -151,7 +159,14 @@ impl Workload {
     /// Starts one operation, if the client still has its disk open.
     pub(super) fn issue(&mut self, world: &mut World, id: ClientId, kind: Kind) -> Option<Range<u64>> {
         let client = world.guests.clients.get(&id).filter(|client| client.generation.is_some())?;
-        let plan = self.disks.iter().find(|plan| plan.id == Some(client.disk))?;
+        let plan = self.disks.iter_mut().find(|plan| plan.id == Some(client.disk))?;
+        if let Some(next) = plan.stream.as_mut().filter(|_| kind == Kind::Write && !self.dice.one_in(12)) {
+            let end = (*next + self.dice.pick(&[16, 200, 256, 512])).min(OBJECT_BLOCKS.into());
+            let sectors = world.guests.sectors.of_blocks(*next..end);
+            *next = end % u64::from(OBJECT_BLOCKS);
+            world.submit(id, kind, sectors.clone());
+            return Some(sectors);
+        }
         let patch = self.dice.pick(&plan.patches);
         let in_a_block = world.guests.sectors.in_a_block();
         let longest =
@@ -241,7 +256,7 @@ impl Plan {
         let patches = (0..dice.pick(&[1, 1, 3]))
             .map(|block| world.guests.sectors.of_blocks(block..block + 1))
             .collect();
-        Self { name: "d1".into(), size: OBJECT_BYTES, id: None, patches }
+        Self { name: "d1".into(), size: OBJECT_BYTES, id: None, patches, stream: None }
     }
 
     fn draw(dice: &mut Dice, world: &World, number: usize) -> Self {
@@ -275,6 +290,6 @@ impl Plan {
             size += 512;
             patches.push(last - sectors.in_a_block()..last + 1);
         }
-        Self { name: format!("d{number}"), size, id: None, patches }
+        Self { name: format!("d{number}"), size, id: None, patches, stream: None }
     }
 }

@@ -90,7 +90,17 @@ impl Cluster {
     }
 
     pub fn begin_write(&mut self, guest: Guest, block: Block, word: &'static str) -> Pending {
-        let tag = self.world.submit(guest.client, Kind::Write, block.number..block.number + 1);
+        self.begin_long_write(guest, block, 1, word)
+    }
+
+    pub fn begin_long_write(
+        &mut self,
+        guest: Guest,
+        first: Block,
+        blocks: u64,
+        word: &'static str,
+    ) -> Pending {
+        let tag = self.world.submit(guest.client, Kind::Write, first.number..first.number + blocks);
         self.words.insert(tag, word);
         Pending(tag)
     }

@@ -1,7 +1,7 @@
 //! The fence, and what it takes to acknowledge a write (R4, R5, R7).
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
 
 use crate::{MOMENT, begin_move, minutes, monday, seven_nodes};
@@ -129,4 +129,22 @@ fn a_write_is_acknowledged_only_once_it_is_durable() {
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_holder() {
+    let (mut cluster, guest, block) = monday(Sim::new().tiny_stores());
+    let write = |cluster: &mut Cluster, first, blocks, word| {
+        let write = cluster.begin_long_write(guest, block.plus(first), blocks, word);
+        assert_eq!(cluster.finish(write), Ok(""));
+    };
+    write(&mut cluster, 0, 1024, "tuesday");
+    write(&mut cluster, 0, 1024, "wednesday");
+    write(&mut cluster, 0, 512, "thursday");
+    cluster.run_for(MOMENT);
+
+    let holders = cluster.holders(block);
+    cluster.stop_all(&holders, Ending::PowerLoss);
+    holders.into_iter().for_each(|holder| cluster.launch(holder));
+    assert_eq!([511, 512].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
 }
