@@ -52,6 +52,24 @@ so our own back-pressure hid it. We saw three ways out, and built the last:
   too, but adds a timer and a half-sent reply to every connection, for clients that we advise against.
 - Ask the kernel for the state of the *client's* socket, through `sock_diag`. It is exact, on one host.
 
+### From another host
+That left the one limit in which working hardware gives a wrong answer: the network drops out, QEMU closes and reconnects, and
+the gateway never hears the close. A test with QEMU in a network namespace read old data at once. So we went back to the second way.
+
+| Option | Verdict |
+| --- | --- |
+| Hang up on the disk's other connections. | NBD lets one client have many, and `nbdcopy` does. |
+| A keepalive probe. | It carries no data, and a closed socket that is still sending acknowledges it. |
+| A byte of urgent data. | A second one that comes before the first is passed would land in the stream. |
+| A TLS key update. | It makes every client's library do something rare, in the middle of a write. |
+| **The next TLS record's first byte, early.** | Chosen. It is always the same, clients cannot tell, and NBD's state is not touched. |
+
+Other hosts must use TLS, so this covers them all. There are only three such bytes before a reply must come. My first design
+stopped reading from a doubted connection and spent a byte for each new client, and on paper a tool that opens 16 connections
+would have been hung up on. Now only a whole write is withheld, so each answered probe leads to a reply, and a new client waits up
+to a second for a probe that is under way. A connection is given up only if three probes in a row took longer than that.
+The cost to a live client was not measured.
+
 ## What we got wrong
 - **Waiting 500 ms for an unknown name** was meant to cover a disk created a moment ago. It did nothing for a
   listing, which came back empty in a loaded test run. A client's first such question now waits for an empty

@@ -4,6 +4,7 @@ mod hostile;
 mod hypervisor;
 mod limits;
 mod raw;
+mod remote;
 mod restart;
 mod tools;
 mod transports;

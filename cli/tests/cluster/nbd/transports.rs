@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use rand::prelude::*;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
@@ -44,19 +45,10 @@ fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
     let rig = small_cluster(1);
     let host = rig.process("g1").address.to_string();
     let (ours, theirs) = (authority("ours"), authority("theirs"));
-    let server = certify(&rig.dir().join("server"), "server", &host, &ours, &ours);
+    let server = serve_tls(&rig, &host, &ours);
     let friend = certify(&rig.dir().join("friend"), "client", "friend", &ours, &ours);
     let stranger = certify(&rig.dir().join("stranger"), "client", "stranger", &theirs, &ours);
     let [server, friend, stranger] = [&server, &friend, &stranger].map(|folder| folder.display());
-    reconfigure(
-        &rig,
-        &format!(
-            "listen = '{host}:10809'
-             tls.certificate = '{server}/server-cert.pem'
-             tls.key = '{server}/server-key.pem'
-             tls.client_authority = '{server}/ca-cert.pem'"
-        ),
-    );
 
     round_trip(&rig, &format!("nbds://{host}/vm?tls-certificates={friend}"));
     let qemu_img_as = |client| {
@@ -73,10 +65,31 @@ fn with_tls_only_a_client_with_the_right_certificate_gets_in() {
     assert!(complaint_of(&mut tool(&format!("qemu-img info nbd://{host}/vm"))).contains("needs TLS"));
 }
 
-/// Large requests on several connections, which fill the sockets both ways.
+/// Restarts the gateway with a certificate for `host`, and returns the folder of that.
+pub(super) fn serve_tls(rig: &Rig, host: &str, authority: &Authority) -> PathBuf {
+    let folder = certify(&rig.dir().join("server"), "server", host, authority, authority);
+    let server = folder.display();
+    reconfigure(
+        rig,
+        &format!(
+            "listen = '{host}:10809'
+             tls.certificate = '{server}/server-cert.pem'
+             tls.key = '{server}/server-key.pem'
+             tls.client_authority = '{server}/ca-cert.pem'"
+        ),
+    );
+    folder
+}
+
 #[track_caller]
 fn round_trip(rig: &Rig, uri: &str) {
     rig.run("disk create vm 48M");
+    round_trip_with(rig, uri, tool);
+}
+
+/// Large requests on several connections, which fill the sockets both ways.
+#[track_caller]
+pub(super) fn round_trip_with(rig: &Rig, uri: &str, tool: impl Fn(&str) -> Command) {
     let (image, copy) = (rig.dir().join("image.raw"), rig.dir().join("copy.raw"));
     let mut data = vec![0; 48 << 20];
     StdRng::seed_from_u64(1).fill_bytes(&mut data);
@@ -88,7 +101,7 @@ fn round_trip(rig: &Rig, uri: &str) {
 
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
-fn authority(name: &str) -> Authority {
+pub(super) fn authority(name: &str) -> Authority {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
@@ -97,7 +110,13 @@ fn authority(name: &str) -> Authority {
 }
 
 /// Fills a folder with the files that QEMU and libnbd look for.
-fn certify(folder: &Path, role: &str, name: &str, signer: &Authority, trusted: &Authority) -> PathBuf {
+pub(super) fn certify(
+    folder: &Path,
+    role: &str,
+    name: &str,
+    signer: &Authority,
+    trusted: &Authority,
+) -> PathBuf {
     let key = KeyPair::generate().unwrap();
     let certificate = CertificateParams::new([name.to_owned()]).unwrap().signed_by(&key, signer).unwrap();
     fs::create_dir(folder).unwrap();

@@ -1,5 +1,6 @@
 //! A worker's clients: who has the next turn, what each may hold, and what becomes of one that is gone.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +23,9 @@ use super::window::Activity;
 const MAX_CLIENTS_PER_DISK: usize = 64;
 /// A client may stall for as long as it likes, unless the worker has run out of memory.
 const STALL_LIMIT: Duration = Duration::from_secs(5);
+/// How long a new client waits for a neighbour that is being probed.
+const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+const SHORTEST_NAP: Duration = Duration::from_millis(1);
 
 pub(super) struct Clients {
     /// A client's key is its token.
@@ -31,6 +35,8 @@ pub(super) struct Clients {
     work: Work,
     to_receive: Line,
     to_send: Line,
+    /// Those that wait for a probe, and when to look again.
+    napping: BTreeMap<usize, Time>,
     /// Otherwise all in `to_receive` were deferred, and no memory has come back since.
     may_receive: bool,
     stopping: bool,
@@ -40,7 +46,8 @@ pub(super) struct Clients {
 struct Client {
     stage: Stage,
     books: Books,
-
+    /// It has had no turn yet.
+    is_new: bool,
     /// What it was last told of its disk.
     size: u64,
     /// It is hung up on as soon as all that was taken from it has been answered.
@@ -63,6 +70,7 @@ impl Clients {
             work: Work::new(registry, stats),
             to_receive: Line::default(),
             to_send: Line::default(),
+            napping: BTreeMap::new(),
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
@@ -76,12 +84,10 @@ impl Clients {
     /// When the loop must next run, unless an event comes first.
     pub(super) fn deadline(&self, now: Time) -> Time {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
-            now
-        } else if self.work.pool.is_exhausted() {
-            now + STALL_LIMIT / 10
-        } else {
-            Time::NEVER
+            return now;
         }
+        let eviction = if self.work.pool.is_exhausted() { now + STALL_LIMIT / 10 } else { Time::NEVER };
+        self.napping.values().copied().fold(eviction, Time::min)
     }
 
     /// Tells clients that their disks have grown.
@@ -124,7 +130,7 @@ impl Clients {
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
             books,
-
+            is_new: true,
             size: u64::MAX,
             dismissed: false,
         });
@@ -138,6 +144,30 @@ impl Clients {
                 self.hang_up(now, core, key, &Gone::Left);
             }
         }
+    }
+
+    /// The same for connections whose end this host may not have seen. Says whether the client can be served.
+    /// A neighbour's probe that is under way would prove nothing afterwards, so it gets a moment to end.
+    fn introduce(&mut self, now: Time, key: usize) -> bool {
+        let name = &self.disks.by_key[self.clients[key].books.disk].name;
+        let mut neighbours = self.disks.clients_of(name).to_vec();
+        neighbours.retain(|&other| other != key);
+        let waits = neighbours.iter().filter_map(|&other| self.clients[other].withholding_since());
+        if let Some(since) = waits.max().filter(|&since| now - since < PROBE_PATIENCE) {
+            self.nap(now, key, since);
+            return false;
+        }
+        for other in neighbours {
+            if let Stage::Open(front) = &mut self.clients[other].stage {
+                front.doubt();
+            }
+        }
+        self.clients[key].is_new = false;
+        true
+    }
+
+    fn nap(&mut self, now: Time, key: usize, waiting_since: Time) {
+        self.napping.entry(key).or_insert(now + SHORTEST_NAP.max((now - waiting_since) / 8));
     }
 
     pub(super) fn opened(
@@ -189,10 +219,14 @@ impl Clients {
     /// Gives each client that has requests one turn.
     pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
         self.may_receive = false;
+        self.napping.extract_if(.., |_, until| *until <= now).for_each(|(key, _)| self.to_receive.join(key));
         // The first in line gets what a shared disk has to spare, so the line must move.
         self.to_receive.rotate();
         for _ in 0..self.to_receive.len() {
             let key = self.to_receive.next().expect("a turn takes no other client out of the line");
+            if self.clients[key].is_new && !self.introduce(now, key) {
+                continue;
+            }
             let dismissed = self.clients[key].dismissed;
             let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
             match if dismissed { Ok(Appetite::Done) } else { front.receive(&mut desk) } {
@@ -239,7 +273,9 @@ impl Clients {
                 Ok(false) if dismissed && desk.books.is_drained() => {
                     self.hang_up(now, core, key, &Gone::Left)
                 }
-                Ok(false) => {}
+                Ok(false) => {
+                    front.withholding_since().into_iter().for_each(|since| self.nap(now, key, since))
+                }
                 Err(gone) => self.hang_up(now, core, key, &gone),
             }
         }
@@ -319,6 +355,7 @@ impl Clients {
         self.disks.leave(self.clients.remove(key).books.disk, key);
         self.to_receive.leave(key);
         self.to_send.leave(key);
+        self.napping.remove(&key);
         self.may_receive = true;
     }
 
@@ -333,6 +370,12 @@ impl Clients {
             stage,
             Desk { now, core, work: &mut self.work, share: &mut self.disks.by_key[books.disk].share, books },
         )
+    }
+}
+
+impl Client {
+    fn withholding_since(&self) -> Option<Time> {
+        if let Stage::Open(front) = &self.stage { front.withholding_since() } else { None }
     }
 }
 

@@ -116,4 +116,8 @@ impl Port for Desk<'_> {
     fn release(&mut self, memory_bytes: usize) {
         self.account().release(memory_bytes);
     }
+
+    fn is_drained(&self) -> bool {
+        self.books.is_drained()
+    }
 }

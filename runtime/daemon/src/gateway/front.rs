@@ -42,6 +42,15 @@ pub(super) trait Front: Send {
 
     fn has_hung_up(&self) -> bool;
 
+    /// Another client is about to be served, and may be this one come back. If a hang-up could have gone
+    /// unseen, writes are withheld from now on until the client is known to be still there.
+    fn doubt(&mut self) {}
+
+    /// Since when a write has been withheld. No event ends that, so `send` must be called now and then.
+    fn withholding_since(&self) -> Option<Time> {
+        None
+    }
+
     /// Since when the client has kept memory by not reading an answer, or not finishing a request.
     fn stalled_since(&self) -> Option<Time>;
 }
@@ -54,6 +63,8 @@ pub(super) trait Port {
     fn admit(&mut self, demand: Demand) -> bool;
     fn submit(&mut self, tag: usize, io: Io);
     fn release(&mut self, memory_bytes: usize);
+    /// Whether all that was submitted has been answered.
+    fn is_drained(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +88,8 @@ pub(super) enum Gone {
     Nbd(#[from] Violation),
     #[error(transparent)]
     Vhost(#[from] VhostError),
+    #[error("it could not be shown to be still there")]
+    Doubted,
     #[error("it stalled while holding memory that others need")]
     Stalled,
 }

@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 
 use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::SockDiagMessage;
-use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP, TCP_FIN_WAIT1};
-use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use netlink_packet_sock_diag::constants::{AF_INET, AF_INET6, IPPROTO_TCP, TCP_ESTABLISHED, TCP_FIN_WAIT1};
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, InetResponseHeader, SocketId, StateFlags};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
@@ -16,10 +16,15 @@ const ANSWER_BYTES: usize = 1024;
 
 /// Whether the client has closed, and its close is still on the way. False if it is on another host.
 pub(super) fn is_closing(client: SocketAddr, gateway: SocketAddr) -> bool {
-    state(client, gateway) == Some(TCP_FIN_WAIT1)
+    socket(client, gateway).is_some_and(|socket| socket.state == TCP_FIN_WAIT1)
 }
 
-fn state(local: SocketAddr, remote: SocketAddr) -> Option<u8> {
+/// What the gateway has written and the client's host has not acknowledged. `None` once the connection is over.
+pub(super) fn unacknowledged_bytes(client: SocketAddr, gateway: SocketAddr) -> Option<usize> {
+    socket(gateway, client).filter(|socket| socket.state == TCP_ESTABLISHED)?.send_queue.try_into().ok()
+}
+
+fn socket(local: SocketAddr, remote: SocketAddr) -> Option<InetResponseHeader> {
     let mut question = NetlinkMessage::from(SockDiagMessage::InetRequest(InetRequest {
         family: if local.is_ipv4() { AF_INET } else { AF_INET6 },
         protocol: IPPROTO_TCP,
@@ -47,7 +52,7 @@ fn state(local: SocketAddr, remote: SocketAddr) -> Option<u8> {
     rustix::net::send(&kernel, &buffer[..question.buffer_len()], SendFlags::empty()).ok()?;
     let (received, _) = rustix::net::recv(&kernel, &mut buffer, RecvFlags::empty()).ok()?;
     match NetlinkMessage::deserialize(&buffer[..received]).ok()?.payload {
-        NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(socket)) => Some(socket.header.state),
+        NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(socket)) => Some(socket.header),
         _ => None,
     }
 }

@@ -4,6 +4,7 @@ mod barrier;
 mod connection;
 mod far_end;
 mod lobby;
+mod probing;
 mod socket;
 mod visitor;
 

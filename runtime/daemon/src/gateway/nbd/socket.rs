@@ -13,6 +13,7 @@ use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
 
 use super::far_end;
+use super::probing::{Probe, Prober};
 use crate::gateway::front::is_now;
 
 /// The kernel caps this. Its default would cut a large read's reply into many wake-ups.
@@ -26,6 +27,11 @@ trait Stream: Read + Write + Source + AsFd + Send {
     fn is_closing_unseen(&self) -> bool {
         false
     }
+
+    /// How much of what was written the client's host has yet to take, if that can be told.
+    fn unacknowledged_bytes(&self) -> Option<usize> {
+        None
+    }
 }
 
 impl Stream for UnixStream {}
@@ -34,11 +40,16 @@ impl Stream for TcpStream {
     fn is_closing_unseen(&self) -> bool {
         matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if far_end::is_closing(client, us))
     }
+
+    fn unacknowledged_bytes(&self) -> Option<usize> {
+        far_end::unacknowledged_bytes(self.peer_addr().ok()?, self.local_addr().ok()?)
+    }
 }
 
 pub(super) struct Socket {
     stream: Box<dyn Stream>,
     tls: Option<Box<ServerConnection>>,
+    prober: Prober,
     token: Token,
     /// Events report edges, so this stays set until a read has found the end of the input.
     readable: bool,
@@ -67,6 +78,7 @@ impl Socket {
         Self {
             stream,
             tls: None,
+            prober: Prober::default(),
             token,
             readable: true,
             closing: false,
@@ -120,6 +132,30 @@ impl Socket {
         self.stream.is_closing_unseen() || is_now(&self.stream, PollFlags::RDHUP)
     }
 
+    /// Without TLS a client is on this host, where `has_hung_up` leaves no doubt.
+    pub(super) fn doubt(&mut self) {
+        if self.tls.is_some() {
+            self.prober.doubt();
+        }
+    }
+
+    pub(super) fn is_doubted(&self) -> bool {
+        self.prober.is_doubted()
+    }
+
+    pub(super) fn probe(&mut self) -> io::Result<Probe> {
+        if self.stream.unacknowledged_bytes().is_some_and(|bytes| self.prober.is_answered(bytes)) {
+            return Ok(Probe::Answered);
+        }
+        if self.tls.as_ref().is_some_and(|tls| tls.wants_write()) {
+            return Ok(Probe::UnderWay);
+        }
+        match self.prober.probe(&mut self.stream) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(Probe::UnderWay),
+            other => other,
+        }
+    }
+
     /// Zero if nothing has arrived. The end of the input is an error.
     pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if !self.readable {
@@ -152,7 +188,7 @@ impl Socket {
         let result = match &mut self.tls {
             Some(tls) => tls.writer().write_vectored(pieces).and_then(|bytes| {
                 taken = bytes;
-                flush_tls(tls, &mut *self.stream)
+                flush_tls(tls, &mut self.prober.records(&mut self.stream))
             }),
             None if pieces.is_empty() => Ok(()),
             None => self.stream.write_vectored(pieces).map(|bytes| taken = bytes),
@@ -170,7 +206,7 @@ impl Drop for Socket {
         if let Some(tls) = &mut self.tls {
             // Also sends the alert that tells a client why its certificate was refused.
             tls.send_close_notify();
-            let _ = flush_tls(tls, &mut *self.stream);
+            let _ = flush_tls(tls, &mut self.prober.records(&mut self.stream));
         }
     }
 }
@@ -186,7 +222,7 @@ fn read_tls(tls: &mut ServerConnection, stream: &mut dyn Stream, buffer: &mut [u
     }
 }
 
-fn flush_tls(tls: &mut ServerConnection, stream: &mut dyn Stream) -> io::Result<()> {
+fn flush_tls(tls: &mut ServerConnection, stream: &mut dyn Write) -> io::Result<()> {
     while tls.wants_write() {
         tls.write_tls(stream)?;
     }

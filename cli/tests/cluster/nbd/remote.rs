@@ -1,0 +1,112 @@
+//! Clients on another host, whose hang-ups the gateway's host may see late or never.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use super::transports::{authority, certify, round_trip_with, serve_tls};
+use super::{reconfigure, small_cluster, tool};
+use crate::rig::{Rig, succeed, until};
+
+const CLIENTS: &str = r#"paddock_gateway_clients{worker="0"}"#;
+
+#[test]
+fn a_write_left_over_from_another_host_never_lands_on_newer_data_though_the_close_was_lost() {
+    let (rig, host) = (small_cluster(1), OtherHost::new());
+    reconfigure(&rig, "workers = 1");
+    let disk = host.qemu_options(&rig);
+    rig.run("disk create vm 64M");
+    // The limit keeps the old writes in the gateway's socket for three seconds.
+    rig.run("disk limit vm --operations 5 --burst 1s");
+    let mut old = host.tool(&format!("stdbuf -oL qemu-io {disk}"));
+    old.args(["-c", "aio_write -q -P 1 0 4k"].repeat(16)).args(["-c", "length", "-c", "sleep 600000"]);
+    let mut old = Reaped(old.stdout(Stdio::piped()).spawn().unwrap());
+    BufReader::new(old.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    succeed(&mut host.tool("ip link set cable down"));
+    drop(old);
+
+    let mut new = rig.client("vm");
+    new.write(0, &[2; 4096]).unwrap();
+    (0..10).for_each(|_| assert!(new.read(0, 4096).unwrap() == [2; 4096], "an old write has landed"));
+
+    succeed(&mut host.tool("ip link set cable up"));
+    until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 1);
+    assert_eq!(new.read(0, 4096).unwrap(), [2; 4096]);
+}
+
+#[test]
+fn clients_on_another_host_go_on_writing_however_often_their_disk_is_opened() {
+    let (rig, host) = (small_cluster(1), OtherHost::new());
+    let disk = host.qemu_options(&rig);
+    let uri = format!("nbds://{}/vm?tls-certificates={}", host.gateway, certificates(&rig).display());
+    rig.run("disk create vm 48M");
+    thread::scope(|scope| {
+        let writers = scope.spawn(|| {
+            round_trip_with(&rig, &uri, |line| host.tool(line));
+            succeed(host.tool(&format!("qemu-io {disk}")).args(["-c", "write 0 4k"].repeat(30)));
+        });
+        while !writers.is_finished() {
+            rig.client("vm").read(0, 512).unwrap();
+        }
+    });
+}
+
+/// A network namespace, with a cable to ours.
+struct OtherHost {
+    keeper: Reaped,
+    /// Our end's address.
+    gateway: String,
+}
+
+struct Reaped(Child);
+
+impl OtherHost {
+    fn new() -> Self {
+        let keeper = Reaped(tool("unshare --net sleep 600").spawn().unwrap());
+        let pid = keeper.0.id();
+        let network = |process: &str| fs::read_link(format!("/proc/{process}/ns/net")).unwrap();
+        until("it has a network of its own", || network(&pid.to_string()) != network("self"));
+        // These addresses are set aside for tests.
+        let address = |end| format!("198.18.{}.{}", pid / 64 % 256, pid % 64 * 4 + end);
+        let host = Self { keeper, gateway: address(1) };
+        succeed(&mut tool(&format!("ip link add name to{pid} up type veth peer name cable netns {pid}")));
+        succeed(&mut tool(&format!("ip address add {}/30 dev to{pid}", host.gateway)));
+        succeed(&mut host.tool(&format!("ip address add {}/30 dev cable", address(2))));
+        succeed(&mut host.tool("ip link set cable up"));
+        host
+    }
+
+    fn tool(&self, line: &str) -> Command {
+        tool(&format!("nsenter --net --target {} {line}", self.keeper.0.id()))
+    }
+
+    /// Has the gateway serve this host, and says how QEMU's tools find the disk `vm` there.
+    fn qemu_options(&self, rig: &Rig) -> String {
+        let (authority, folder) = (authority("ours"), certificates(rig));
+        serve_tls(rig, &self.gateway, &authority);
+        certify(&folder, "client", "friend", &authority, &authority);
+        format!(
+            "--object tls-creds-x509,id=tls,endpoint=client,dir={} --image-opts driver=nbd,host={},export=vm,tls-creds=tls",
+            folder.display(),
+            self.gateway
+        )
+    }
+}
+
+impl Drop for OtherHost {
+    fn drop(&mut self) {
+        _ = tool(&format!("ip link delete to{}", self.keeper.0.id())).output();
+    }
+}
+
+impl Drop for Reaped {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn certificates(rig: &Rig) -> PathBuf {
+    rig.dir().join("client")
+}
