@@ -2,6 +2,9 @@
 
 mod cluster;
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use cluster::*;
 use paddock_membership::*;
 use paddock_types::*;
@@ -47,6 +50,19 @@ fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
     let moved: u32 = (10..=15).map(|i| cluster.state.held_by(id(&format!("n{i}")))).sum();
     assert_eq!(cluster.moves_opened(), moved as usize);
     assert!(moved > 7000 && cluster.state.epoch().0 - stormy.0 <= 16);
+}
+
+#[test]
+fn the_nodes_of_a_join_storm_get_their_first_moves_a_few_at_a_time() {
+    let mut cluster = Cluster::new(9, 3).with_disks(32);
+    cluster.fills = false;
+    (10..22).for_each(|i| cluster.join(&format!("n{i}"), &format!("z{}", i % 3 + 1)));
+    let mut receiving = BTreeSet::new();
+    for _ in 0..100 {
+        cluster.run_for(Duration::from_millis(50));
+        receiving.insert(BTreeSet::from_iter(cluster.state.moves().map(|(_, it)| it.newcomer)).len());
+    }
+    assert_eq!(Vec::from_iter(receiving), [0, 3, 6, 9, 12]);
 }
 
 #[test]

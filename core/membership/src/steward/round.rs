@@ -18,6 +18,9 @@ const FEWEST_MOVES_INTO_NODE: usize = 4;
 /// So the more nodes, the fewer moves one round opens, and the fewer it hands over.
 const MOVES_TIMES_MEMBERS: usize = 1 << 16;
 const FEWEST_MOVES_IN_ROUND: usize = 256;
+/// A node's first moves have it link to its sources, and the gateways link to it. Guests would feel the
+/// handshakes of a whole join storm at once, so a round gives only so many nodes their first.
+const DEBUTS_IN_ROUND: usize = 3;
 
 #[derive(Clone, Debug)]
 pub(super) struct Round {
@@ -29,6 +32,7 @@ pub(super) struct Round {
     open: usize,
     opened: BTreeSet<SlotId>,
     most_moves: usize,
+    debuts: usize,
 }
 
 impl Round {
@@ -38,6 +42,7 @@ impl Round {
         for (slot, Move { epoch, leaver, newcomer, filled }) in state.moves() {
             if filled && steps.hand_over.len() < most_moves {
                 steps.hand_over.push((slot, epoch));
+                incoming.entry(newcomer).or_default();
             } else if state.is_lost(slot) || !state.is_wanted(Step { slot, leaver, newcomer }) {
                 steps.call_off.push((slot, epoch));
             } else {
@@ -45,7 +50,7 @@ impl Round {
                 open += 1;
             }
         }
-        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves, debuts: 0 }
     }
 
     /// Looks at a slice of the wants, and forgets those that are met. Returns whether the round is complete.
@@ -86,7 +91,11 @@ impl Round {
 
     fn try_open(&mut self, state: &State, space: &Space, want: Want, mut holders: [NodeId; 3]) {
         let Want { slot, newcomer, target, .. } = want;
-        if state.slots.moving(slot).is_some() || self.opened.contains(&slot) {
+        let is_debut = state.held_by(newcomer) == 0 && !self.incoming.contains_key(&newcomer);
+        if state.slots.moving(slot).is_some()
+            || self.opened.contains(&slot)
+            || is_debut && self.debuts == DEBUTS_IN_ROUND
+        {
             return;
         }
         holders.sort_by_key(|&node| state.is_source(node, slot));
@@ -100,6 +109,7 @@ impl Round {
             self.opened.insert(slot);
             *self.incoming.entry(newcomer).or_default() += 1;
             self.open += 1;
+            self.debuts += usize::from(is_debut);
         }
     }
 }

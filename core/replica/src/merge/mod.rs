@@ -71,6 +71,10 @@ impl Merge {
     pub(crate) fn install(&mut self, cx: &mut Context) {
         self.notices.review(cx);
         if self.reviewed.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
+            // A node that is only now given its first slots has had no chance to see a guest.
+            if cx.view.held_by(cx.me) == 0 && self.work.is_empty() {
+                cx.guest_seen = Some(cx.now);
+            }
             for slot in cx.view.distrusted_slots(cx.me).filter(|&slot| !self.notices.has_rebuilt(slot)) {
                 self.work.set(cx, Scope::Slot(slot), Aim::Rebuild);
             }

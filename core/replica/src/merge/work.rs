@@ -88,6 +88,10 @@ impl Work {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.goals.is_empty()
+    }
+
     pub(super) fn has_queued_patrols(&self) -> bool {
         self.queued.iter().any(|(queue, scopes)| queue.is_patrol && !scopes.is_empty())
     }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use paddock_membership::{Command, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, Peer};
 
-use crate::{begin_move, monday, seven_nodes};
+use crate::{begin_move, monday, set_intent, seven_nodes};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -33,6 +33,22 @@ fn slow_merges() -> Sim {
 fn a_returning_node_keeps_its_pace_before_any_guest_has_found_it() {
     let blocks = copied_after_a_reboot(slow_merges(), |cluster, _, _, _| cluster.run_for(200 * MILLISECOND));
     assert!(blocks < 200, "it copied {blocks} blocks");
+}
+
+#[test]
+fn a_node_keeps_its_pace_on_its_first_slots_before_any_guest_has_found_it() {
+    let (mut cluster, guest, block) = monday(slow_merges().nodes(4));
+    fill_object(&mut cluster, guest, block);
+    let [newcomer, ..] = cluster.holders(block);
+    set_intent(&mut cluster, newcomer, Intent::Drain);
+    cluster.settle();
+    cluster.run_for(cluster.lease());
+
+    set_intent(&mut cluster, newcomer, Intent::Serve);
+    cluster.wait_until(|cluster| cluster.newcomer(block) == Some(newcomer));
+    cluster.run_for(200 * MILLISECOND);
+    let blocks = cluster.counters(newcomer).merge_received_bytes.moves / BLOCK_BYTES as u64;
+    assert!((1..200).contains(&blocks), "it copied {blocks} blocks");
 }
 
 #[test]
