@@ -1,9 +1,10 @@
 //! Paddock with its defaults, as a development cluster, driven by the commands an operator would use.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::{env, fs};
 
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::Uri;
@@ -53,7 +54,31 @@ impl Paddock {
     pub(crate) fn up(dir: &Path, program: PathBuf, shape: Shape) -> Result<Self, Error> {
         let Shape { nodes, zones, gateways, .. } = shape;
         let options = Options { nodes, zones, gateways, ..Options::default() };
+        if env::current_exe().is_ok_and(|this| this != program) {
+            return Self::up_another_build(dir, program, shape, &options);
+        }
         Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })
+    }
+
+    /// It may understand neither this build's files nor its API, so it founds its own cluster and says when that serves.
+    fn up_another_build(
+        dir: &Path,
+        program: PathBuf,
+        shape: Shape,
+        options: &Options,
+    ) -> Result<Self, Error> {
+        let Options { nodes, zones, gateways, .. } = options;
+        let dev =
+            |line: &str| process::run(Command::new(&program).args(line.split(' ')).arg("--dir").arg(dir));
+        let founded = dev(&format!("dev up --detach --nodes {nodes} --zones {zones} --gateways {gateways}"));
+        // Detached processes would be scheduled differently, and outlive an interrupted benchmark.
+        founded.and(dev("dev down"))?;
+        let paddock =
+            Self { cluster: Cluster::launch(dir, &program, options, Lifetime::Handle)?, program, shape };
+        paddock.settle()?;
+        let gateways = paddock.cluster.manifest()?.gateways;
+        let listens = |gateway: &Process| UnixStream::connect(&gateway.socket).is_ok();
+        interrupt::until("the gateways listen", || Ok(gateways.iter().all(listens))).map(|()| paddock)
     }
 
     pub(crate) fn leader(&self) -> Result<Member, Error> {
