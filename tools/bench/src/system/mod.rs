@@ -113,6 +113,9 @@ impl Site {
     pub(crate) fn with_scratch<T>(&self, work: impl FnOnce(&Path) -> Result<T, Error>) -> Result<T, Error> {
         let scratch = tempfile::Builder::new().prefix("paddock-bench-").tempdir_in(&self.dir);
         let scratch = scratch.map_err(cannot("create a folder in", &self.dir))?;
+        // The kernel would write out what a build left in its cache at some time in the run, and stall the disk.
+        let flushed = fs::File::open(&self.dir).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
+        flushed.map_err(cannot("flush the file system of", &self.dir))?;
         work(scratch.path()).map_err(|error| match error {
             Error::Interrupted => error,
             _ => {
