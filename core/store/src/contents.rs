@@ -15,7 +15,7 @@ use crate::commit::Written;
 use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
-use crate::layout::{Extent, Place, TABLE_PAGES};
+use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
 use crate::notes::{MOST_NOTES_PER_WRITE, Note};
 use crate::shadow::{Reach, Shadow, Shadows};
 use crate::space::Space;
@@ -40,6 +40,8 @@ pub(crate) struct Contents {
     /// Those that the running checkpoint has yet to write.
     pub(crate) frozen: BTreeMap<u64, Pending>,
     pub(crate) shadows: Shadows,
+    /// The data of the shadows that have ended in this round. It calls for a checkpoint as if it were in the journal.
+    pub(crate) shadowed_pages: u64,
     holes: u64,
     /// What this round has stopped using.
     pub(crate) freed: Vec<Place>,
@@ -64,6 +66,7 @@ impl Contents {
             dirty,
             frozen,
             shadows: Shadows::default(),
+            shadowed_pages: 0,
             holes: 0,
             freed: Vec::new(),
         }
@@ -130,6 +133,7 @@ impl Contents {
         if written.record.extent == Some(extent) {
             assert_eq!(self.freed.pop(), Some(Place::Extent(home)));
             self.freed.push(Place::Spare(home));
+            self.shadowed_pages += EXTENT_PAGES;
         } else {
             shadow.grow(blocks);
             self.shadows.insert(shadow);
@@ -138,6 +142,7 @@ impl Contents {
 
     /// Has this round's checkpoint take a shadow's data home.
     pub(crate) fn fold(&mut self, Shadow { home, extent, blocks, .. }: Shadow) {
+        self.shadowed_pages += blocks.len() as u64;
         self.dirty.extend(home.pages().zip(blocks));
         self.freed.push(Place::Spare(extent));
     }
@@ -222,8 +227,9 @@ impl Contents {
         (self.frozen.len() + self.tables.frozen.len()) as u64
     }
 
-    pub(crate) fn has_space_to_give_back(&self) -> bool {
-        !self.freed.is_empty() || self.holes >= HOLES_WORTH_A_CHECKPOINT
+    pub(crate) fn has_space_to_give_back(&self, keeps_spares: bool) -> bool {
+        let is_kept = |place: &Place| keeps_spares && matches!(place, Place::Spare(_));
+        !self.freed.iter().all(is_kept) || self.holes >= HOLES_WORTH_A_CHECKPOINT
     }
 
     /// Sets the round's pages aside for a checkpoint, and the catalogue's with them.
@@ -237,7 +243,7 @@ impl Contents {
         let log = self.catalogue.log.clone();
         self.frozen = std::mem::take(&mut self.dirty);
         self.frozen.extend(catalogue.into_iter().map(|(page, bytes)| (page, Pending::Data(bytes))));
-        self.holes = 0;
+        (self.holes, self.shadowed_pages) = (0, 0);
         self.catalogue.begin_round(&self.index, &mut self.tables.noted);
         (log, freed)
     }

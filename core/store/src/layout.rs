@@ -99,7 +99,7 @@ pub(crate) fn blocks_of(data: &Bytes) -> impl Iterator<Item = Bytes> {
 pub(crate) enum Place {
     Extent(Extent),
     Table(Table),
-    /// A folded shadow, or the home that a shadow has replaced. It is kept for the next shadow.
+    /// A folded shadow, or the home that a shadow has replaced. It may be kept for the next shadow.
     Spare(Extent),
 }
 

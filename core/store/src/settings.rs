@@ -29,6 +29,8 @@ pub struct Settings {
     pub most_shadows: u64,
     /// A shadow is folded once it has not grown for so long.
     pub shadow_patience: Duration,
+    /// The extents that shadows have left are discarded once none has begun for so long.
+    pub spare_patience: Duration,
 }
 
 /// A store opens only for the owner that formatted it.
@@ -52,6 +54,7 @@ impl Settings {
             large_write_bytes: 64 * KIB,
             most_shadows: 16,
             shadow_patience: Duration::from_secs(1),
+            spare_patience: Duration::from_secs(5),
         }
     }
 
@@ -64,6 +67,7 @@ impl Settings {
             cache_bytes: 16 * KIB,
             large_write_bytes: 12 * KIB,
             most_shadows: 2,
+            spare_patience: Duration::from_millis(500),
             ..self
         }
     }

@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
-use paddock_types::{Allowance, OBJECT_BYTES};
+use paddock_types::{Allowance, OBJECT_BYTES, Time};
 
 use crate::index::Index;
 use crate::label::Label;
@@ -35,6 +36,16 @@ pub(crate) struct Space {
     spares: Vec<Extent>,
     /// How many extents have gone to shadows, and have not come back as spares.
     lent: u64,
+    demand: Demand,
+}
+
+/// When a shadow last wanted an extent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Demand {
+    Now,
+    At(Time),
+    /// So spares are discarded like any other free extent.
+    LongAgo,
 }
 
 #[derive(Clone, Debug)]
@@ -139,6 +150,7 @@ impl Space {
             discarding: 0,
             spares: Vec::new(),
             lent,
+            demand: Demand::LongAgo,
         }
     }
 
@@ -156,9 +168,27 @@ impl Space {
     /// An extent for a shadow, if one can be spared. A [`Place::Spare`] must come back for it.
     pub(crate) fn lend(&mut self) -> Option<Extent> {
         (self.lent < self.limits.shadows(self.limits.capacity_bytes()) && self.has(true, true)).then(|| {
-            self.lent += 1;
+            (self.lent, self.demand) = (self.lent + 1, Demand::Now);
             self.spares.pop().unwrap_or_else(|| self.take_extent())
         })
+    }
+
+    pub(crate) fn keeps_spares(&self) -> bool {
+        self.demand != Demand::LongAgo
+    }
+
+    /// Gives up the spares once no shadow has wanted one for so long.
+    pub(crate) fn lapse(&mut self, now: Time, patience: Duration) {
+        match self.demand {
+            Demand::Now => self.demand = Demand::At(now),
+            Demand::At(then) if then + patience <= now => self.give_up_spares(),
+            Demand::At(_) | Demand::LongAgo => {}
+        }
+    }
+
+    pub(crate) fn give_up_spares(&mut self) {
+        self.demand = Demand::LongAgo;
+        self.to_discard.extend(self.spares.drain(..).map(Place::Extent));
     }
 
     pub(crate) fn take_table(&mut self) -> Table {
@@ -174,8 +204,9 @@ impl Space {
     /// Takes back places that no recovery will touch again.
     pub(crate) fn release(&mut self, places: Vec<Place>) {
         for place in places {
+            self.lent -= u64::from(matches!(place, Place::Spare(_)));
             match place {
-                Place::Spare(_) => self.free(place),
+                Place::Spare(extent) if self.keeps_spares() => self.spares.push(extent),
                 _ => self.to_discard.push_back(place),
             }
         }
@@ -195,16 +226,8 @@ impl Space {
 
     pub(crate) fn discarded(&mut self, place: Place) {
         self.discarding -= 1;
-        self.free(place);
-    }
-
-    fn free(&mut self, place: Place) {
         match place {
-            Place::Spare(extent) => {
-                self.lent -= 1;
-                self.spares.push(extent);
-            }
-            Place::Extent(extent) => _ = self.free_extents.insert(extent),
+            Place::Extent(extent) | Place::Spare(extent) => _ = self.free_extents.insert(extent),
             Place::Table(table) => self.free_table(table),
         }
     }

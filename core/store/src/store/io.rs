@@ -127,9 +127,11 @@ impl Store {
 
     fn consider_checkpoint(&mut self) {
         let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, (self.label.backlog_pages / 2).into());
-        self.is_hastened &= self.backlog_pages() + self.contents.tables.noted.len() > 0;
-        let is_due =
-            self.is_hastened || self.backlog_pages() >= enough || self.contents.has_space_to_give_back();
+        let pages = self.backlog_pages() + self.contents.shadowed_pages;
+        self.is_hastened &= pages + self.contents.tables.noted.len() > 0;
+        let is_due = self.is_hastened
+            || pages >= enough
+            || self.contents.has_space_to_give_back(self.space.keeps_spares());
         if is_due && self.checkpoint.is_none() && !self.journal.is_gathering() {
             self.begin_checkpoint();
         }

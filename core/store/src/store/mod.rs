@@ -127,9 +127,10 @@ impl Store {
         if has_places { limits.usable_bytes(allowance).saturating_sub(taken) } else { 0 }
     }
 
-    /// Frees the room that was promised until `now`, or earlier, and the shadows whose writers have stopped.
+    /// Frees the room that was promised until `now`, or earlier, and what is kept for writers that have stopped.
     pub fn lapse(&mut self, now: Time) {
         self.promises.lapse(now);
+        self.space.lapse(now, self.settings.spare_patience);
         while let Some(shadow) = self.contents.shadows.pop_idle(now, self.settings.shadow_patience) {
             self.contents.fold(shadow);
         }

@@ -89,6 +89,7 @@ impl Store {
             self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
         } else if self.is_freeing_space() {
             self.contents.fold_shadows();
+            self.space.give_up_spares();
             return Attempt::Later;
         } else {
             self.done.push_back((token, Err(OpError::Full)));

@@ -85,7 +85,7 @@ fn the_shadow_of_a_writer_that_stops_is_folded_and_of_one_that_goes_on_is_not() 
     let mut wait = |bench: &mut Bench| {
         now += Duration::from_millis(600);
         bench.store.lapse(now);
-        bench.settle();
+        checkpoint(bench);
         bench.offset_of(object(0, 0, 0)) == home
     };
     for start in [0, 64, 128] {
@@ -94,6 +94,27 @@ fn the_shadow_of_a_writer_that_stops_is_folded_and_of_one_that_goes_on_is_not() 
     }
     assert!(wait(&mut bench));
     assert_overwritten_up_to(&mut bench, 192);
+}
+
+#[test]
+fn the_space_that_shadows_took_is_given_back_once_no_more_begin() {
+    let mut bench = with_full_objects(MemoryDevice::new(1), 4);
+    overwrite(&mut bench, 0..4, 0..1024, 2);
+    overwrite(&mut bench, 0..1, 0..512, 3);
+    let taken = [0, 4, 5].map(|seconds| {
+        bench.store.lapse(Time::ZERO + Duration::from_secs(seconds));
+        bench.settle();
+        bench.device_bytes() / MIB
+    });
+    assert_eq!(taken, [32, 32, 16]);
+}
+
+#[test]
+fn a_shadow_that_comes_to_nothing_causes_no_checkpoint_of_its_own() {
+    let mut bench = with_full_objects(MemoryDevice::new(1), 1);
+    let root = bench.device.page(4096);
+    (2..10).for_each(|sequence| _ = overwrite(&mut bench, 0..1, 0..64, sequence));
+    assert!(bench.device.page(4096) == root);
 }
 
 #[test]
