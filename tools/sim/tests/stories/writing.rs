@@ -133,7 +133,9 @@ fn a_write_is_acknowledged_only_once_it_is_durable() {
 
 #[test]
 fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_holder() {
-    let (mut cluster, guest, block) = monday(Sim::new().tiny_stores());
+    let mut cluster = Sim::new().tiny_stores().start();
+    let block = cluster.create_disk_of("web-1", 8 << 20);
+    let guest = cluster.open(cluster.gateway(1), block);
     let write = |cluster: &mut Cluster, first, blocks, word| {
         let write = cluster.begin_long_write(guest, block.plus(first), blocks, word);
         assert_eq!(cluster.finish(write), Ok(""));
@@ -141,6 +143,7 @@ fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_h
     write(&mut cluster, 0, 1024, "tuesday");
     write(&mut cluster, 0, 1024, "wednesday");
     write(&mut cluster, 0, 512, "thursday");
+    (1024..1040).for_each(|elsewhere| write(&mut cluster, elsewhere, 1, "a checkpoint's worth"));
     cluster.run_for(MOMENT);
 
     let holders = cluster.holders(block);
