@@ -1,12 +1,11 @@
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::{Event, Format, View};
 use paddock_store::{Done, Op, OpError, Store};
 use paddock_types::{
-    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time,
+    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time, whole_layer,
 };
 use paddock_wire::{Answer, RequestId};
 use slab::Slab;
@@ -179,14 +178,6 @@ impl Context {
             self.out.push_back(Output::Behind(position));
         }
     }
-}
-
-pub(crate) fn whole_slot(slot: SlotId) -> RangeInclusive<ObjectId> {
-    *whole_layer(slot, LayerId(0)).start()..=*whole_layer(slot, LayerId(u64::MAX)).end()
-}
-
-pub(crate) fn whole_layer(slot: SlotId, layer: LayerId) -> RangeInclusive<ObjectId> {
-    ObjectId { slot, layer, index: ObjectIndex(0) }..=ObjectId { slot, layer, index: ObjectIndex(u32::MAX) }
 }
 
 /// The first id after `object`'s, in the store's order. `None` only after the last id of its slot.

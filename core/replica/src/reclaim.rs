@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use paddock_store::Op;
-use paddock_types::{LayerId, SlotId, Time};
+use paddock_types::{LayerId, SlotId, Time, whole_layer, whole_slot};
 
-use crate::context::{Context, whole_layer, whole_slot};
+use crate::context::Context;
 use crate::job::Job;
 
 /// The search goes in slices, with room between them for guests.

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use paddock_placement::SLOT_COUNT;
 use paddock_store::Done;
-use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time};
+use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time, whole_slot};
 
-use crate::context::{Context, StoreResult, after, read_one_layer, whole_slot};
+use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::Job;
 use crate::merge::Merge;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use paddock_types::{Content, Digest, Epoch, LayerId, Losses, ObjectId, ObjectIndex, SlotId, Stamp, Version};
+use paddock_types::{Content, Digest, Epoch, Losses, ObjectId, SlotId, Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Extent, Place, Table};
@@ -73,14 +73,6 @@ impl Change {
     pub(crate) fn remove(objects: RangeInclusive<ObjectId>) -> Self {
         Self::Remove(*objects.start(), *objects.end())
     }
-}
-
-pub(crate) fn layer_objects(slot: SlotId, layer: LayerId) -> RangeInclusive<ObjectId> {
-    ObjectId { slot, layer, index: ObjectIndex(0) }..=ObjectId { slot, layer, index: ObjectIndex(u32::MAX) }
-}
-
-pub(crate) fn slot_objects(slot: SlotId) -> RangeInclusive<ObjectId> {
-    *layer_objects(slot, LayerId(0)).start()..=*layer_objects(slot, LayerId(u64::MAX)).end()
 }
 
 impl Index {

@@ -1,7 +1,7 @@
 //! Disks are cut into objects, and objects into blocks.
 
 use std::iter;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,14 @@ pub struct ObjectId {
     pub slot: SlotId,
     pub layer: LayerId,
     pub index: ObjectIndex,
+}
+
+pub fn whole_slot(slot: SlotId) -> RangeInclusive<ObjectId> {
+    *whole_layer(slot, LayerId(0)).start()..=*whole_layer(slot, LayerId(u64::MAX)).end()
+}
+
+pub fn whole_layer(slot: SlotId, layer: LayerId) -> RangeInclusive<ObjectId> {
+    ObjectId { slot, layer, index: ObjectIndex(0) }..=ObjectId { slot, layer, index: ObjectIndex(u32::MAX) }
 }
 
 /// Consecutive blocks of one object, `end` excluded.

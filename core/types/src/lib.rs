@@ -12,7 +12,9 @@ mod time;
 pub use allowance::Allowance;
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
 pub use digest::Digest;
-pub use geometry::{BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex};
+pub use geometry::{
+    BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex, whole_layer, whole_slot,
+};
 pub use ids::{
     DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Mark, NodeId, Peer, Position, SlotId, StoreId,
 };

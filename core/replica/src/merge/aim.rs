@@ -2,9 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_types::{NodeId, ObjectId, SlotId};
-
-use crate::context::whole_slot;
+use paddock_types::{NodeId, ObjectId, SlotId, whole_slot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {

@@ -6,10 +6,10 @@ use std::iter;
 use std::ops::RangeInclusive;
 
 use paddock_store::Store;
-use paddock_types::{BlockRange, Blocks, BlocksBuilder, Digest, OBJECT_BLOCKS, ObjectId, Version};
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Digest, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
+};
 use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
-
-use crate::context::whole_slot;
 
 pub(crate) fn digest(store: &Store, objects: RangeInclusive<ObjectId>) -> Digest {
     let slot = objects.start().slot;

@@ -18,14 +18,16 @@ mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_types::{Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time};
+use paddock_types::{
+    Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time, whole_slot,
+};
 use paddock_wire::Reply;
 
 use self::aim::{Aim, Scope};
 use self::notices::Notices;
 use self::patrol::Patrol;
 use self::work::{Ended, Outcome, Work};
-use crate::context::{Context, StoreResult, whole_slot};
+use crate::context::{Context, StoreResult};
 use crate::job::Local;
 
 #[derive(Debug)]

@@ -1,11 +1,11 @@
 //! The way out: makes an answer of the store's result, if the fence still lets it be given (R7).
 
 use paddock_store::{Done, OpError};
-use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId, whole_layer};
 use paddock_wire::{Answer, ObjectPage, Query, Refusal};
 
 use super::Parts;
-use crate::context::{Context, StoreResult, whole_layer};
+use crate::context::{Context, StoreResult};
 use crate::fence::{Halt, check_epoch, check_generation};
 use crate::job::{Admitted, Shape};
 use crate::merge::compare;

@@ -12,7 +12,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
-use paddock_types::{Allowance, Digest, Epoch, Losses, Mark, OBJECT_BYTES, ObjectId, SlotId, Time};
+use paddock_types::{
+    Allowance, Digest, Epoch, Losses, Mark, OBJECT_BYTES, ObjectId, SlotId, Time, whole_slot,
+};
 use slab::Slab;
 
 use self::delivery::Delivery;
@@ -22,7 +24,6 @@ use self::queue::Queue;
 use crate::chain_cache::ChainCache;
 use crate::checkpoint::Checkpoint;
 use crate::contents::Contents;
-use crate::index::slot_objects;
 use crate::journal::Journal;
 use crate::label::Label;
 use crate::layout::PAGE;
@@ -94,7 +95,7 @@ impl Store {
 
     /// The sum of what [`Self::objects`] gives for the slot.
     pub fn slot_digest(&self, slot: SlotId) -> Digest {
-        self.contents.index.slot_digest(slot) - self.unsettled.difference(slot_objects(slot))
+        self.contents.index.slot_digest(slot) - self.unsettled.difference(whole_slot(slot))
     }
 
     /// Durable. Only submitted operations move it, never recovery or a checkpoint.

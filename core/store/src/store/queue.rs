@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp};
+use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp, whole_layer, whole_slot};
 use rustc_hash::FxHashSet;
 
 use super::Attempt;
 use super::Store;
 use super::read::Read;
 use crate::commit::Item;
-use crate::index::{Change, Record, layer_objects, slot_objects};
+use crate::index::{Change, Record};
 use crate::layout::PAGE;
 use crate::table_cache::Presence;
 use crate::{Done, Op, OpError};
@@ -150,7 +150,7 @@ impl Store {
             _ if !self.has_room() => return Attempt::Later,
             Op::BeginTenure { slot, tenure } => self.empty(slot, Some(tenure)),
             Op::DropSlot { slot, .. } => self.empty(slot, None),
-            Op::DropLayer { slot, layer } => self.remove(layer_objects(slot, layer)),
+            Op::DropLayer { slot, layer } => self.remove(whole_layer(slot, layer)),
             Op::Boot { epoch } => {
                 let losses = self.queue.losses_since_boots.pop_front().expect("boots keep their order");
                 self.change(Change::Boot(epoch));
@@ -166,7 +166,7 @@ impl Store {
     }
 
     fn empty(&mut self, slot: SlotId, tenure: Option<Epoch>) {
-        self.remove(slot_objects(slot));
+        self.remove(whole_slot(slot));
         self.change(Change::Tenure(slot, tenure));
     }
 
