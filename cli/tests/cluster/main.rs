@@ -20,4 +20,5 @@ mod scratch;
 mod space;
 mod transcripts;
 mod upgrades;
+mod vhost;
 mod web;

@@ -6,6 +6,7 @@ mod overload;
 mod processes;
 mod space;
 mod stores;
+mod vhost;
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;

@@ -3,14 +3,14 @@
 use serde_json::json;
 
 use super::monitor::Monitor;
-use super::{SHARED_MEMORY, check_root, cluster_with_images, nbd_disk, offer_vhost, vhost_disk};
+use super::{SHARED_MEMORY, check_root, cluster_with_images, nbd_disk, vhost_disk};
 use crate::nbd::reconfigure;
 use crate::rig::{options, until};
 
 #[test]
 fn a_running_guest_sees_a_disk_grow_over_vhost_user_blk_and_over_nbd() {
     let rig = cluster_with_images(&options());
-    offer_vhost(&rig, "g1");
+    rig.offer_vhost("g1", "");
     reconfigure(&rig, "reconnect_on_growth = true");
     let (boot, root) = (vhost_disk(&rig, "g1", "boot"), nbd_disk(&rig, "g1", "root"));
     let (mut guest, mut monitor) = Monitor::boot(&rig, "g1", &format!("{SHARED_MEMORY} {boot} {root}"));

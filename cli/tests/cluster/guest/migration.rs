@@ -9,7 +9,7 @@ use paddock_load::{Client, Uri};
 use serde_json::{Value, json};
 
 use super::monitor::Monitor;
-use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks, offer_vhost, vhost_disks};
+use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks, vhost_disks};
 use crate::rig::{PATIENCE, Rig, options, until};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -23,7 +23,7 @@ fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes
 #[test]
 fn a_guest_on_vhost_user_blk_migrates_there_and_back_too() {
     let rig = cluster_with_images(&Options { gateways: 2, ..options() });
-    ["g1", "g2"].into_iter().for_each(|gateway| offer_vhost(&rig, gateway));
+    ["g1", "g2"].into_iter().for_each(|gateway| rig.offer_vhost(gateway, ""));
     there_and_back(&rig, Front::Vhost);
 }
 

@@ -5,7 +5,7 @@ mod libvirt;
 mod migration;
 mod monitor;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -14,7 +14,7 @@ use paddock_dev::Options;
 use serde_json::Value;
 use tempfile::NamedTempFile;
 
-use crate::nbd::{reconfigure_gateway, tool};
+use crate::nbd::tool;
 use crate::rig::{Rig, options, succeed, until};
 
 const SHARED_MEMORY: &str =
@@ -31,7 +31,7 @@ fn a_guest_on_nbd_keeps_its_files_while_a_zone_and_its_gateway_restart() {
 #[test]
 fn a_guest_on_vhost_user_blk_keeps_its_files_while_a_zone_and_its_gateway_restart() {
     let rig = cluster_with_images(&options());
-    offer_vhost(&rig, "g1");
+    rig.offer_vhost("g1", "");
     let mut guest = Guest::boot(&rig, &vhost_disks(&rig, "g1"));
     guest.keeps_working();
     assert!(guest.console().contains("guest: 2 queues"));
@@ -71,21 +71,12 @@ fn nbd_disk(rig: &Rig, gateway: &str, disk: &str) -> String {
     info["qemu"].as_str().unwrap().replace("=d0", &format!("={disk}")).replace(&usual, &wanted)
 }
 
-fn offer_vhost(rig: &Rig, gateway: &str) {
-    let folder = rig.dir().join(format!("{gateway}.vhost"));
-    reconfigure_gateway(rig, gateway, &format!("vhost_folder = '{}'", folder.display()));
-}
-
 fn vhost_disks(rig: &Rig, gateway: &str) -> String {
     format!("{SHARED_MEMORY} {}", DISKS.map(|(disk, _)| vhost_disk(rig, gateway, disk)).join(" "))
 }
 
 fn vhost_disk(rig: &Rig, gateway: &str, disk: &str) -> String {
-    let socket = rig.dir().join(format!("{gateway}.vhost/{disk}"));
-    if !socket.exists() {
-        File::create(&socket).unwrap();
-    }
-    until("the file has become a socket", || !socket.is_file());
+    let socket = rig.vhost_socket(gateway, disk);
     let chardev = format!("-chardev socket,id={disk},path={},reconnect=1", socket.display());
     format!("{chardev} -device vhost-user-blk-pci,chardev={disk},num-queues=2")
 }

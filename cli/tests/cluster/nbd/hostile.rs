@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use paddock_api::types::NewDisk;
 
-use super::hypervisor::{self, Hypervisor};
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
 use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
@@ -57,59 +56,6 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
 
     drop(hostile);
     until("all memory is back", || rig.metric("g1", HELD_BYTES) == 0);
-}
-
-#[test]
-fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
-    let rig = small_cluster(1);
-    let socket = rig.dir().join("vhost/evil");
-    reconfigure(&rig, &format!("workers = 1\nvhost_folder = '{}'", socket.parent().unwrap().display()));
-    let mut disks = rig.filled_disks(1);
-    let load = disks.start(&steady()).unwrap();
-    rig.run("disk create evil 1G");
-    fs::write(&socket, "").unwrap();
-    until("the file has become a socket", || !socket.is_file());
-
-    let message = |request: u32, length: u32| [request, 1, length].map(u32::to_ne_bytes).concat();
-    let send = |bytes: &[u8]| {
-        let mut stream = UnixStream::connect(&socket).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        // It may be cut off before it has finished.
-        let _ = stream.write_all(bytes);
-        stream
-    };
-    let _unfinished = [send(&message(1, 0)[..5]), send(&message(2, 8))];
-    // Far more questions than a socket has room for answers.
-    let mut deaf = send(&message(1, 0).repeat(1 << 20));
-    raw::await_hang_up(&mut deaf);
-    raw::await_hang_up(&mut send(&[0xff; 8192]));
-    keeps_writing(&load);
-    load.stop().assert_clean();
-}
-
-#[test]
-fn a_hypervisor_that_takes_its_memory_away_loses_its_device_and_harms_nobody() {
-    let rig = small_cluster(1);
-    let socket = rig.dir().join("vhost/evil");
-    reconfigure(&rig, &format!("workers = 1\nvhost_folder = '{}'", socket.parent().unwrap().display()));
-    let mut bystander = rig.filled_disks(1);
-    let load = bystander.start(&steady()).unwrap();
-    rig.run("disk create evil 64M");
-    rig.client("evil").write(0, &[7; 512]).unwrap();
-    fs::write(&socket, "").unwrap();
-    until("the file has become a socket", || !socket.is_file());
-
-    // First only the data of a write is gone, and then its queue as well.
-    for left_bytes in [hypervisor::DATA, 0] {
-        let mut hypervisor = Hypervisor::connect(&socket);
-        hypervisor.queue(true);
-        hypervisor.memory.set_len(left_bytes).unwrap();
-        hypervisor.kick();
-        raw::await_hang_up(&mut hypervisor.stream);
-    }
-    keeps_writing(&load);
-    load.stop().assert_clean();
-    assert_eq!(rig.client("evil").read(0, 512).unwrap(), [7; 512]);
 }
 
 #[test]

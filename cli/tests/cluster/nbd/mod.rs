@@ -1,9 +1,8 @@
 //! The gateway as its clients see it: the usual tools, a restart, and clients that mean harm.
 
 mod hostile;
-mod hypervisor;
 mod limits;
-mod raw;
+pub(crate) mod raw;
 mod remote;
 mod restart;
 mod tools;

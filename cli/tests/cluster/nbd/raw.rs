@@ -44,7 +44,7 @@ pub(super) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
 
 /// Reads and discards until the gateway hangs up.
 #[track_caller]
-pub(super) fn await_hang_up(stream: &mut impl Read) {
+pub(crate) fn await_hang_up(stream: &mut impl Read) {
     if let Err(error) = std::io::copy(stream, &mut std::io::sink()) {
         assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
     }

@@ -1,36 +1,14 @@
-//! NBD over TCP, with and without TLS, and the parts of vhost-user that a guest does not show.
+//! NBD over TCP, with and without TLS.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rand::prelude::*;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, KeyUsagePurpose};
 
-use super::hypervisor::Hypervisor;
 use super::{complaint_of, reconfigure, small_cluster, tool};
-use crate::rig::{Rig, succeed, until};
-
-#[test]
-fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
-    let rig = small_cluster(1);
-    let socket = rig.dir().join("vhost/vm");
-    reconfigure(&rig, &format!("vhost_folder = '{}'", socket.parent().unwrap().display()));
-    rig.run("disk create vm 64M");
-    fs::write(&socket, "").unwrap();
-    until("the file has become a socket", || !socket.is_file());
-
-    let mut hypervisor = Hypervisor::connect(&socket);
-    let log = hypervisor.start_log();
-    hypervisor.queue(false);
-    hypervisor.kick();
-    until("the pages of the ring, the status and the data are marked", || {
-        let mut bits = [0; 8];
-        log.read_exact_at(&mut bits, 0).unwrap();
-        u64::from_le_bytes(bits) == 1 << 0 | 1 << 2 | 1 << 16
-    });
-}
+use crate::rig::{Rig, succeed};
 
 #[test]
 fn a_disk_is_served_over_tcp_on_a_loopback_address() {

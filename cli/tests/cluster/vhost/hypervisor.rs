@@ -1,0 +1,128 @@
+//! A vhost-user client that does only what it is told, with its queues in memory that is not sealed.
+
+use std::fs::File;
+use std::io::{self, IoSlice, Read, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+
+use crate::rig::PATIENCE;
+
+const GET_FEATURES: u32 = 1;
+const SET_FEATURES: u32 = 2;
+const SET_MEM_TABLE: u32 = 5;
+const SET_LOG_BASE: u32 = 6;
+const SET_VRING_NUM: u32 = 8;
+const SET_VRING_ADDR: u32 = 9;
+const SET_VRING_KICK: u32 = 12;
+const SET_VRING_CALL: u32 = 13;
+const SET_PROTOCOL_FEATURES: u32 = 16;
+
+pub(super) const QUEUES: u16 = 2;
+pub(super) const QUEUE_SIZE: u16 = 64;
+/// Where things lie in the memory. Each queue has a page, with its descriptors at the start.
+pub(super) const PAGE: u64 = 0x1000;
+pub(super) const AVAILABLE: u64 = 0x400;
+pub(super) const USED: u64 = 0x800;
+pub(super) const HEADER: u64 = 0x2000;
+pub(super) const DATA: u64 = 0x1_0000;
+pub(super) const MEMORY_BYTES: u64 = 32 << 20;
+
+pub(super) struct Hypervisor {
+    pub(super) stream: UnixStream,
+    pub(super) memory: File,
+    /// All queues share these two.
+    pub(super) kick: File,
+    pub(super) call: File,
+}
+
+impl Hypervisor {
+    /// Returns once the gateway serves the queues.
+    pub(super) fn connect(socket: &Path) -> Self {
+        let mut it = Self {
+            stream: UnixStream::connect(socket).unwrap(),
+            memory: memfd_create("guest", MemfdFlags::CLOEXEC).unwrap().into(),
+            kick: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
+            call: eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(),
+        };
+        it.memory.set_len(MEMORY_BYTES).unwrap();
+        it.start_queues().unwrap();
+        it
+    }
+
+    /// Hands the queues, as they are, to whichever gateway has the socket now.
+    pub(super) fn reconnect(&mut self, socket: &Path) -> io::Result<()> {
+        self.stream = UnixStream::connect(socket)?;
+        self.start_queues()
+    }
+
+    fn start_queues(&mut self) -> io::Result<()> {
+        self.stream.set_read_timeout(Some(PATIENCE))?;
+        self.send(SET_MEM_TABLE, &[1, 0, MEMORY_BYTES, 0, 0], Some(&self.memory))?;
+        for (queue, page) in (0..QUEUES.into()).map(|queue: u64| (queue, queue * PAGE)) {
+            self.send(SET_VRING_NUM, &[queue | u64::from(QUEUE_SIZE) << 32], None)?;
+            self.send(SET_VRING_ADDR, &[queue, page, page + USED, page + AVAILABLE, 0], None)?;
+            self.send(SET_VRING_CALL, &[queue], Some(&self.call))?;
+            self.send(SET_VRING_KICK, &[queue], Some(&self.kick))?;
+        }
+        // The second answer shows that the turn which gave the first is over.
+        for _ in 0..2 {
+            self.send(GET_FEATURES, &[], None)?;
+            self.stream.read_exact(&mut [0; 20])?;
+        }
+        Ok(())
+    }
+
+    /// As at the start of a migration. Returns the file in which each page that is written gets a bit.
+    pub(super) fn start_log(&mut self) -> File {
+        let (log_all, protocol_features, shared_log) = (1 << 26, 1 << 30, 1 << 1);
+        let log: File = memfd_create("log", MemfdFlags::CLOEXEC).unwrap().into();
+        log.set_len(8).unwrap();
+        self.send(SET_FEATURES, &[log_all | protocol_features], None).unwrap();
+        self.send(SET_PROTOCOL_FEATURES, &[shared_log], None).unwrap();
+        self.send(SET_LOG_BASE, &[8, 0], Some(&log)).unwrap();
+        self.stream.read_exact(&mut [0; 28]).unwrap();
+        log
+    }
+
+    /// A read or a write of the first sector. The queue is not told.
+    pub(super) fn queue(&self, writes: bool) {
+        self.memory.write_all_at(&descriptors(0, HEADER, DATA, 512, writes), 0).unwrap();
+        self.memory.write_all_at(&[writes.into()], HEADER).unwrap();
+    }
+
+    pub(super) fn kick(&mut self) {
+        if self.memory.metadata().unwrap().len() > AVAILABLE {
+            self.memory.write_all_at(&[1], AVAILABLE + 2).unwrap();
+        }
+        self.kick.write_all(&1_u64.to_ne_bytes()).unwrap();
+    }
+
+    fn send(&self, request: u32, words: &[u64], file: Option<&File>) -> io::Result<()> {
+        let header = [request, 1, size_of_val(words).try_into().unwrap()].map(u32::to_le_bytes);
+        let files = Vec::from_iter(file.map(File::as_fd));
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        let message = [header.concat(), bytes(words)].concat();
+        sendmsg(&self.stream, &[IoSlice::new(&message)], &mut control, SendFlags::empty())?;
+        Ok(())
+    }
+}
+
+/// The three descriptors of a request, from `head` on. Its status follows its header.
+pub(super) fn descriptors(head: u16, header: u64, data: u64, length: usize, writes: bool) -> Vec<u8> {
+    let (then, writable) = (|step| 1 << 32 | u64::from(head + step) << 48, 2 << 32);
+    let about_data = length as u64 | then(2) | if writes { 0 } else { writable };
+    bytes(&[header, 16 | then(1), data, about_data, header + 16, 1 | writable])
+}
+
+pub(super) fn bytes(words: &[u64]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}

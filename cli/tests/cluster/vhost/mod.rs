@@ -1,0 +1,100 @@
+//! The parts of vhost-user-blk that a guest does not show: the log of pages, and hypervisors that mean harm.
+
+mod bridge;
+mod hypervisor;
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+pub(crate) use self::bridge::bridge;
+use self::hypervisor::Hypervisor;
+use crate::nbd::raw::await_hang_up;
+use crate::nbd::{reconfigure_gateway, small_cluster};
+use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
+
+#[test]
+fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+
+    let mut hypervisor = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let log = hypervisor.start_log();
+    hypervisor.queue(false);
+    hypervisor.kick();
+    until("the pages of the ring, the status and the data are marked", || {
+        let mut bits = [0; 8];
+        log.read_exact_at(&mut bits, 0).unwrap();
+        u64::from_le_bytes(bits) == 1 << 0 | 1 << 2 | 1 << 16
+    });
+}
+
+#[test]
+fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
+    harms_nobody(|socket| {
+        let message = |request: u32, length: u32| [request, 1, length].map(u32::to_ne_bytes).concat();
+        let send = |bytes: &[u8]| {
+            let mut stream = UnixStream::connect(socket).unwrap();
+            stream.set_read_timeout(Some(PATIENCE)).unwrap();
+            // It may be cut off before it has finished.
+            let _ = stream.write_all(bytes);
+            stream
+        };
+        let unfinished = vec![send(&message(1, 0)[..5]), send(&message(2, 8))];
+        // Far more questions than a socket has room for answers.
+        await_hang_up(&mut send(&message(1, 0).repeat(1 << 20)));
+        await_hang_up(&mut send(&[0xff; 8192]));
+        unfinished
+    });
+}
+
+#[test]
+fn a_hypervisor_that_takes_its_memory_away_loses_its_device_and_harms_nobody() {
+    harms_nobody(|socket| {
+        // First only the data of a write is gone, and then its queue as well.
+        for left_bytes in [hypervisor::DATA, 0] {
+            let mut hypervisor = Hypervisor::connect(socket);
+            hypervisor.queue(true);
+            hypervisor.memory.set_len(left_bytes).unwrap();
+            hypervisor.kick();
+            await_hang_up(&mut hypervisor.stream);
+        }
+    });
+}
+
+/// Neither the abused disk nor another on the same worker suffers. What `abuse` returns is kept to the end.
+#[track_caller]
+fn harms_nobody<T>(abuse: impl FnOnce(&Path) -> T) {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "workers = 1");
+    let mut bystander = rig.filled_disks(1);
+    let load = bystander.start(&steady()).unwrap();
+    rig.run("disk create evil 64M");
+    rig.client("evil").write(0, &[7; 512]).unwrap();
+
+    let _kept = abuse(&rig.vhost_socket("g1", "evil"));
+
+    keeps_writing(&load);
+    load.stop().assert_clean();
+    assert_eq!(rig.client("evil").read(0, 512).unwrap(), [7; 512]);
+}
+
+impl Rig {
+    /// Restarts the gateway with a folder for vhost-user-blk, and these other lines in its `[nbd]` table.
+    pub(crate) fn offer_vhost(&self, gateway: &str, lines: &str) {
+        let folder = self.dir().join(format!("{gateway}.vhost"));
+        reconfigure_gateway(self, gateway, &format!("vhost_folder = '{}'\n{lines}", folder.display()));
+    }
+
+    pub(crate) fn vhost_socket(&self, gateway: &str, disk: &str) -> PathBuf {
+        let socket = self.dir().join(format!("{gateway}.vhost/{disk}"));
+        if !socket.exists() {
+            File::create(&socket).unwrap();
+        }
+        until("the file has become a socket", || !socket.is_file());
+        socket
+    }
+}
