@@ -18,6 +18,8 @@ use crate::numbered::Numbered;
 const REQUEST_BYTES: usize = 512;
 /// A node that was late once is likely to be late again, for a few times as long.
 const AVOID_FACTOR: u32 = 4;
+/// For so many times as long, it is not given reads that were planned for another.
+const DOUBT_FACTOR: u32 = 64;
 const HINTS_PER_REQUEST: usize = 4096;
 
 #[derive(Debug, Default)]
@@ -49,6 +51,7 @@ struct Link {
     /// A request is overdue and nothing was answered since.
     stuck: bool,
     avoid_until: Time,
+    doubt_until: Time,
     /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
     plenty_under: Option<Epoch>,
     /// Hints wait until then, in case it is limping.
@@ -148,6 +151,7 @@ impl Links {
         if took > hedge {
             let for_at_most = |limit| cx.now + (took * AVOID_FACTOR).min(limit);
             link.avoid_until = link.avoid_until.max(for_at_most(cx.tuning.avoid_max));
+            link.doubt_until = link.doubt_until.max(cx.now + (took * DOUBT_FACTOR).min(cx.tuning.avoid_max));
             link.calm_at = link.calm_at.max(for_at_most(cx.tuning.hint_calm));
         }
         (link.heard_at, link.stuck) = (cx.now, false);
@@ -203,6 +207,10 @@ impl Links {
             _ => Promptness::Prompt,
         };
         (promptness, link.unanswered_bytes)
+    }
+
+    pub(crate) fn was_late_lately(&self, now: Time, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| now < link.doubt_until)
     }
 
     /// Whether `node` is worth waiting for: it is present, and has not been silent for long.

@@ -272,6 +272,10 @@ impl Reading {
     fn best_first(&self, cx: &Context, links: &Links) -> Holders {
         let (slot, question) = (self.round.slot, self.question);
         let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
+        let left_out = match question.target {
+            Target::Sealed(layer) => spread::left_out(&cx.view, layer, question.index, question.range),
+            _ => None,
+        };
         // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
         for (turn, node) in (question.index.0..).zip(slot.all_holders()) {
             let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
@@ -281,20 +285,15 @@ impl Reading {
                 continue;
             }
             let (mut promptness, load) = links.promptness(cx.now, node);
-            if member.state == MemberState::CatchingUp {
+            let is_left_out = left_out == Some(node);
+            // In a boot storm every holder is late now and then, and turning from one to the next undoes the plan.
+            if member.state == MemberState::CatchingUp || is_left_out && links.was_late_lately(cx.now, node) {
                 promptness = promptness.max(Promptness::Avoided);
             }
             // In a move, the two holders that stay are a write quorum by themselves.
             let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
-            let burden = match question.target {
-                Target::Sealed(layer) => {
-                    let turn = turn + u32::from(question.range.start);
-                    spread::burden(&cx.view, layer, question.index, node, turn)
-                }
-                _ => 0,
-            };
             let joins = question.range.count() <= SMALL_BLOCKS && links.has_batch(cx.now, node);
-            ranked.push((promptness, role, burden, !joins, load, turn % 3, node));
+            ranked.push((promptness, role, is_left_out, !joins, load, turn % 3, node));
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(promptness, .., node)| (node, promptness)).collect()
