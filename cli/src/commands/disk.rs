@@ -72,12 +72,12 @@ This is optional. A disk that was never attached so goes to whichever gateway op
     Limit {
         name: String,
         /// Reads, writes and zeroings a second
-        #[arg(long, value_name = "COUNT")]
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
         operations: Option<u64>,
         /// Bytes read and written a second, such as 125M
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         bytes: Option<u64>,
-        /// How much unused allowance the disk may save up, to spend at full speed
+        /// How much unused allowance the disk may save up, to spend at full speed; in whole seconds
         #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
         burst: Duration,
     },
@@ -177,6 +177,7 @@ fn in_words(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
     let (name, size, limits, attached) = (&disk.name, size(disk.size), limits(disk), attachment(disk));
     let notes = [
         ("clone of", disk.clone_of.clone()),
+        ("flattening", disk.flattening.then(|| "under way; it waits while the cluster is full".to_owned())),
         ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
         ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
         ("migrating to", disk.migrating_to.clone()),

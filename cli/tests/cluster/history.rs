@@ -11,6 +11,7 @@ use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
 use paddock_load::{Client, Uri};
 use rand::RngCore;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::rig::{PATIENCE, Rig, USED_BYTES, keeps_writing, options, steady, succeed, until};
 use crate::scratch::Scratch;
@@ -224,6 +225,24 @@ fn an_image_keeps_its_holes_and_a_diff_carries_only_what_changed() {
     assert!(fs::metadata(path("out.raw")).unwrap().blocks() * 512 < 6 * MIB);
     let compare = ["compare", "-f", "raw", "-F", "raw", &path("out.raw"), &rig.uri("vm@tuesday").to_string()];
     succeed(Command::new("qemu-img").args(compare));
+}
+
+#[test]
+fn an_import_that_is_interrupted_or_of_the_wrong_format_leaves_no_disk() {
+    let rig = crate::nbd::small_cluster(1);
+    let image = rig.dir().join("image");
+    fs::write(&image, [b"QFI\xfb", &noise(40 * MIB)[..]].concat()).unwrap();
+    let import = format!("disk import {} vm", image.display());
+    assert!(refusal(&rig, &import).contains("qemu-img convert"));
+
+    rig.pause(&["g1"]).unwrap();
+    let mut copy = rig.command(&format!("{import} --raw")).spawn().unwrap();
+    until("the disk is made", || rig.attempt("disk info vm").status.success());
+    kill_process(Pid::from_child(&copy), Signal::INT).unwrap();
+    rig.resume(&["g1"]).unwrap();
+
+    assert!(!copy.wait().unwrap().success());
+    assert!(rig.json::<Vec<Disk>>("disk list").is_empty());
 }
 
 #[test]

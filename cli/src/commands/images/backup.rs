@@ -17,9 +17,15 @@ use crate::context::{Outcome, progress_bar};
 /// Like the other copies, the first two return the bytes of data that they copied.
 impl Copier<'_> {
     pub(super) fn export_diff(&self, name: &str, since: &str, check: Check, path: &Path) -> Outcome<u64> {
-        let to = name
-            .parse::<SnapshotName>()
-            .map_err(|error| Problem::from_error(Kind::Invalid, "bad_name", &error))?;
+        let to = name.parse::<SnapshotName>().map_err(|_| {
+            Problem::new(
+                Kind::Invalid,
+                "bad_name",
+                format!("a diff ends at a snapshot, and {name} is a disk"),
+            )
+            .next(format!("paddock disk snapshot {name} SNAPSHOT, and export {name}@SNAPSHOT"))
+        })?;
+        let since = since.strip_prefix(&format!("{}@", to.disk)).unwrap_or(since);
         let mut disk = self.open(name)?;
         let size = disk.export().size;
         let ranges = self.map(name, Map::ChangedSince(since), size)?;
@@ -70,6 +76,13 @@ impl Copier<'_> {
     fn check_fit(&self, name: &str, header: &Header, changes: &[Range<u64>]) -> Outcome<Disk> {
         let (disk, Header { source, from, to, .. }) = (self.unused(name, "stop its VM first")?, header);
         let conflict = |code, message: String| Problem::new(Kind::Conflict, code, message);
+        if disk.snapshots.iter().all(|snapshot| snapshot.name != *from) {
+            return Err(conflict(
+                "no_base",
+                format!("the diff starts from {from}, and {name} has no such snapshot"),
+            )
+            .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
+        }
         if !self.map(name, Map::ChangedSince(from), disk.size)?.is_empty() {
             return Err(conflict("changed", format!("{name} has been written since {from}"))
                 .next(format!("paddock disk roll-back {name}@{from}")));

@@ -2,9 +2,10 @@
 
 mod backup;
 mod diff;
+mod interrupt;
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
+use std::io::{ErrorKind, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use std::time::{Duration, Instant};
 use paddock_api::Client;
 use paddock_api::types::{Disk, Kind, Problem};
 use paddock_load::Uri;
-use paddock_load::nbd::{self, Map, Mapper};
+use paddock_load::nbd::{self, Errno, Map, Mapper};
 use serde_json::json;
 
 use self::diff::{Check, DiffError};
@@ -25,6 +26,7 @@ use crate::words::size;
 /// Large enough that one request at a time keeps several nodes busy.
 const PIECE_BYTES: u32 = 16 << 20;
 const HOLE_BYTES: usize = 4096;
+const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
 /// Without a quorum, I/O waits. So does a copy.
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// The command before this one may have had the disk open a moment ago.
@@ -37,6 +39,9 @@ pub(crate) enum Command {
     Import {
         file: PathBuf,
         name: String,
+        /// Copy it as it is, although it looks like qcow2
+        #[arg(long)]
+        raw: bool,
         #[command(flatten)]
         gateway: Gateway,
     },
@@ -83,12 +88,12 @@ struct Copier<'a> {
 
 impl Command {
     pub(crate) fn run(self, context: &Context, admin: &Client) -> Outcome {
-        let (Self::Import { name, file, gateway }
+        let (Self::Import { name, file, gateway, .. }
         | Self::Export { name, file, gateway, .. }
         | Self::Apply { name, file, gateway }) = &self;
         let copier = Copier { admin, socket: gateway.socket.as_deref().unwrap_or(admin.socket()).to_owned() };
         let (verb, bytes) = match &self {
-            Self::Import { .. } => ("imported", copier.import(file, name)?),
+            Self::Import { raw, .. } => ("imported", copier.import(file, name, *raw)?),
             Self::Export { since: None, .. } => ("exported", copier.export(name, file)?),
             Self::Export { since: Some(since), quick, .. } => {
                 let check = if *quick { Check::Replaced } else { Check::Whole };
@@ -106,10 +111,20 @@ impl Command {
 
 /// Each of these returns the bytes of data that it copied.
 impl Copier<'_> {
-    fn import(&self, path: &Path, name: &str) -> Outcome<u64> {
+    fn import(&self, path: &Path, name: &str, is_raw: bool) -> Outcome<u64> {
         let mut file = File::open(path).map_err(about(path))?;
+        if is_qcow(&file).map_err(about(path))? && !is_raw {
+            let (path, uri) = (path.display(), Uri::unix(&self.socket, name));
+            return Err(Problem::new(
+                Kind::Invalid,
+                "not_raw",
+                format!("{path} is a qcow2 image, not a raw one"),
+            )
+            .next(format!("paddock disk create {name} SIZE; qemu-img convert -n {path} '{uri}'")));
+        }
         let length = file.seek(SeekFrom::End(0)).map_err(about(path))?;
         let ranges = data_in(&file, length);
+        interrupt::catch()?;
         self.admin.create_disk(name, length.next_multiple_of(512))?;
         let read = |offset, length: u32| {
             let mut data = vec![0; length as usize];
@@ -172,6 +187,7 @@ fn copy(
     let (bar, mut copied) = (progress_bar(ranges.iter().map(|range| range.end - range.start).sum()), 0);
     for range in ranges {
         for offset in range.clone().step_by(PIECE_BYTES as usize) {
+            interrupt::check()?;
             let piece = read(offset, u32::try_from(range.end - offset).unwrap_or(u32::MAX).min(PIECE_BYTES))?;
             let zeroes: Vec<bool> =
                 piece.chunks(HOLE_BYTES).map(|block| block == &[0; HOLE_BYTES][..block.len()]).collect();
@@ -186,6 +202,14 @@ fn copy(
         }
     }
     Ok(copied)
+}
+
+fn is_qcow(file: &File) -> std::io::Result<bool> {
+    let mut magic = [0; 4];
+    match file.read_exact_at(&mut magic, 0) {
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+        _ => Ok(magic == QCOW_MAGIC),
+    }
 }
 
 /// Where a file may have data. A device, or a file system that cannot tell, has it everywhere.
@@ -212,6 +236,7 @@ fn create(path: &Path, fill: impl FnOnce(&File) -> Outcome<u64>) -> Outcome<u64>
             format!("{} already exists", path.display()),
         ));
     }
+    interrupt::catch()?;
     let folder = path.parent().filter(|folder| *folder != "").unwrap_or(Path::new("."));
     let file = tempfile::NamedTempFile::new_in(folder).map_err(about(path))?;
     let bytes = fill(file.as_file())?;
@@ -230,6 +255,10 @@ fn gateway(error: nbd::Error) -> Problem {
         nbd::Error::Socket(_) => {
             failed("gateway")(error).next("start a gateway on this host, or name its socket with --socket")
         }
+        nbd::Error::HungUp => Problem::new(Kind::Failed, "gateway", "the gateway stopped during the copy")
+            .next("run the command again once it is back"),
+        nbd::Error::Failed(Errno::NO_SPACE) => Problem::new(Kind::Failed, "no_space", "the cluster is full")
+            .next("add nodes, or remove disks or snapshots, and run the command again"),
         _ => failed("gateway")(error),
     }
 }

@@ -178,7 +178,12 @@ fn creation(new: &NewDisk) -> Command {
 
 pub(super) fn named<'a>(view: &'a View, name: &str) -> Result<&'a membership::Disk, Problem> {
     let unknown = || Problem::new(Kind::NotFound, "no_such_disk", format!("there is no disk named {name}"));
-    view.disk_named(name).ok_or_else(|| unknown().next("paddock disk list"))
+    view.disk_named(name).ok_or_else(|| match name.split_once('@') {
+        Some((disk, _)) => {
+            unknown().because("a name with @ is a snapshot's").next(format!("paddock disk snapshots {disk}"))
+        }
+        None => unknown().next("paddock disk list"),
+    })
 }
 
 pub(super) fn described(view: &View, name: &str) -> Answer<Disk> {
