@@ -128,7 +128,7 @@ pub enum IoError {
 pub enum OpenError {
     #[error("there is no disk named {name}; `paddock disk list` shows the disks")]
     NotFound { name: String },
-    #[error("disk {name} is in use on gateway {holder}; close it there first")]
+    #[error("disk {name} is in use on gateway {holder}; close it there first, or see `paddock disk migrate`")]
     InUse { name: String, holder: String },
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
