@@ -120,6 +120,7 @@ impl Tunings {
             grace: 64,
             quiet_memory: lease,
             slice_blocks: dice.pick(&[1, 4, 16]),
+            ..paddock_gateway::Fairness::default()
         };
     }
 

@@ -1,7 +1,7 @@
 //! A guest's request on its way through the gateway: cut into pieces, scheduled, started and answered.
 
 use paddock_membership::Disk;
-use paddock_types::{DiskId, Time};
+use paddock_types::{BLOCK_BYTES, DiskId, Time};
 use paddock_wire::MAX_DATA_BLOCKS;
 
 use super::{Gateway, Output};
@@ -34,6 +34,17 @@ impl Gateway {
     /// better left where they take no memory. Ask again after the next [`poll`](Self::poll).
     pub fn is_backed_up(&self, client: ClientId) -> bool {
         self.scheduler.is_backed_up(client)
+    }
+
+    /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's thread.
+    pub fn is_giving_way(&self) -> bool {
+        self.scheduler.is_giving_way(self.cx.now)
+    }
+
+    /// If so, how much of this client's data to copy at a stretch.
+    pub fn slice_bytes(&self, client: ClientId) -> Option<usize> {
+        let flow = self.is_giving_way().then(|| self.scheduler.flow_of(client))??;
+        Some(usize::from(self.scheduler.slice_blocks(self.cx.now, flow)?) * BLOCK_BYTES)
     }
 
     /// Says that a large request has begun to arrive. Without this, a disk whose writes take long to come

@@ -5,24 +5,31 @@
 //!
 //! - Every disk may always have a small *window* of work under way.
 //! - The disks that want more, the *deep* ones, get equal parts of a *spare*.
-//! - A *busy* disk *gives way* while another is *quiet*: it keeps to its window, and its large requests
-//!   are cut into slices. When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
+//! - A *busy* disk *gives way* while another is *quiet*: it keeps to its `window`, which widens as far as
+//!   that builds no queue, and its large requests are cut into slices.
+//!   When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
 
 mod habit;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use paddock_membership::Limits;
 use paddock_types::Time;
+use paddock_wire::MAX_DATA_BLOCKS;
 use slab::Slab;
 
 use self::habit::Habit;
 use self::throttle::Throttle;
+use self::window::Window;
 use crate::ClientId;
+
+/// That of a write of one block.
+const SMALL_WEIGHT: u64 = 2;
 
 #[derive(Debug)]
 pub(crate) struct Scheduler<T> {
@@ -36,6 +43,8 @@ pub(crate) struct Scheduler<T> {
     /// The last two flows that were seen to be quiet, and until when that counts. One of them is always another's.
     quiet: [(Time, Option<FlowId>); 2],
     quiet_elsewhere: Time,
+    /// Until when a flow counts as giving way to one of this scheduler's own.
+    given_way_until: Time,
     /// When a limit lets a flow go on.
     timers: BTreeSet<(Time, FlowId)>,
 }
@@ -55,7 +64,12 @@ pub struct Fairness {
     pub grace: u64,
     /// Busy disks give way for this long after each answer to a quiet one.
     pub quiet_memory: Duration,
+    /// At the narrowest window. Slices grow with it.
     pub slice_blocks: u16,
+    /// A disk that gives way may widen its window until its work takes this much of its least time.
+    pub slowing_percent: u64,
+    /// Small pieces wait mostly for their own thread. That costs a quiet disk on another one nothing.
+    pub slowing_alone_percent: u64,
 }
 
 /// The requests of all the clients of one disk or snapshot.
@@ -82,6 +96,8 @@ struct Flow<T> {
     /// A large request is on its way from a client.
     is_receiving: bool,
     habit: Habit,
+    /// While it gives way.
+    window: Option<Window>,
 }
 
 impl Default for Fairness {
@@ -96,6 +112,8 @@ impl Default for Fairness {
             grace: 8000,
             quiet_memory: Duration::from_millis(250),
             slice_blocks: 8,
+            slowing_percent: 115,
+            slowing_alone_percent: 200,
         }
     }
 }
@@ -111,6 +129,7 @@ impl<T> Scheduler<T> {
             waiting_jobs: 0,
             quiet: Default::default(),
             quiet_elsewhere: Time::ZERO,
+            given_way_until: Time::ZERO,
             timers: BTreeSet::new(),
         }
     }
@@ -155,7 +174,13 @@ impl<T> Scheduler<T> {
         if flow.load + weight > self.fairness.spare {
             flow.habit.overreached();
         }
-        self.gives_way(now, id).then_some(self.fairness.slice_blocks)
+        self.slice_blocks(now, id)
+    }
+
+    pub(crate) fn slice_blocks(&self, now: Time, id: FlowId) -> Option<u16> {
+        let Fairness { window, slice_blocks, .. } = self.fairness;
+        let blocks = u64::from(slice_blocks) * self.width(now, id)? / window;
+        Some(blocks.min(MAX_DATA_BLOCKS.into()).try_into().expect("it was bounded"))
     }
 
     pub(crate) fn push(&mut self, now: Time, id: FlowId, job: Job<T>) {
@@ -171,7 +196,8 @@ impl<T> Scheduler<T> {
         let fare = flow.waiting.front()?.fare;
         // One piece may pass the bound, or a large one would never start.
         if let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window)
-            && (borrowed * self.deep_flows >= self.fairness.spare || self.gives_way(now, id))
+            && (borrowed * self.deep_flows >= self.fairness.spare
+                || self.width(now, id).is_some_and(|width| flow.under_way >= width))
         {
             return None;
         }
@@ -194,9 +220,20 @@ impl<T> Scheduler<T> {
 
     pub(crate) fn end(&mut self, now: Time, id: FlowId, weight: u64) {
         self.set_load(now, id, self.flows[id.0].load - weight);
-        let flow = &mut self.flows[id.0];
+        let (gives_way, is_alone) = (self.gives_way(now, id), !self.has_quiet_neighbour(now, id));
+        let (flow, fairness) = (&mut self.flows[id.0], &self.fairness);
         flow.under_way -= weight;
-        flow.habit.worked(now, weight, &self.fairness);
+        if gives_way {
+            let is_harmless = is_alone && weight <= SMALL_WEIGHT;
+            let percent = if is_harmless { fairness.slowing_alone_percent } else { fairness.slowing_percent };
+            flow.window
+                .get_or_insert_with(|| Window::new(now, fairness))
+                .worked(now, weight, percent, fairness);
+            self.given_way_until = if is_alone { self.given_way_until } else { now + fairness.period };
+        } else {
+            flow.window = None;
+        }
+        flow.habit.worked(now, weight, fairness);
         if flow.habit.is_quiet() {
             let until = now + self.fairness.quiet_memory;
             let other = self.quiet[usize::from(self.quiet[0].1 == Some(id))];
@@ -218,6 +255,10 @@ impl<T> Scheduler<T> {
         self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
+    pub(crate) fn is_giving_way(&self, now: Time) -> bool {
+        now < self.given_way_until
+    }
+
     pub(crate) fn quiet_until(&self) -> Time {
         self.quiet[0].0
     }
@@ -227,9 +268,17 @@ impl<T> Scheduler<T> {
     }
 
     fn gives_way(&self, now: Time, id: FlowId) -> bool {
-        let is_quiet_neighbour = |&(until, flow): &(Time, _)| now < until && flow != Some(id);
-        self.flows[id.0].habit.is_busy()
-            && (now < self.quiet_elsewhere || self.quiet.iter().any(is_quiet_neighbour))
+        self.flows[id.0].habit.is_busy() && (now < self.quiet_elsewhere || self.has_quiet_neighbour(now, id))
+    }
+
+    fn has_quiet_neighbour(&self, now: Time, id: FlowId) -> bool {
+        self.quiet.iter().any(|&(until, flow)| now < until && flow != Some(id))
+    }
+
+    /// How much work the flow may have under way, if it gives way.
+    fn width(&self, now: Time, id: FlowId) -> Option<u64> {
+        let (window, fairness) = (self.flows[id.0].window.as_ref(), &self.fairness);
+        self.gives_way(now, id).then(|| window.map_or(fairness.window, |window| window.width(fairness)))
     }
 
     fn set_load(&mut self, now: Time, id: FlowId, load: u64) {
@@ -259,11 +308,13 @@ impl<T> Flow<T> {
             load: 0,
             is_receiving: false,
             habit,
+            window: None,
         }
     }
 
     /// Comes before every change. What waits here may stand for much more in the client's socket.
     fn count_time(&mut self, now: Time, fairness: &Fairness) {
         self.habit.count(now, self.load > fairness.crowd || self.is_receiving || !self.waiting.is_empty());
+        self.window.iter_mut().for_each(|window| window.count(now, self.under_way));
     }
 }

@@ -20,12 +20,16 @@ struct Seen {
 
 /// Runs for two seconds, and reports on the second.
 fn run(guests: &[Guest]) -> Vec<Seen> {
+    run_at(TRAVEL_MICROS, 2, guests)
+}
+
+fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
     let mut scheduler = Scheduler::new(Fairness::default());
     (0..guests.len() as u64)
         .for_each(|it| scheduler.join(Time::ZERO, ClientId(it), &it.to_string(), Limits::default()));
     let (mut seen, mut answers, mut free_at) = (vec![Seen::default(); guests.len()], VecDeque::new(), 0);
-    for micros in (0..2 * SECOND).step_by(10) {
-        let (now, counts) = (Time::from_micros(micros), micros >= SECOND);
+    for micros in (0..seconds * SECOND).step_by(10) {
+        let (now, counts) = (Time::from_micros(micros), micros >= (seconds - 1) * SECOND);
         while let Some((_, guest, asked)) =
             answers.pop_front_if(|&mut (at, ..): &mut (_, usize, _)| at <= micros)
         {
@@ -43,7 +47,7 @@ fn run(guests: &[Guest]) -> Vec<Seen> {
             }
             while let Some(asked) = scheduler.pop(now, FlowId(guest)) {
                 free_at = micros.max(free_at) + weight * SERVICE_MICROS;
-                answers.push_back((free_at + TRAVEL_MICROS, guest, asked));
+                answers.push_back((free_at + travel_micros, guest, asked));
             }
             seen[guest].held_back |= counts && scheduler.is_backed_up(ClientId(guest as u64));
         }
@@ -59,6 +63,16 @@ fn a_quiet_disk_waits_no_more_than_three_times_as_long_beside_any_busy_one() {
     for weight in [1, 2, 6, 12] {
         let beside = run(&[QUIET, (&|_| 500, weight)])[0].longest_wait_micros;
         assert!(beside <= 3 * alone, "{beside} µs against {alone}, beside pieces of {weight}");
+    }
+}
+
+#[test]
+fn where_the_way_is_long_busy_disks_fill_it_and_a_quiet_one_hardly_notices_however_long_they_go_on() {
+    let busy: Guest = (&|_| 500, 1);
+    for count in [1, 8] {
+        let seen = run_at(2000, 20, &[vec![QUIET], vec![busy; count]].concat());
+        let work: u64 = seen.iter().map(|it| it.work).sum();
+        assert!(work > SECOND / SERVICE_MICROS * 9 / 10 && seen[0].longest_wait_micros < 3500, "{seen:?}");
     }
 }
 

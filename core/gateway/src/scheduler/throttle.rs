@@ -12,8 +12,8 @@ const LEAST_BURST: Duration = Duration::from_millis(20);
 #[derive(Debug, Default)]
 pub(super) struct Throttle {
     limits: Limits,
-    operations: Allowance,
-    bytes: Allowance,
+    operations: Bucket,
+    bytes: Bucket,
 }
 
 /// A token bucket, kept as the moment up to which its tokens are spent.
@@ -21,7 +21,7 @@ pub(super) struct Throttle {
 /// A request starts unless that moment is in the future, and may then spend more than there is. So one
 /// that is larger than the whole burst still gets its turn, and the next waits for it to be paid off.
 #[derive(Debug, Default)]
-struct Allowance {
+struct Bucket {
     /// In nanoseconds. `None` while the bucket is full because nothing was ever spent.
     spent_until: Option<i128>,
 }
@@ -54,7 +54,7 @@ impl Throttle {
     }
 }
 
-impl Allowance {
+impl Bucket {
     fn ready_at(&self) -> Time {
         Time::from_micros(self.spent_until.and_then(|nanos| (nanos / 1000).try_into().ok()).unwrap_or(0))
     }

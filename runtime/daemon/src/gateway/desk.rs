@@ -106,6 +106,10 @@ impl Port for Desk<'_> {
         admitted
     }
 
+    fn turn_bytes(&self) -> usize {
+        self.core.slice_bytes(self.books.id).unwrap_or(usize::MAX)
+    }
+
     fn submit(&mut self, tag: usize, io: Io) {
         let (client, kind, bytes) = (self.books.id, Kind::of(&io), io.data_bytes());
         let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });

@@ -61,6 +61,8 @@ pub(super) trait Port {
     fn registry(&self) -> &Registry;
     /// Every request must be admitted before it takes memory or is submitted.
     fn admit(&mut self, demand: Demand) -> bool;
+    /// The most that one turn may copy to or from the client, because its disk gives way.
+    fn turn_bytes(&self) -> usize;
     fn submit(&mut self, tag: usize, io: Io);
     fn release(&mut self, memory_bytes: usize);
     /// Whether all that was submitted has been answered.

@@ -127,6 +127,10 @@ impl Worker {
         // Replies come before the core's timers, so that a worker that was held up does not blame the nodes.
         self.read_links(now);
         self.run_core(now);
+        if self.core.is_giving_way() {
+            // A quiet disk's answer must not wait until its neighbour's next requests have gone to every node.
+            self.clients.send(now, &mut self.core);
+        }
         self.clients.receive(now, &mut self.core);
         self.run_core(now);
         self.links.flush();

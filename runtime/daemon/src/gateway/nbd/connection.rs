@@ -68,7 +68,7 @@ impl Connection {
     fn read(&mut self, port: &mut dyn Port) -> Result<(), Gone> {
         if self.transmission.missing_payload_bytes() >= IN_PLACE_BYTES {
             let room = self.transmission.payload_room();
-            let share = room.len().min(PAYLOAD_READ_BYTES);
+            let share = room.len().min(PAYLOAD_READ_BYTES).min(port.turn_bytes());
             let bytes = self.socket.read(&mut room[..share])?;
             self.transmission.payload_received(bytes);
             return self.decode(&mut &[][..], port);
@@ -166,8 +166,13 @@ impl Front for Connection {
     }
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
-        let pieces: SmallVec<[IoSlice; 32]> =
-            self.transmission.unsent().take(PIECES_PER_WRITE).map(IoSlice::new).collect();
+        let mut room = port.turn_bytes();
+        let unsent = self.transmission.unsent().take(PIECES_PER_WRITE).map_while(|piece| {
+            let part = (room > 0).then(|| &piece[..piece.len().min(room)])?;
+            room -= part.len();
+            Some(IoSlice::new(part))
+        });
+        let pieces: SmallVec<[IoSlice; 32]> = unsent.collect();
         let bytes = self.socket.write(&pieces)?;
         drop(pieces);
         let freed_bytes = self.transmission.sent(bytes);

@@ -127,7 +127,7 @@ impl Connection {
                     Err(_) => port.release(memory_bytes),
                 }
                 (requests, bytes) = (requests + 1, bytes + memory_bytes);
-                if requests >= REQUESTS_PER_TURN || bytes >= BYTES_PER_TURN {
+                if requests >= REQUESTS_PER_TURN || bytes >= BYTES_PER_TURN.min(port.turn_bytes()) {
                     return Ok(Appetite::More);
                 }
             }
