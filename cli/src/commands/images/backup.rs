@@ -83,7 +83,10 @@ impl Copier<'_> {
             )
             .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
         }
-        if !self.map(name, Map::ChangedSince(from), disk.size)?.is_empty() {
+        // After a gateway that did not drain, some blocks count as changed although they hold the same bytes (R8).
+        let suspects = self.map(name, Map::ChangedSince(from), disk.size)?;
+        let digest = |export: &str| self.digest(export, Check::Replaced, &suspects);
+        if !suspects.is_empty() && digest(name)? != digest(&format!("{name}@{from}"))? {
             return Err(conflict("changed", format!("{name} has been written since {from}"))
                 .next(format!("paddock disk roll-back {name}@{from}")));
         }
@@ -99,11 +102,11 @@ impl Copier<'_> {
     }
 
     /// A sum over blocks, so it is the same however the ranges are cut, and whether zeroes are holes or not.
-    fn digest(&self, snapshot: &str, check: Check, changes: &[Range<u64>]) -> Outcome<u128> {
-        let mut disk = self.open(snapshot)?;
+    fn digest(&self, export: &str, check: Check, changes: &[Range<u64>]) -> Outcome<u128> {
+        let mut disk = self.open(export)?;
         let size = disk.export().size;
         let ranges = match check {
-            Check::Whole => self.map(snapshot, Map::Data, size)?,
+            Check::Whole => self.map(export, Map::Data, size)?,
             Check::Replaced => {
                 changes.iter().map(|range| range.start.min(size)..range.end.min(size)).collect()
             }
