@@ -273,6 +273,9 @@ fn a_diff_that_does_not_fit_a_disk_leaves_it_as_it_was() {
     refuses(&diff, "copy", "already exists");
 
     rig.run("disk remove copy@tuesday --yes");
+    rig.client("copy").write(4096, &[2]).unwrap();
+    refuses(&diff, "copy", "has been written since monday");
+    rig.client("copy").write(4096, &[1]).unwrap();
     rig.run(&format!("disk apply {quick} copy"));
     assert_eq!(rig.client("copy@tuesday").read(0, 3).unwrap(), b"new");
 }
@@ -310,4 +313,35 @@ fn a_migrating_disk_is_read_on_both_sides_and_moves_with_the_first_write() {
     assert_eq!(destination.read(0, 3).unwrap(), b"tip");
     let disk: Disk = rig.json("disk info vm");
     assert_eq!((disk.attached_to.as_deref(), disk.migrating_to, disk.unswept), (Some("g2"), None, false));
+}
+
+#[test]
+fn a_guest_that_has_not_moved_yet_keeps_its_disk_while_its_gateway_restarts_or_hangs() {
+    let rig = crate::nbd::small_cluster(2);
+    rig.run("disk create vm 16M");
+    let mut source = rig.client("vm");
+    rig.run("disk migrate vm --to g2");
+    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), PATIENCE).unwrap();
+    let is_gone = || rig.admin().gateways().unwrap().iter().any(|it| it.name == "g1" && !it.running);
+
+    for (turn, fault) in (1..).zip(["stop", "kill", "pause"]) {
+        rig.run(&format!("dev {fault} --dir {} g1", rig.dir().display()));
+        until("the source is reported gone", is_gone);
+        if fault == "pause" {
+            rig.resume(&["g1"]).unwrap();
+            until("the source is back", || !is_gone());
+        } else {
+            rig.start(&["g1"]).unwrap();
+            rig.await_service().unwrap();
+            source = rig.client("vm");
+        }
+        source.write(0, &[turn]).unwrap();
+        assert_eq!(destination.read(0, 1).unwrap(), [turn]);
+    }
+
+    // Once the guest has moved, it does not wait for a source that is dead, even to read.
+    rig.kill(&["g1"]).unwrap();
+    until("the source is reported gone", is_gone);
+    assert_eq!(destination.read(0, 1).unwrap(), [3]);
+    assert_eq!(rig.json::<Disk>("disk info vm").attached_to.as_deref(), Some("g2"));
 }

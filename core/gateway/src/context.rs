@@ -15,6 +15,7 @@ pub(crate) struct Context {
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
+    pub is_stopping: bool,
     pub out: VecDeque<Output>,
     /// Writes that are known never to have been acknowledged, and for whose second copy there is no room.
     pub given_up: BTreeSet<Stamp>,
@@ -33,6 +34,7 @@ impl Context {
             now: Time::ZERO,
             view,
             tuning,
+            is_stopping: false,
             out: VecDeque::new(),
             given_up: BTreeSet::new(),
             sequence: 0,

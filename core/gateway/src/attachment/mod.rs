@@ -7,7 +7,7 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event, State};
+use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::{Generation, Time};
 use paddock_wire::Fence;
 
@@ -76,15 +76,17 @@ impl Attached {
 
     /// Whether the gateway can stop without a word: upkeep may be given up at any point, and an attempt
     /// that nobody waits for may never be ordered.
-    pub(crate) fn is_dispensable(&self, state: &State) -> bool {
-        let caretaken = state.disk_named(&self.name).is_some_and(|disk| disk.caretaken);
-        self.openers.is_empty() && self.clients.is_empty() && (caretaken || self.subject().is_none())
+    pub(crate) fn is_dispensable(&self, cx: &Context) -> bool {
+        let is_kept = |disk: &Disk| disk.caretaken || self.is_steady() && is_kept_for_return(cx, disk);
+        let is_kept = cx.view.disk_named(&self.name).is_some_and(is_kept);
+        self.openers.is_empty() && self.clients.is_empty() && (is_kept || self.subject().is_none())
     }
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
     pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
         match self.stage.role() {
-            Some(Role::Visitor(_)) => !piece.purpose.writes(),
+            // With no holder to make its reads stable, a visitor must have the disk itself.
+            Some(Role::Visitor(_)) => !piece.purpose.writes() && !cx.view.may_attach(disk, cx.me),
             _ => self.stage.may_write() && !cx.view.is_claimed(disk) && !may_seal(disk),
         }
     }
@@ -110,7 +112,7 @@ impl Attached {
     /// Answers openers and proposes what comes next. Returns when to act again, short of any other news.
     pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, drained: bool) -> Option<Time> {
         let event = match self.stage {
-            Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
+            Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role, drained),
             Stage::Serving(fence) | Stage::Draining(fence) => self.serve(cx, disk, fence, drained),
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
         };
@@ -134,12 +136,12 @@ impl Attached {
         self.proposed.iter().map(|&(_, again_at)| again_at).chain(answer_at).min()
     }
 
-    fn acquire(&mut self, cx: &mut Context, disk: &Disk, role: Role) -> Option<Event> {
+    fn acquire(&mut self, cx: &mut Context, disk: &Disk, role: Role, drained: bool) -> Option<Event> {
         let (to, replaces) = (cx.me, disk.generation);
         let for_guest = self.has_guests();
         let event = if !for_guest && cx.view.is_ward_of(disk, to.gateway) {
             Event::Adopt { disk: disk.id, to, replaces }
-        } else if for_guest && cx.view.may_attach(disk, to) {
+        } else if for_guest && cx.view.may_attach(disk, to) && !self.awaits_source(cx, disk, role, drained) {
             Event::Attach { disk: disk.id, to, replaces }
         } else if let Role::Visitor(_) = role {
             self.let_in(cx, disk);
@@ -151,6 +153,14 @@ impl Attached {
         };
         self.stage = Stage::Attaching(role, replaces);
         Some(event)
+    }
+
+    /// A source that has gone without letting go may be back in a moment, with its guest still running there.
+    /// Until the destination's own guest asks for something, nothing says that it has moved.
+    fn awaits_source(&self, cx: &Context, disk: &Disk, role: Role, drained: bool) -> bool {
+        let has_source = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced).is_some();
+        let is_idle = drained && self.openers.is_empty() && self.deferred.is_empty();
+        matches!(role, Role::Visitor(_)) && has_source && is_idle && !cx.view.is_ward_of(disk, cx.me.gateway)
     }
 
     fn knock(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
@@ -188,7 +198,9 @@ impl Attached {
             return None;
         }
         self.let_in(cx, disk);
-        let is_needed = self.has_guests() || disk.caretaken && disk.history.needs_upkeep();
+        let is_needed = self.has_guests()
+            || is_kept_for_return(cx, disk)
+            || disk.caretaken && disk.history.needs_upkeep();
         let must_go = !is_needed || cx.view.is_claimed(disk);
         self.stage = match (must_go, may_seal(disk), drained) {
             (false, false, _) => Stage::Serving(fence),
@@ -224,6 +236,12 @@ impl Attached {
             });
         }
     }
+}
+
+/// A gateway that stops hangs up on guests that will be back. A migration's destination would take a detach to mean
+/// that they have left.
+fn is_kept_for_return(cx: &Context, disk: &Disk) -> bool {
+    cx.is_stopping && disk.migration.is_some()
 }
 
 /// The guest is paused for the drain only, and not for the sweep, which may take long.

@@ -188,9 +188,14 @@ impl Gateway {
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
+    /// Says that clients are closed from now on because the gateway stops, and not because they have left.
+    pub fn prepare_to_stop(&mut self) {
+        self.cx.is_stopping = true;
+    }
+
     /// Whether stopping now would leave no guest's disk attached, and no replica uninformed that could be told.
     pub fn is_idle(&self) -> bool {
-        self.disks.values().all(|attached| attached.is_dispensable(&self.cx.view)) && self.links.is_quiet()
+        self.disks.values().all(|attached| attached.is_dispensable(&self.cx)) && self.links.is_quiet()
     }
 
     pub fn report(&self) -> GatewayReport {

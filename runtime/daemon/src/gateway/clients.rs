@@ -289,6 +289,7 @@ impl Clients {
     /// Takes no more requests. Each client is hung up on once its I/O has been answered.
     pub(super) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
+        core.prepare_to_stop();
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             self.dismiss(now, core, key);
         }
