@@ -1,8 +1,10 @@
+use std::thread;
+
 use http::Method;
 
 use super::transport::Request;
 use super::{Client, Result, escaped};
-use crate::types::{Attachment, Connection, Disk, Gateway};
+use crate::types::{Attachment, Connection, Disk, Gateway, NodeState};
 
 impl Client {
     pub fn gateways(&self) -> Result<Vec<Gateway>> {
@@ -23,7 +25,20 @@ impl Client {
     }
 
     /// Fences whoever has the disk, so that another gateway can have it.
+    ///
+    /// A node takes the old gateway's writes until it has heard of this, or from the next gateway. So each is
+    /// made to catch up. One that does not answer is not waited for long.
     pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
-        self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))
+        let disk =
+            self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))?;
+        let (nodes, look) = (self.nodes()?, &Request::get(format!("/disks/{}", escaped(name))));
+        thread::scope(|scope| {
+            for node in
+                nodes.iter().filter(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp))
+            {
+                scope.spawn(move || self.ask_node::<Disk>(node, look));
+            }
+        });
+        Ok(disk)
     }
 }
