@@ -107,3 +107,43 @@ when it is starved that far. Neither test was changed.
 
 ## Limits
 Limits are a token bucket in the scheduler. A request may overdraw it, or one larger than the burst would never start.
+
+## Measured on an idle machine, and a window that widens
+The figures so far came from a busy machine, where the quiet disk was slow even alone. On an idle one its p99 alone is 0.3 ms,
+and the rule above gave 2.6 to 3.6 times that on the same worker: it missed the goal. On another worker it was needlessly strict:
+beside small reads the quiet disk felt almost nothing (1.0 to 1.4), and the neighbour lost two thirds of its rate. And a fixed
+window is worse the longer the way is. At 2 ms, eight reads in flight are 4,000 a second, with every node idle.
+
+We thought of steering by the quiet disk's latency. But a quiet disk gives a few samples a second, and beside a neighbour that
+never rests nobody knows what it would be alone. The busy disk gives thousands, and waits in the same queues. So its
+[window](../core/gateway/src/scheduler/window.rs) widens until its own work takes some percentage of what it takes at the narrowest.
+Delay-based congestion control has a known trap: each newcomer takes the others' queues for the length of the way. So all
+disks of a gateway narrow together, by the clock. In the scheduler's test, with a way of 2 ms, one busy disk or eight now fill over
+90% of the server, and the quiet disk waits under 3.5 ms.
+
+The percentage, on 16 idle cores, three runs of 1 s. Times p99 alone, and what the neighbour keeps:
+
+| | Same worker, all four neighbours | Another worker, 4 KiB reads | Another worker, 1 MiB reads |
+| --- | --- | --- | --- |
+| a fixed window | 2.6–3.6 | 1.0–1.4; 32–36% | 1.7–1.9; 29–32% |
+| 120% here, 150% elsewhere | 2.3–4.6 | 1.1–1.4; 47–67% | 2.5–3.5; 52–109% |
+| 150% and 200% | 3.3–5.1 | 1.1–1.4; 62–93% | 4.4–4.6; 88–113% |
+
+So only small requests on another worker can afford much: they wait mostly for their own thread. They get 200%, and all else 115%.
+That test then stuck at a window of 13, which showed a fault that the table still has: the period in which a window narrows
+counts work whose waiting was done earlier, and looks too quick. It is now left out.
+
+On the same worker a window of 4 did no better than 8 (0.48 ms against 0.45). What counts there is the length of a turn, which
+goes in one write to each node. So while a disk gives way, answers are sent before the turn's new requests, and its socket
+gets one slice a turn. Before and after, in turn, on another machine of the same kind:
+
+| The neighbour | Same worker: p99 beside it, ms | Another worker: times p99 alone | and the neighbour keeps |
+| --- | --- | --- | --- |
+| reads 4 KiB | 0.82–1.09 → 0.77–0.90 | 0.9–1.2 → 1.2–1.3 | 29–34% → 68–89% |
+| reads 1 MiB | 0.91–0.96 → 0.82–0.93 | 1.6–1.9 → 1.7–2.5 | 37–44% → 37–53% |
+| writes 4 KiB | 0.99–1.40 → 0.96–1.12 | 1.4–1.7 → 2.2–2.4 | 25–35% → 71–86% |
+| writes 1 MiB | 0.98–1.45 → 1.17–1.32 | 2.3–2.8 → 2.2–3.0 | 64–81% → 67–78% |
+
+The gain in the last column is clear for small requests. The rest is within the noise, and **beside writes on the same worker the goal
+is still missed**, at up to 4.6 times. We suspect the nodes' checkpoints, which in memory are written on the data thread; slices of
+32 KiB there did not clearly help. Moving a busy disk to a worker of its own would meet the goal, and was not built.

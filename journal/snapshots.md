@@ -116,3 +116,37 @@ three, so a node with many of the image's slots can be left out. Times the mean,
 Counting reads did little, and lets one image's past mislead the next. The placement needs no memory, and every gateway sees the
 same. The measured figures are well short of the model, and one image of six is just over the goal. Our guess is that with 30 nodes
 on 12 cores some holder is always late, and avoiding a late holder rightly comes first. It needs repeating on separate machines.
+
+## A plan that is kept to
+That guess was right. A node with one of the image's slots should never have been left out, and served 0.7 to 0.8 of that slot's reads:
+hardly more than the two thirds that chance gives. In a storm every holder has been late a moment ago, so lateness chose, not the plan.
+
+Ignoring lateness would send a clone's reads to a limping node. Instead the holder that the plan leaves out is slower to be forgiven: it
+stands in for a late one only if it has not been late itself for 64 times its own lateness, where 4 times is the rule. One that is
+always prompt is not overloaded, and is rightly used. A holder that is stuck, down or catching up is still passed over first.
+
+With the plan kept, its quality matters. Now each slot in turn leaves out the holder with the most left to serve, three times over. In the
+model of 3,000 placements, the worst falls from 3.75 times the mean to 2.5. Reading from one holder alone would not have helped: it halves
+the mean too. Before and after, in turn, on an idle 32-core machine, nine images each:
+
+| | The busiest node, times the mean |
+| --- | --- |
+| before | 2.22, 2.29, 2.30, 2.39, 2.42, 2.70, 2.82, 2.94, 3.17 |
+| after | 1.68, 1.83, 1.88, 1.88, 1.94, 1.99, 2.25, 2.27, 2.30 |
+
+In those runs the chain of 32 read at 97 to 111% of a plain disk one block at a time, 88 to 99% at depth, and 88 to 90% in
+megabytes (three medians of three pairs; the worst single pair was 77%).
+
+## A source that restarts
+The destination used to take the disk as soon as nobody else had it. An audit restarted the source's gateway while QEMU was still
+copying memory, and the running guest lost its disk, ten times of ten. Moving the disk only on a write would leave a destination
+reading for ever with nobody to make its reads stable. But a QEMU that waits for its guest asks for nothing. So when the source has gone
+without letting go, the destination takes the disk at its next request, and not before. A gateway that stops no longer lets go of a
+disk that is migrating, since that would look like the old QEMU's close. That costs a sweep.
+
+## An operator's walk
+Going through every command in odd orders, with a zone dead and the cluster full, found no wrong byte. It found that Ctrl-C left half an
+imported disk that looked whole, and that a qcow2 file was imported as if it were raw. Two tests that failed only on a loaded machine
+were both right. `apply` refused a disk that nobody had written, because before a sweep some blocks count as changed; it now compares
+their bytes. And `take-over` returned once it was ordered, while nodes that had not heard yet still took the old host's writes. That
+could not happen once another host had the disk, but the command now has every node catch up before it returns.

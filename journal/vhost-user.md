@@ -73,3 +73,9 @@ From inside an emulated guest, `dd` with direct I/O:
 We expected more from leaving out the socket. It is worth about a tenth, because a worker's time goes to its links
 to the nodes. The gain is in leaving out QEMU: about 0.1 ms a request. KVM could not run a guest on the machines
 that we had, so the figures from inside include the emulator's own cost.
+
+## Checking every answer
+The simulator cannot reach this code, and a guest that sums its files misses a stale read of anything it has replaced since. Rather than
+write a second checker, a [bridge](../cli/tests/cluster/vhost/bridge.rs) in the tests offers a vhost-user-blk device as an NBD export, and the
+checked load drives that. It queues each request once and waits for an interrupt, as a guest does, so only the gateway's own replay can
+finish what a crash left.
