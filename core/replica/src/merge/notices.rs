@@ -1,6 +1,10 @@
 //! Tells the cluster what the merges have achieved, in batches, until the view shows that it has heard.
+//!
+//! A notice names only what is new, and all the rest is repeated seldom. If each named everything unheard,
+//! slow ordering would make them longer, and they would make it slower.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use paddock_membership::{Event, MemberState};
 use paddock_types::{Epoch, SlotId, Time};
@@ -13,18 +17,23 @@ const SLOTS_PER_NOTICE: usize = 16_384;
 pub(super) struct Notices {
     rebuilt: BTreeSet<SlotId>,
     filled: BTreeMap<SlotId, Epoch>,
+    /// Those of both that no notice has named yet.
+    unsaid: BTreeSet<SlotId>,
     caught_up: bool,
     due: Option<Time>,
+    repeat_at: Option<Time>,
 }
 
 impl Notices {
     pub(super) fn rebuilt(&mut self, cx: &Context, slot: SlotId) {
         self.rebuilt.insert(slot);
+        self.unsaid.insert(slot);
         self.soon(cx);
     }
 
     pub(super) fn filled(&mut self, cx: &Context, slot: SlotId, move_epoch: Epoch) {
         self.filled.insert(slot, move_epoch);
+        self.unsaid.insert(slot);
         self.soon(cx);
     }
 
@@ -55,35 +64,35 @@ impl Notices {
     }
 
     pub(super) fn tick(&mut self, cx: &mut Context, return_epoch: Epoch) {
-        if self.due.take_if(|at| *at <= cx.now).is_none() {
+        if cx.now < self.deadline() {
             return;
         }
         self.review(cx);
-        let (node, mut events) = (cx.me, Vec::new());
-        for slots in Vec::from_iter(self.rebuilt.iter().copied()).chunks(SLOTS_PER_NOTICE) {
+        let repeats = self.repeat_at.take_if(|at| *at <= cx.now).is_some();
+        let (unsaid, node, mut events) = (mem::take(&mut self.unsaid), cx.me, Vec::new());
+        let is_due = |slot: &SlotId| repeats || unsaid.contains(slot);
+        for slots in Vec::from_iter(self.rebuilt.iter().copied().filter(is_due)).chunks(SLOTS_PER_NOTICE) {
             events.push(Event::Rebuilt { node, return_epoch, slots: slots.to_vec() });
         }
-        if !self.filled.is_empty() {
-            events.push(Event::Filled {
-                node,
-                return_epoch,
-                moves: self.filled.clone().into_iter().collect(),
-            });
+        let moves = Vec::from_iter(self.filled.clone().into_iter().filter(|(slot, _)| is_due(slot)));
+        if !moves.is_empty() {
+            events.push(Event::Filled { node, return_epoch, moves });
         }
         if self.caught_up
             && cx.view.member(node).is_some_and(|member| member.state == MemberState::CatchingUp)
         {
             events.push(Event::CaughtUp { node, return_epoch });
         }
-        self.due = (!events.is_empty()).then(|| cx.now + cx.tuning.resend);
+        self.due = None;
+        self.repeat_at = self.repeat_at.or((!events.is_empty()).then(|| cx.now + cx.tuning.resend));
         events.into_iter().for_each(|event| cx.propose(event));
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.due.unwrap_or(Time::NEVER)
+        self.due.into_iter().chain(self.repeat_at).min().unwrap_or(Time::NEVER)
     }
 
     fn soon(&mut self, cx: &Context) {
-        self.due = Some(self.deadline().min(cx.now + cx.tuning.notice_delay));
+        self.due.get_or_insert(cx.now + cx.tuning.notice_delay);
     }
 }

@@ -113,3 +113,23 @@ fn a_steward_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_pla
     let is_drained = |cluster: &Cluster| cluster.state().slots_of(cluster.id(leaver)).next().is_none();
     assert!(cluster.comes_within(Duration::from_secs(20), is_drained));
 }
+
+#[test]
+fn a_newcomer_whose_notices_are_slow_to_be_ordered_does_not_name_each_move_again_and_again() {
+    let mut cluster = Sim::new()
+        .nodes(4)
+        .tune(|tunings| {
+            (tunings.replica.passes, tunings.replica.notice_delay) = (1, Duration::ZERO);
+            tunings.group.epoch_gap = Duration::from_millis(400);
+        })
+        .start();
+    let block = cluster.create_disk_of("web-1", 2 << 40);
+    cluster.run_for(MOMENT);
+    let [leaver, ..] = cluster.holders(block);
+    let (moves, before) = (cluster.state().slots_of(cluster.id(leaver)).count(), cluster.log_bytes(leaver));
+
+    set_intent(&mut cluster, leaver, Intent::Drain);
+    cluster.settle();
+    let bytes_per_move = (cluster.log_bytes(leaver) - before) / moves;
+    assert!(bytes_per_move < 100, "the log grew by {bytes_per_move} bytes a move");
+}
