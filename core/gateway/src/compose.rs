@@ -8,11 +8,16 @@ use paddock_types::{Allowance, BLOCK_BYTES, Blocks, BlocksBuilder, Content, Gene
 use crate::tally::{Finding, Remedy};
 use crate::writing::Cause;
 
-/// What shows of `below` through the unwritten blocks of `above`.
+/// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been damaged.
+fn shows_through(above: Version, below: Version) -> bool {
+    above == Version::UNWRITTEN || above.content == Content::Damaged && above.stamp == below.stamp
+}
+
+/// What shows of `below` through `above`.
 pub(crate) fn overlay(above: &Blocks, below: &Blocks) -> Blocks {
     let mut seen = BlocksBuilder::new(above.start);
     for (above, below) in iter::zip(above.iter(), below.iter()) {
-        let (_, version, data) = if above.1 == Version::UNWRITTEN { below } else { above };
+        let (_, version, data) = if shows_through(above.1, below.1) { below } else { above };
         seen.push(version, data);
     }
     seen.finish()
@@ -23,7 +28,7 @@ pub(crate) fn shows_damage(above: Option<&Blocks>, below: &Blocks) -> bool {
     match above {
         None => below.has_damage(),
         Some(above) => iter::zip(above.versions(), below.versions())
-            .any(|(above, below)| above == Version::UNWRITTEN && below.content == Content::Damaged),
+            .any(|(above, below)| shows_through(above, below) && below.content == Content::Damaged),
     }
 }
 
@@ -48,7 +53,7 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
 /// Why a finding's remedies are written. Only a generation before `doubted_before` can have left a write unfinished.
 pub(crate) fn cause(finding: &Finding, doubted_before: Generation) -> Cause {
     let is_unfinished = |(version, &remedy): (Version, &Remedy)| {
-        remedy == Remedy::WriteBack && version.stamp.generation < doubted_before
+        remedy == Remedy::Bury || remedy == Remedy::WriteBack && version.stamp.generation < doubted_before
     };
     if finding.remedies.contains(&Remedy::Rewrite) {
         // While a holder is absent, every block that is read may need one.
@@ -68,7 +73,7 @@ pub(crate) fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
         match remedy {
             Remedy::None => write.push(Version::UNWRITTEN, None),
             Remedy::WriteBack => write.push(version, data),
-            Remedy::Rewrite => write.push(Version { stamp: fresh, content }, data),
+            Remedy::Rewrite | Remedy::Bury => write.push(Version { stamp: fresh, content }, data),
         }
     }
     write.finish()

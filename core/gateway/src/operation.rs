@@ -216,6 +216,10 @@ impl Operation {
         if let Some(base) = self.base_showing_through(cx, layer, &finding.blocks) {
             return self.read(cx, Target::Sealed(base), base, Some(finding)).map(|()| None);
         }
+        if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && finding.blocks.has_damage()
+        {
+            return Err(IoError::Damaged);
+        }
         // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
         // A visitor may not write, and leaves it to the holder to make its reads stable.
         let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
@@ -248,7 +252,8 @@ impl Operation {
             self.piece.purpose,
             Purpose::Transfer { transfer: Transfer { from: Origin::Layer(_), .. }, .. }
         );
-        if alone || blocks.spans.iter().all(|span| span.version != Version::UNWRITTEN) {
+        let is_unwritten = blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
+        if alone || !(is_unwritten || blocks.has_damage()) {
             return None;
         }
         // A clone that has grown reaches beyond every slot of its base.

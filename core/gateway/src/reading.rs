@@ -115,7 +115,12 @@ impl Reading {
         match self.tally.judge(self.standard(cx)) {
             Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
                 if self.has_heard_every_copy(cx) {
-                    return Some(Err(IoError::Damaged));
+                    // A clone's base may yet have what a read needs.
+                    return Some(if self.question.carries_damage {
+                        Err(IoError::Damaged)
+                    } else {
+                        Ok(finding)
+                    });
                 }
                 self.seek_good_copy(cx, links);
             }

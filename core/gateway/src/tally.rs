@@ -32,6 +32,8 @@ pub(crate) enum Remedy {
     WriteBack,
     /// A holder that was not heard may have a higher stamp from a dead writer. A fresh one buries it (R8).
     Rewrite,
+    /// The same for a lone write that was heard of, and is worthless.
+    Bury,
 }
 
 /// What the answers are held against.
@@ -118,8 +120,10 @@ impl Tally {
             }
             found.push(winner, data);
             lone.extend((standard.all_vouch && agreeing().count() == 1).then_some(winner.stamp));
-            remedies.push(if buried || standard.must_rewrite(winner) {
+            remedies.push(if standard.must_rewrite(winner) {
                 Remedy::Rewrite
+            } else if buried {
+                Remedy::Bury
             } else if standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node)) {
                 Remedy::None
             } else {

@@ -2,10 +2,11 @@
 
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_membership::Command;
-use paddock_types::Epoch;
+use paddock_types::{Epoch, Generation};
 use paddock_wire::{Answer, Ask, Fence, Refusal, Request, RequestId, Target};
 
 use super::{Block, Cluster, HostId, Traffic};
+use crate::check::Rank;
 use crate::guest::{Kind, Value};
 use crate::host::{Link, locate};
 use crate::network::Lane;
@@ -50,6 +51,19 @@ impl Cluster {
             cluster.state().disk(block.disk).is_some_and(|disk| disk.attachment.is_none())
         });
         self.open(gateway, block)
+    }
+
+    /// Returns the same block of the clone. That must not have been written since the snapshot.
+    pub fn clone_disk(&mut self, block: Block, snapshot: &str, name: &str) -> Block {
+        self.command(Command::Clone { disk: block.disk, snapshot: snapshot.into(), name: name.into() });
+        self.wait_until(|cluster| cluster.state().disk_named(name).is_some());
+        let disk = self.state().disk_named(name).expect("it was just made").id;
+        let histories = &mut self.world.guests.histories;
+        if let Some(tag) = histories[&(block.disk, block.number)].acknowledged() {
+            let rank = Rank { generation: Generation(0), tag };
+            histories.entry((disk, block.number)).or_default().begin_write(rank, Value::Tagged(tag));
+        }
+        Block { disk, ..block }
     }
 
     pub fn close(&mut self, guest: Guest) {

@@ -56,6 +56,31 @@ fn a_flattening_carries_a_lost_block_along() {
 }
 
 #[test]
+fn a_copy_that_rots_in_the_middle_of_a_flattening_does_not_hide_the_base() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block);
+    let block = cluster.clone_disk(block, "daily", "web-2");
+    let guest = cluster.open(cluster.gateway(2), block);
+    let [rotten, sound, _] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    let others = cluster.hold(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[rotten]));
+    cluster.command(Command::Flatten { disk: block.disk });
+    cluster.wait_for_copy(rotten, block, "monday");
+    let writes = cluster.hold_all(Traffic::Writes);
+    cluster.lose(others);
+    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(merges));
+    cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
+
+    let third = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(third);
+    cluster.run_for(MOMENT);
+    cluster.release(writes);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
 fn a_clone_that_has_overwritten_a_lost_block_no_longer_meets_it() {
     let (mut cluster, guest, block) = clone_of_a_lost_block();
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));

@@ -1,6 +1,7 @@
 //! A full cluster refuses writes that need space, and does everything else.
 
 use paddock_gateway::IoError;
+use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday};
@@ -139,6 +140,32 @@ fn a_gateway_buries_its_own_failed_write_although_a_full_holder_has_rebooted() {
     reboot(&mut cluster, first);
 
     assert_eq!(cluster.read(guest, refused), "");
+}
+
+#[test]
+fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_reserve() {
+    let (mut cluster, old, block, [roomy, first, second]) = two_small_holders(Sim::new());
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
+    let others = Vec::from_iter((500..508).map(|number| block.plus(number)));
+    for stranded in others.iter().copied().chain([block]) {
+        cluster.begin_write(old, stranded, "lost");
+        cluster.wait_for_copy(roomy, stranded, "lost");
+    }
+    cluster.stop(old.gateway, Ending::PowerLoss);
+    cluster.run_for(minutes(1));
+    let new = cluster.open(cluster.gateway(2), block);
+    fill(&mut cluster, new, block);
+    // Reads keep the others until the reserve is gone.
+    assert!(others.into_iter().any(|other| cluster.read(new, other).is_empty()));
+    let read = cluster.begin_read(new, block);
+    assert!(cluster.stalls(read));
+
+    cluster.begin_zero(new, block.plus(1));
+    assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
 /// The first gateway has left a write on one holder, the others have no reserve, and the second has the disk.
