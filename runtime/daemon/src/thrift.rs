@@ -12,6 +12,8 @@ use crate::shared::Shared;
 const REVIEW: Duration = Duration::from_secs(1);
 /// Trimming locks each heap in turn, so it waits until no guest has been served for so many reviews.
 const QUIET_REVIEWS: u64 = 5;
+/// A process that is never quiet keeps no spare for one review in so many, or it would keep each burst's for good.
+const LEAN_EVERY: u64 = 20;
 
 pub(crate) async fn follow_guests(shared: Arc<Shared>) {
     let served = || {
@@ -20,11 +22,14 @@ pub(crate) async fn follow_guests(shared: Arc<Shared>) {
     };
     let (mut last, mut quiet, mut keeps) = (served(), 0, false);
     heap::keep_spare(false);
-    loop {
+    for review in 1.. {
         tokio::time::sleep(REVIEW).await;
         let before = std::mem::replace(&mut last, served());
         quiet = if before == last { quiet + 1 } else { 0 };
-        if quiet == 0 && !keeps {
+        if keeps && review % LEAN_EVERY == 0 {
+            keeps = false;
+            heap::keep_spare(false);
+        } else if quiet == 0 && !keeps {
             keeps = true;
             heap::keep_spare(true);
         } else if quiet > 0 && quiet % QUIET_REVIEWS == 0 {
