@@ -41,6 +41,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | **Checking** | |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
+| [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |

@@ -41,6 +41,25 @@ At `4799514`, on a real disk and six cores of a busy machine, it passed. These a
 | the gateway | 20.6, 22.9, 25.3 | 93, 92, 93 |
 
 Threads stayed level, and disk use was 778, 844 and 865 MiB. The gateway's memory is within the rule, but it rose by the same 2.3 MiB twice.
-That could be a slow leak, and only a longer run can tell.
+That could have been a slow leak; see below.
 
 Four runs of under three minutes, at `0ac3705`, failed for growth, probably because buffers were still filling.
+
+## Was it a leak?
+
+No, but the next hour failed. At `961dbc7`, on a machine of its own, it had 208 storms and 11 million requests with no wrong
+answer, and the gateway's medians were 22.6, 22.8 and 29.7 MiB. This time we also asked the allocator, every 5 s, what was in use.
+
+| MiB, the least of each ten minutes | | | | | | |
+| --- | --- | --- | --- | --- | --- | --- |
+| the gateway | 5.7 | 8.1 | 8.6 | 8.4 | 9.0 | 9.1 |
+| a node | 5.6 | 8.8 | 10.4 | 11.5 | 12.4 | 12.8 |
+
+So the gateway used 9 MiB, while for minutes on end it held 43 or 47. We had [told glibc](tuning.md) to keep up to 32 MiB spare for each
+thread until no guest is served, and a gateway's guests never stop: one burst's memory stayed. It now keeps none for one second in 20.
+
+I had expected a map that grows with the epochs, and reading the gateway's and the links' found none. To find what does
+grow, we cut the log, the record of epochs and the remembered outcomes to a few dozen entries, and ran heaptrack for eight
+minutes. The gateway's least use was 7.0, 7.3 and 7.4 MiB in the thirds of the last six, nearly all of the rise in queues
+that doubled at a new peak. A node's was 8.1, 7.8 and 7.9. So its rise above is probably its log and caches filling,
+but eight minutes cannot rule out a megabyte or two an hour.
