@@ -17,6 +17,7 @@ SMALL = "--nodes 6 --zones 3 --gateways 1 --disks 8 --rate 2000 --away 10s --sce
 # Each part's options for `paddock bench wave`, and the cores that it keeps to.
 PARTS = {
     "all": ("--all --away 10s", None),
+    "zone": ("--scenarios stop,kill,pause,cut,limp,roll --away 10s", None),
     "tenth": ("--scenarios kill --away 4m --share 10", None),
     "half": ("--scenarios stop --away 4m", None),
     "disk": ("--dir {disk} --disk-size 32M --away 10s", None),
@@ -31,7 +32,7 @@ MIB = 1 << 20
 def measure(part, arguments):
     options, cores = PARTS[part]
     command = [arguments.program, "bench", "wave", *options.format(disk=arguments.disk).split()]
-    command += ["--out", arguments.out / part / str(time.time_ns())]
+    command += ["--out", arguments.out / part / str(time.time_ns()), "--program", arguments.server or arguments.program]
     return subprocess.run((["taskset", "-c", cores] if cores else []) + command, stdout=sys.stderr).returncode == 0
 
 
@@ -97,6 +98,7 @@ def main():
     parser.add_argument("--out", type=Path, default="target/wave", help="for results (default: %(default)s)")
     parser.add_argument("--disk", default="/var/tmp", help="a folder on a real disk (default: %(default)s)")
     parser.add_argument("--program", default="target/release/paddock", help="(default: %(default)s)")
+    parser.add_argument("--server", help="another build, to be measured under the program's load")
     arguments = parser.parse_args()
     parts = arguments.parts or list(PARTS)
     if unknown := set(parts) - set(PARTS):

@@ -54,7 +54,7 @@ impl Paddock {
     pub(crate) fn up(dir: &Path, program: PathBuf, shape: Shape) -> Result<Self, Error> {
         let Shape { nodes, zones, gateways, .. } = shape;
         let options = Options { nodes, zones, gateways, ..Options::default() };
-        if env::current_exe().is_ok_and(|this| this != program) {
+        if env::current_exe().ok() != program.canonicalize().ok() {
             return Self::up_another_build(dir, program, shape, &options);
         }
         Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })
