@@ -20,7 +20,7 @@ pub struct Disk {
     pub attachment: Option<Attachment>,
     /// An attachment ended without draining, and no sweep has finished since (R8).
     pub unswept: bool,
-    /// How often another gateway has asked for the disk while it was attached.
+    /// How often a gateway has asked for the disk while it was attached.
     pub knocks: u64,
     /// How many of those knocks the holder has answered by keeping the disk.
     pub kept: u64,

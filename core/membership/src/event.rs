@@ -64,6 +64,7 @@ pub enum Event {
         generation: Generation,
     },
     /// Another gateway wants the disk. Silence tells it to wait for the holder to be reported gone.
+    /// A gateway also knocks to learn that its view is fresh, before one more client joins it there.
     Knock {
         disk: DiskId,
         generation: Generation,

@@ -7,8 +7,8 @@ mod stage;
 
 use std::mem;
 
-use paddock_membership::{Attachment, Disk, Event};
-use paddock_types::{Generation, Time};
+use paddock_membership::{Attachment, Disk, Event, Migration};
+use paddock_types::{Generation, Position, Time};
 use paddock_wire::Fence;
 
 use self::stage::{Role, Stage};
@@ -39,6 +39,8 @@ pub(crate) struct Attached {
 pub(crate) struct Opener {
     pub client: ClientId,
     pub since: Time,
+    /// How far the view had come by then.
+    pub position: Position,
     /// The generation knocked on, and the number of knocks before this client's.
     pub knocked: Option<(Generation, u64)>,
 }
@@ -144,10 +146,11 @@ impl Attached {
         } else if for_guest && cx.view.may_attach(disk, to) && !self.awaits_source(cx, disk, role, drained) {
             Event::Attach { disk: disk.id, to, replaces }
         } else if let Role::Visitor(_) = role {
-            self.let_in(cx, disk);
+            let knock = self.let_in(cx, disk);
             let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
-            let migration = disk.migration.filter(|_| must_claim)?;
-            return Some(Event::Claim { disk: disk.id, by: cx.me, since: migration.since });
+            let claim =
+                |migration: Migration| Event::Claim { disk: disk.id, by: cx.me, since: migration.since };
+            return disk.migration.filter(|_| must_claim).map(claim).or(knock);
         } else {
             return self.knock(cx, disk);
         };
@@ -197,7 +200,7 @@ impl Attached {
             self.stage = Stage::Renewing(fence);
             return None;
         }
-        self.let_in(cx, disk);
+        let knock = self.let_in(cx, disk);
         let is_needed = self.has_guests()
             || is_kept_for_return(cx, disk)
             || disk.caretaken && disk.history.needs_upkeep();
@@ -208,9 +211,9 @@ impl Attached {
             (true, _, true) => Stage::Detaching(fence),
             (false, true, true) => Stage::Sealing(fence),
         };
-        self.stage
-            .may_write()
-            .then(|| self.answer_knocks(cx, disk).or_else(|| self.upkeep.notice(cx, disk)))?
+        self.stage.may_write().then(|| {
+            knock.or_else(|| self.answer_knocks(cx, disk)).or_else(|| self.upkeep.notice(cx, disk))
+        })?
     }
 
     fn answer_knocks(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
@@ -227,14 +230,18 @@ impl Attached {
         !self.openers.is_empty() || !self.clients.is_empty() || !self.deferred.is_empty()
     }
 
-    fn let_in(&mut self, cx: &mut Context, disk: &Disk) {
-        for Opener { client, .. } in self.openers.drain(..) {
+    /// A gateway that is cut off may have lost the disk without knowing, and a new client would be fenced with
+    /// the old ones. So each waits until the view has moved since it came, and a knock makes that happen.
+    fn let_in(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
+        let position = cx.view.position();
+        for Opener { client, .. } in self.openers.extract_if(.., |opener| opener.position < position) {
             self.clients.push(client);
             cx.out.push_back(Output::Opened {
                 client,
                 result: Ok(Export { size: disk.size, read_only: false }),
             });
         }
+        (!self.openers.is_empty()).then_some(Event::Knock { disk: disk.id, generation: disk.generation })
     }
 }
 

@@ -100,7 +100,10 @@ impl Gateway {
     pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
         self.cx.now = now;
         self.scheduler.join(now, client, name, limits_of(&self.cx.view, name));
-        self.strangers.push((name.to_owned(), Opener { client, since: now, knocked: None }));
+        self.strangers.push((
+            name.to_owned(),
+            Opener { client, since: now, position: self.cx.view.position(), knocked: None },
+        ));
         self.greet_strangers();
     }
 

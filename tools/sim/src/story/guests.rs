@@ -31,6 +31,11 @@ impl Cluster {
     #[track_caller]
     pub fn try_open(&mut self, gateway: HostId, block: Block) -> Result<Guest, OpenError> {
         let guest = self.begin_open(gateway, block);
+        self.finish_open(guest)
+    }
+
+    #[track_caller]
+    pub fn finish_open(&mut self, guest: Guest) -> Result<Guest, OpenError> {
         self.wait_until(|cluster| cluster.opened.contains_key(&guest.client));
         self.opened[&guest.client].clone().map(|()| guest)
     }

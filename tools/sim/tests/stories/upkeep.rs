@@ -32,6 +32,24 @@ fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_u
 }
 
 #[test]
+fn a_guest_that_comes_to_a_gateway_which_is_cut_off_is_not_fenced_with_those_before_it() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let cut = cluster.hold(Traffic::Everything, &cluster.everyone(), &[old.gateway]);
+    let elsewhere = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(elsewhere, block, "tuesday");
+    cluster.close(elsewhere);
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+
+    let new = cluster.begin_open(old.gateway, block);
+    cluster.run_for(cluster.lease());
+    cluster.lose(cut);
+    cluster.finish_open(new).unwrap();
+    assert_eq!(cluster.read(new, block), "tuesday");
+    let write = cluster.begin_write(old, block, "stale");
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+}
+
+#[test]
 fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_to_its_gateway() {
     let (mut cluster, old, block) = monday(Sim::new());
     let (disk, everyone) = (block.disk, cluster.everyone());
