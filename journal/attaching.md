@@ -48,3 +48,18 @@ The call now waits up to three seconds for either before it refuses, and `dev up
 Real processes attach, detach, migrate, clone and flatten, once under a checked load while a node is killed. A program
 with a gateway's credential asks a node directly for blocks, layers and digests, and is answered before the disk is
 attached and not after. The simulator does not draw these commands.
+
+## A new client on a gateway that is behind
+
+An outside check opened a disk on a gateway that was cut off, and had lost the disk without knowing. The open succeeded at once, by joining
+the old attachment, and when the gateway caught up the new guest was fenced with the old: `EIO`, on a disk that was free.
+
+| Option | (reasoned) |
+| --- | --- |
+| Keep a client that has had no answer yet, and attach anew for it | Its first write may have landed under the old generation, and would land again after another guest's. |
+| Refuse to open without a lease | Leaves a whole lease in which it still happens. |
+| Read a block under the attachment first | Needs no seats. But it ties opening to one slot's quorum, and misses a disk that has grown. |
+| **Wait until the view has moved, and knock to make it** | One event for each further connection, as the first has always cost. |
+
+So with no quorum of seats, an open disk now takes no further connection, and those that it has go on as before. A gateway that hears only
+the first part of what it has missed can still let a client in too soon.
