@@ -142,12 +142,12 @@ fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_h
     };
     write(&mut cluster, 0, 1024, "tuesday");
     write(&mut cluster, 0, 1024, "wednesday");
-    write(&mut cluster, 0, 512, "thursday");
+    write(&mut cluster, 0, 256, "thursday");
     (1024..1040).for_each(|elsewhere| write(&mut cluster, elsewhere, 1, "a checkpoint's worth"));
     cluster.run_for(MOMENT);
 
     let holders = cluster.holders(block);
     cluster.stop_all(&holders, Ending::PowerLoss);
     holders.into_iter().for_each(|holder| cluster.launch(holder));
-    assert_eq!([511, 512].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
+    assert_eq!([255, 256].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
 }
