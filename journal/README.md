@@ -16,6 +16,8 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |
 | [A log, or extents](log-or-extents.md) | Would a log-structured store be better? |
 | [Notes and pace](notes.md) | Must a small write cost a table page, and a commit wait behind a checkpoint? |
+| [Shadows](shadows.md) | Must a large overwrite be written twice? |
+| [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |

@@ -120,7 +120,11 @@ the code on purpose in 29 ways, such as a missing sync or space reused too early
 caught 17. The other twelve need a slow read across a checkpoint, or two faults at the right moment. They
 led to `races.rs` and the test just named, and all 29 are caught now.
 
+**A boot could forget a loss.** It keeps the losses that are found after its submission, and looked for them among the
+waiting operations. But submitting first retries those, before the boot is one of them. A table page that proved rotten just
+then was dropped in silence. We saw it while making the queue hold operations as they are, and no seed ever had.
+
 ## Not tried
 
 More than one commit in flight; a write with its sync in one request. A log-structured store [came later](log-or-extents.md),
-and so did [notes](notes.md), which spare most small writes their table page.
+and so did [notes](notes.md), which spare most small writes their table page, and [shadows](shadows.md).

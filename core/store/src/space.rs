@@ -32,7 +32,7 @@ pub(crate) struct Space {
     /// Freed for good, but not yet discarded.
     to_discard: VecDeque<Place>,
     discarding: usize,
-    /// Free, but not discarded: a file system takes longer over new space than over a second write.
+    /// Free, but not discarded: a file system takes about as long over new space as over a second write.
     spares: Vec<Extent>,
     /// How many extents have gone to shadows, and have not come back as spares.
     lent: u64,
