@@ -119,7 +119,7 @@ never rests nobody knows what it would be alone. The busy disk gives thousands, 
 [window](../core/gateway/src/scheduler/window.rs) widens until its own work takes some percentage of what it takes at the narrowest.
 Delay-based congestion control has a known trap: each newcomer takes the others' queues for the length of the way. So all
 disks of a gateway narrow together, by the clock. In the scheduler's test, with a way of 2 ms, one busy disk or eight now fill over
-90% of the server, and the quiet disk waits under 3.5 ms.
+90% of the server, and the quiet disk waits under 3.5 ms. It has not been measured over a real network.
 
 The percentage, on 16 idle cores, three runs of 1 s. Times p99 alone, and what the neighbour keeps:
 
@@ -147,3 +147,5 @@ gets one slice a turn. Before and after, in turn, on another machine of the same
 The gain in the last column is clear for small requests. The rest is within the noise, and **beside writes on the same worker the goal
 is still missed**, at up to 4.6 times. We suspect the nodes' checkpoints, which in memory are written on the data thread; slices of
 32 KiB there did not clearly help. Moving a busy disk to a worker of its own would meet the goal, and was not built.
+
+In a small reboot wave (64 skewed disks on 9 nodes, half of peak, a zone killed), no request gave way in two runs before or in two after.

@@ -79,3 +79,4 @@ The simulator cannot reach this code, and a guest that sums its files misses a s
 write a second checker, a [bridge](../cli/tests/cluster/vhost/bridge.rs) in the tests offers a vhost-user-blk device as an NBD export, and the
 checked load drives that. It queues each request once and waits for an interrupt, as a guest does, so only the gateway's own replay can
 finish what a crash left.
+With that replay taken out, both of its tests stall, and fail.
