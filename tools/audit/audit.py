@@ -21,10 +21,14 @@ sys.dont_write_bytecode = True
 
 import backups  # noqa: F401 (it adds its scenarios)
 import corners  # noqa: F401
+import crossings  # noqa: F401
 import doors  # noqa: F401
+import extremes  # noqa: F401
 import growth
 import interface  # noqa: F401
+import last_resorts  # noqa: F401
 import layers  # noqa: F401
+import machines  # noqa: F401
 import mix_ups  # noqa: F401
 import operations  # noqa: F401
 import security  # noqa: F401
@@ -172,7 +176,7 @@ def main():
     command = commands.add_parser("record", help="read disks through, load them, and add to a record")
     command.add_argument("file")
     command.add_argument("socket")
-    command.add_argument("disks", nargs="+", help="of 128M, blank at first, named hot-*, fine-* or wide-*")
+    command.add_argument("disks", nargs="+", help="of 128M, blank at first, named hot-*, fine-*, wide-* or stream-*")
     command.add_argument("--seconds", type=float, default=60)
     command.add_argument("--while", dest="flag", type=Path, metavar="FILE", help="load for as long as this exists")
     command.set_defaults(action=record)

@@ -15,9 +15,9 @@ from scenarios import scenario, storm
 
 
 @contextmanager
-def estates(t, count, gateways):
+def estates(t, count, gateways, kind=Estate):
     """Yields a function that raises what they have found so far."""
-    all_of_them = [Estate(t, f"e{number}-", gateways) for number in range(count)]
+    all_of_them = [kind(t, f"e{number}-", gateways) for number in range(count)]
     with meanwhile(*(estate.step for estate in all_of_them)) as check:
         yield check
     for estate in all_of_them:

@@ -75,7 +75,7 @@ class Cluster:
     def __init__(self, program, folder):
         self.program, self.dir = str(program), Path(folder)
         self.table = f"paddock_audit_{os.getpid()}"
-        self.digests, self.cleanups = {}, ExitStack()
+        self.digests, self.devices, self.cleanups = {}, {}, ExitStack()
 
     def say(self, *words):
         print(" ".join(map(str, (time.strftime("%T", time.gmtime()), *words))) + "\n", end="", flush=True)
@@ -107,9 +107,15 @@ class Cluster:
     def nodes(self, *zones):
         return [node["name"] for node in self.manifest()["nodes"] if not zones or node["zone"] in zones]
 
+    def gateways(self):
+        return [gateway["name"] for gateway in self.manifest()["gateways"]]
+
+    def socket(self, name):
+        """A node is a gateway too, though the manifest does not say where."""
+        return self[name].get("socket") or str(self.dir / name / "nbd.sock")
+
     def everybody(self, but=()):
-        names = self.nodes() + [gateway["name"] for gateway in self.manifest()["gateways"]]
-        return [name for name in names if name not in but]
+        return [name for name in self.nodes() + self.gateways() if name not in but]
 
     def is_running(self, name):
         """A process that has ended has no descriptors, even before anybody has waited for it."""
@@ -231,9 +237,10 @@ class Cluster:
                 for page in random.sample(pages, min(count, (len(pages) + 3) // 4)):
                     invert(file.fileno(), page + random.randrange(4097 - length), length)
 
-    def copies(self, disk, offset, names=None):
-        folders = [self[name]["data"] for name in names or self.nodes()]
-        return self.ask("inspect", *folders, "--disk", disk, "--offset", offset)
+    def copies(self, disk, offset):
+        stores = [(self[name]["data"], "--device", device) for name, device in self.devices.items()]
+        stores = stores or [[self[name]["data"] for name in self.nodes()]]
+        return [copy for store in stores for copy in self.ask("inspect", *store, "--disk", disk, "--offset", offset)]
 
 
 def written_pages(file):

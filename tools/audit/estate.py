@@ -62,7 +62,7 @@ class Image:
 
 class Estate:
     def __init__(self, cluster, prefix, gateways):
-        self.cluster, self.sockets = cluster, [cluster[gateway]["socket"] for gateway in gateways]
+        self.cluster, self.sockets = cluster, [cluster.socket(gateway) for gateway in gateways]
         self.names = (f"{prefix}{number}" for number in itertools.count())
         self.file, self.log = cluster.dir / f"{prefix}backup", open(cluster.dir / f"{prefix}log", "w", buffering=1)
         self.images, self.origins, self.connections, self.done = {}, {}, {}, Counter()
@@ -71,10 +71,15 @@ class Estate:
         disks = [name for name in self.images if "@" not in name]
         if not disks:
             return self.create(None)
+        random.choice(self.actions(len(disks) < MOST_DISKS))(random.choice(disks))
+
+    def actions(self, has_room):
         actions = [self.change] * 8 + [self.snapshot] * 4 + [self.remove_snapshot, self.back_up, self.review] * 2
         actions += [self.close, self.grow, self.roll_back, self.flatten, self.export]
-        actions += [self.clone, self.clone, self.create] if len(disks) < MOST_DISKS else [self.remove_disk]
-        random.choice(actions)(random.choice(disks))
+        return actions + ([self.clone, self.clone, self.create] if has_room else [self.remove_disk])
+
+    def disk_name(self):
+        return next(self.names)
 
     def clear(self):
         for name in list(self.images):
@@ -83,7 +88,7 @@ class Estate:
             self.remove_disk(random.choice([name for name in self.images if "@" not in name]))
 
     def create(self, _):
-        name, size = next(self.names), random.choice((512, 5 * MIB + 1536, 8 * MIB, 9 * MIB - 512, 4097 * MIB))
+        name, size = self.disk_name(), random.choice((512, 5 * MIB + 1536, 8 * MIB, 9 * MIB - 512, 4097 * MIB))
         self.order("create", name, size, done=lambda: self.info(name))
         self.images[name] = Image(size)
 
@@ -146,7 +151,7 @@ class Estate:
 
     def clone(self, disk):
         for origin in self.some_snapshot(disk):
-            name = next(self.names)
+            name = self.disk_name()
             self.order("clone", origin, name, done=lambda: self.info(name))
             self.images[name], self.origins[name] = self.images[origin].copy(past=frozenset()), origin
 
@@ -230,13 +235,17 @@ class Estate:
         if name in self.connections:
             self.connections.pop(name).close()
 
+    def connect(self, socket, name):
+        connection = nbd.Connection(socket, name)
+        connection.link.settimeout(PATIENCE_SECONDS)
+        return connection
+
     def request(self, name, *request):
         """Sends it again after a hang-up, as QEMU does, though perhaps to another gateway."""
 
         def send():
             if name not in self.connections:
-                self.connections[name] = nbd.Connection(random.choice(self.sockets), name)
-                self.connections[name].link.settimeout(PATIENCE_SECONDS)
+                self.connections[name] = self.connect(random.choice(self.sockets), name)
             try:
                 return self.connections[name].request(*request)
             except OSError:

@@ -17,7 +17,7 @@ set -eu
 here=$(dirname "$(realpath "$0")")
 paddock=${PADDOCK:-$here/../../target/release/paddock}
 notes=${NOTES:-/var/tmp/paddock-audit}
-disks="hot-1 fine-1 wide-1"
+disks="hot-1 fine-1 wide-1 stream-1"
 folder=$1 step=$2
 export PADDOCK_CONFIG="$folder/admin.toml"
 mkdir -p "$notes"

@@ -1,14 +1,16 @@
 """Rollbacks, flattening and live migration, while nodes and gateways fail."""
 
+import itertools
 import random
 import shutil
 import time
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import nbd
-from cluster import require, until
+from cluster import persist, require, until
 from history import History
-from record import Guest, Record
+from record import DISK_BYTES, Client, Guest, Record
 from scenarios import ABSENCES, ZONES, scenario
 from trial import DISKS
 
@@ -148,3 +150,53 @@ def migration_from_a_failing_source(t):
         t.settle()
         t.serves()
         old, new = new, old
+
+
+@scenario("--gateways 2 --lease 2s")
+def source_is_absent_before_the_switch_over(t):
+    """A VM's memory takes minutes to copy. Meanwhile the destination is idle, as QEMU's is, and the guest must go on."""
+    t.allowed_errors.add("hangup")
+    old, new = "g1", "g2"
+    for word in ("stop", "kill", "pause", "cut"):
+        visitors = visit(t, new)
+        with ExitStack() as stack:
+            for visitor in visitors:
+                stack.enter_context(visitor.held(60))
+            for seconds in (0, 4):
+                with ABSENCES[word](t, [old]):
+                    time.sleep(seconds)
+                t.serves(1)
+            t.settle()
+        t.unload()
+        switch_over(t, visitors, new)
+        old, new = new, old
+
+
+@scenario("--gateways 2 --lease 2s")
+def new_guest_at_a_gateway_that_is_behind(t):
+    """While g1 is cut off, the disk is taken from it or its migration there is called off. Then it grows, and is free."""
+    t.run("disk", "create", "hot-2", DISK_BYTES)
+    size = DISK_BYTES
+    for word, first in itertools.product(("cut", "deaf"), ("g1", "g2")):
+        t.unload()
+        old = Client(t.record, t[first]["socket"], "hot-2")
+        require(old.ask("write", 0, 1) == 0, "a write failed")
+        if first == "g2":
+            t.run("disk", "migrate", "hot-2", "--to", "g1")
+            time.sleep(0.3)
+        with ThreadPoolExecutor(1) as pool:
+            with ABSENCES[word](t, ["g1"]):
+                t.run("disk", "migrate", "hot-2", "--cancel")
+                with closing(Client(t.record, t["g2"]["socket"], "hot-2") if first == "g1" else old) as heir:
+                    require(heir.ask("write", 0, 1) == 0, "g2 could not write the disk")
+                t.run("disk", "grow", "hot-2", size := size + 4096)
+                opening = pool.submit(persist, "g1 opens the disk", lambda: Client(t.record, t["g1"]["socket"], "hot-2"))
+                time.sleep(1)
+            with closing(opening.result()) as new:
+                require(new.ask("read", 0, 1) == 0 == new.ask("write", 0, 1), "a new guest was failed")
+                require(new.connection.size == size, "a new guest was told the old size")
+        if first == "g1":
+            require(old.connection.request(nbd.TRIM, 0, 4096)[0] == nbd.EIO, "the old guest could still write")
+            old.close()
+        t.load("g1")
+        t.serves()

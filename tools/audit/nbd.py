@@ -53,7 +53,7 @@ class Connection:
         """Without a `disk`, it stops where options may be sent."""
         is_tcp = isinstance(where, Tcp)
         self.link = socket.socket(socket.AF_INET if is_tcp else socket.AF_UNIX)
-        self.cookie = 0
+        self.where, self.cookie = where, 0
         try:
             self.link.connect((where.host, where.port) if is_tcp else str(where))
             assert receive(self.link, 18).startswith(b"NBDMAGICIHAVEOPT")
@@ -89,6 +89,9 @@ class Connection:
     def request(self, command, offset, length, data=b""):
         """Returns the error number, and the data if it was a read that succeeded."""
         self.send(command, offset, length, data)
+        return self.reply(command, length)
+
+    def reply(self, command, length):
         magic, error, cookie = REPLY.unpack(receive(self.link, REPLY.size))
         assert (magic, cookie) == (REPLY_MAGIC, self.cookie), "a reply to something that was not asked"
         return error, receive(self.link, length) if command == READ and not error else b""

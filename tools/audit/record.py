@@ -26,6 +26,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 
 import nbd
+from vhost import Machine
 
 MIB = 1 << 20
 OBJECT_BYTES = 4 * MIB
@@ -44,13 +45,17 @@ class Shape:
     lengths: tuple
     clients: int
     rest_seconds: float
+    streams: bool = False
 
 
 SHAPES = {
     "hot": Shape(4096, 256 << 10, (1, 1, 1, 1, 2, 4, 16), 10, 0.003),
     "fine": Shape(512, 8 << 10, (1, 1, 2, 3, 8, 11), 4, 0.004),
     "wide": Shape(4096, 2 * MIB, (1, 8, 32, 64, 64, 256, 256, 1024), 2, 0.1),
+    "stream": Shape(4096, 2 * MIB, (1, 1, 8, 64), 3, 0.05, streams=True),
 }
+# Few, so that each is soon full, and then overwritten again and again.
+STREAMED_OBJECTS = 5
 
 
 def shape_of(disk):
@@ -104,7 +109,7 @@ class Client:
     def __init__(self, record, socket, disk, copy=None, taken=None, how="open"):
         """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`."""
         began, self.taken = now(), taken
-        self.connection = nbd.Connection(socket, copy or disk)
+        self.connection = socket.connect() if isinstance(socket, Machine) else nbd.Connection(socket, copy or disk)
         self.record, self.disk, self.number = record, disk, next(record.numbers)
         record.add_connection(how, self.number, disk, str(socket), began, now())
 
@@ -146,7 +151,7 @@ class Guest:
         self.record, self.socket, self.disk, self.shape = record, socket, disk, shape_of(disk)
         self.copy, self.how = copy, how
         self.running, self.reconnects, self.writes = True, True, how == "open"
-        self.answers = 0
+        self.answers = self.acknowledged = 0
         self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
         self.turns = [threading.Lock() for _ in range(self.shape.clients)]
         self.threads = [threading.Thread(target=self._run, args=[turn], daemon=True) for turn in self.turns]
@@ -172,6 +177,8 @@ class Guest:
                     client.close()
 
     def _step(self, client):
+        if self.shape.streams and self.writes and random.random() < 0.4:
+            return self._stream(client)
         dice = random.random()
         first, cells = self.last_written if dice < 0.15 else self._place()
         # Most writes read first, or they would hide what they overwrite.
@@ -180,10 +187,18 @@ class Guest:
         if dice > 0.4 and self.writes:
             self._write(client, "zero" if random.random() < 0.12 else "write", first, cells)
 
+    def _stream(self, client):
+        """Overwrites an object in order from its start, and mostly to its end, which a store does in a way of its own."""
+        whole, cells = OBJECT_BYTES // self.shape.cell_bytes, random.choice((32, 64, 256))
+        start, length = random.randint(1, STREAMED_OBJECTS) * whole, random.choice((whole, whole, random.randrange(whole)))
+        for first in itertools.takewhile(lambda _: self.running, range(start, start + length, cells)):
+            self._ask(client, "read", first, cells)
+            self._write(client, "write", first, cells)
+
     def _place(self):
         shape = self.shape
         cells, reach = random.choice(shape.lengths), shape.reach // shape.cell_bytes
-        edge = random.randrange(1, OBJECTS) * OBJECT_BYTES // shape.cell_bytes
+        edge = random.randrange(1, 1 + STREAMED_OBJECTS if shape.streams else OBJECTS) * OBJECT_BYTES // shape.cell_bytes
         if cells * shape.cell_bytes == OBJECT_BYTES:
             return edge, cells
         return random.randint(edge - reach, edge + reach - cells), cells
@@ -206,6 +221,7 @@ class Guest:
         if error == nbd.EIO:
             raise ConnectionAbortedError("the disk may have been taken over")
         self.answers += not error
+        self.acknowledged += not error and kind != "read"
 
     @contextmanager
     def held(self, patience):

@@ -7,11 +7,11 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import nbd
-from cluster import invert, require, until
+from cluster import invert, meanwhile, require, until
 from record import DISK_BYTES, OBJECT_BYTES, Client, now, shape_of
 from trial import DISKS
 
@@ -380,10 +380,17 @@ def commands_back_to_back(t):
     t.dev("start", "n2")
 
 
-def storm(t, spared=(), most_nodes=12, absences=ABSENCES):
+def storm(t, spared=(), most_nodes=12, absences=ABSENCES, beside=nullcontext()):
     """Any number of processes may be absent, but only one node forgets. The `spared` are never ended."""
     forgetful = random.choice([name for name in t.nodes() if name not in spared])
     t.back_up(forgetful)
+    with beside:
+        overlap_faults(t, forgetful, spared, most_nodes, absences)
+    t.await_count("out", 0)
+    t.settle()
+
+
+def overlap_faults(t, forgetful, spared, most_nodes, absences):
     faults, busy = [], set()
     for _ in range(10):
         names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
@@ -407,8 +414,6 @@ def storm(t, spared=(), most_nodes=12, absences=ABSENCES):
             fault.close()
             busy -= names
     t.cleanups.close()
-    t.await_count("out", 0)
-    t.settle()
 
 
 def random_mix(t):
@@ -424,31 +429,32 @@ scenario("--nodes 9 --lease 2s", "random_mix_of_nine")(random_mix)
 scenario("--nodes 10 --zones 5 --lease 1s --grace 5s", "random_mix_in_five_zones")(random_mix)
 
 
-@scenario("--nodes 6 --lease 1s --grace 5s")
-def snapshots_in_a_random_mix(t):
+@contextmanager
+def snapshots_of(t, disks=DISKS, gap_seconds=1):
     """A snapshot must hold what a read could have returned while it was taken, whatever is removed around it."""
-    kept, over = {}, threading.Event()
+    kept, numbers = {}, itertools.count()
 
     def take_and_remove():
-        for number in itertools.count():
-            disk, began = random.choice(DISKS), now()
-            if t.attempt("disk", "snapshot", disk, f"s{number}").returncode == 0:
-                kept[disk, f"s{number}"] = (began, now())
-            if len(kept) > 8:
-                disk, name = random.choice(list(kept))
-                del kept[disk, name]
-                t.attempt("disk", "remove", f"{disk}@{name}", "--yes")
-            if over.wait(1):
-                return
+        disk, name, began = random.choice(disks), f"s{next(numbers)}", now()
+        if t.attempt("disk", "snapshot", disk, name).returncode == 0:
+            kept[disk, name] = (began, now())
+        if len(kept) > 8:
+            disk, name = random.choice(list(kept))
+            del kept[disk, name]
+            t.attempt("disk", "remove", f"{disk}@{name}", "--yes")
+        time.sleep(gap_seconds)
 
-    thread = threading.Thread(target=take_and_remove, daemon=True)
-    thread.start()
-    random_mix(t)
-    over.set()
-    thread.join()
+    with meanwhile(take_and_remove):
+        yield
     require(kept, "no snapshot was taken")
     for (disk, name), taken in kept.items():
         t.run("disk", "clone", f"{disk}@{name}", f"of-{name}")
         client = Client(t.record, t["g1"]["socket"], disk, f"of-{name}", taken)
         client.read_everything()
         client.close()
+
+
+@scenario("--nodes 6 --lease 1s --grace 5s")
+def snapshots_in_a_random_mix(t):
+    with snapshots_of(t):
+        random_mix(t)

@@ -1,0 +1,114 @@
+"""What an operator does when too much is gone: `vouch`, replacing lost seats and `accept-loss`. And whole devices."""
+
+import json
+import os
+import random
+import subprocess
+import time
+
+import nbd
+from cluster import require, until
+from layers import await_failure_of, forbid_reconnecting
+from record import OBJECT_BYTES
+from scenarios import ZONES, scenario, storm
+
+
+def says(t, code):
+    return code in [exception["code"] for exception in json.loads(t.attempt("status", "--json").stdout).get("exceptions", [])]
+
+
+@scenario("--nodes 9 --lease 2s")
+def vouching_for_sound_disks_loses_nothing(t):
+    """After a cold start one zone stays off. The others may need the operator, and the zone must still fit in later."""
+    t.allowed_errors.add("hangup")
+    vouched = 0
+    for zone in ZONES * 2:
+        t.crash(t.everybody())
+        t.dev("start", *t.everybody(but=t.nodes(zone)))
+        until("there is a quorum, or status names the way to one", lambda: says(t, "AWAITING_VOUCH") or says(t, "NODES_AWAY"))
+        if says(t, "AWAITING_VOUCH"):
+            vouched += t.attempt("vouch", "--yes").returncode == 0
+        t.serves(1)
+        t.read_everything()
+        t.dev("start", *t.nodes(zone))
+        t.settle()
+    t.say("vouched", vouched, "times")
+    require(vouched, "no cold start needed the operator")
+
+
+def accept_loss(t):
+    """The guests wait until then. They must not go on as if nothing had happened, so they are failed."""
+    until("status says that data is lost", lambda: says(t, "DATA_LOST"))
+    require(t.attempt("wait", "--timeout", "3s").returncode, "a cluster with a stalled slot passed for whole")
+    t.allowed_errors.add(nbd.EIO)
+    forbid_reconnecting(t)
+    t.run("accept-loss", "--yes")
+    await_failure_of([guest for guest in t.guests if guest.disk == "hot-1"])
+    t.unload()
+    t.load("g1")
+    t.serves(1)
+    t.settle()
+    t.read_everything()
+
+
+@scenario("--nodes 15 --zones 5 --lease 2s")
+def accepting_a_loss_keeps_the_last_copy(t):
+    """Two holders are wiped while nothing is written, so the third has everything, and the record must show that."""
+    for index, fault in enumerate(("wipe", "remove"), 1):
+        t.unload()
+        time.sleep(3)
+        t.settle()
+        lost = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["holders"], 2)
+        t.dev("kill", *lost)
+        if fault == "wipe":
+            t.dev("wipe", *lost)
+            t.dev("start", *lost)
+        else:
+            # A node that is removed before it is missed keeps its grace, until the order is repeated.
+            t.run("node", "remove", lost[0], "--yes")
+            t.await_count("up", len(t.nodes()) - 2)
+            for name in lost:
+                t.run("node", "remove", name, "--yes")
+        t.load("g1")
+        accept_loss(t)
+
+
+@scenario("--nodes 3 --lease 2s")
+def two_seats_of_three_are_replaced(t):
+    """As the runbook for NO_QUORUM says. Nothing is written meanwhile, so the last node has everything."""
+    for last in t.nodes():
+        t.unload()
+        time.sleep(3)
+        t.settle()
+        lost = [name for name in t.nodes() if name != last]
+        t.dev("kill", *lost)
+        t.dev("wipe", *lost)
+        t.dev("start", *lost)
+        t.load("g1")
+        time.sleep(3)
+        require(not any(guest.acknowledged for guest in t.guests), "two empty nodes helped to acknowledge a write")
+        until("the operator has vouched", lambda: t.attempt("vouch", "--yes").returncode == 0)
+        accept_loss(t)
+
+
+def loop_device(image):
+    """It goes when this process and the node have ended."""
+    subprocess.run(["truncate", "--size", "1G", image], check=True)
+    device = subprocess.check_output(["losetup", "--find", "--show", image], text=True).strip()
+    os.open(device, os.O_RDONLY)
+    subprocess.run(["losetup", "--detach", device], check=True)
+    return device
+
+
+@scenario("--nodes 3 --lease 1s --grace 5s --capacity 1G")
+def stores_on_whole_devices(t):
+    """Here a node that is wiped or put back has lost only its events."""
+    t.allowed_errors.add("hangup")
+    for name in t.nodes():
+        t.devices[name] = loop_device(t.dir / f"{name}.image")
+        with t.down("stop", [name]):
+            t.run("node", "replace-disk", "--file", t[name]["command"][-1], "--device", t.devices[name], "--yes")
+        t.settle()
+    for _ in range(2):
+        storm(t, most_nodes=0)
+        t.read_everything()

@@ -1,0 +1,93 @@
+"""Guests on vhost-user-blk, which must see no error while their gateways restart and they move between them."""
+
+import random
+import time
+from collections import Counter
+from contextlib import contextmanager
+
+from cluster import PATIENCE_SECONDS, meanwhile, require, until
+from layers import zone_absent
+from record import Guest
+from scenarios import scenario, snapshots_of, storm
+from trial import DISKS
+from vhost import Machine
+
+
+@contextmanager
+def machines(t):
+    """Puts the load into a machine for each disk, on g1. Yields the machines."""
+    t.unload()
+    for gateway in t.gateways():
+        (t.dir / gateway / "vhost").mkdir()
+        with t.down("stop", [gateway]), open(t[gateway]["command"][-1], "a") as configuration:
+            print('vhost_folder = "vhost"', file=configuration)
+    t.settle()
+    running = [Machine(t.dir / "g1/vhost", disk) for disk in DISKS]
+    t.guests = [Guest(t.record, machine, machine.disk) for machine in running]
+    t.serves(1)
+    yield running
+    t.serves()
+    t.unload()
+    for machine in running:
+        machine.stop()
+    t.load("g1")
+
+
+@contextmanager
+def migrations(t, running, opens_early=True):
+    """Each machine moves to and fro, with requests in flight. A move that cannot begin is given up.
+
+    Opening a disk whose gateway is gone takes it from its guest. So where gateways fail, no machine `opens_early`.
+    """
+    moves = Counter()
+
+    def move(machine):
+        time.sleep(random.uniform(0, 1))
+        there = next(gateway for gateway in t.gateways() if t.dir / gateway not in machine.path.parents)
+        if t.attempt("disk", "migrate", machine.disk, "--to", there).returncode == 0:
+            t.say(machine, "is to move to", there)
+            moves[machine.migrate(t.dir / there / "vhost", PATIENCE_SECONDS, opens_early)] += 1
+            guest = next(guest for guest in t.guests if guest.socket is machine)
+            goal = guest.acknowledged + len(guest.threads) + 1
+            until(f"{machine} writes after its move", lambda: guest.acknowledged >= goal, PATIENCE_SECONDS)
+
+    with meanwhile(*(lambda machine=machine: move(machine) for machine in running)):
+        yield
+    t.say("moved", moves[True], "times, and gave up", moves[False])
+    require(moves[True] > len(running), "the machines hardly moved")
+
+
+@scenario("--lease 2s")
+def vhost_gateway_restarts(t):
+    with machines(t):
+        for word in ("kill", "pause", "cut", "stop", "lossy", "limp"):
+            with zone_absent(t, word):
+                for ending in ("kill", "stop", "kill"):
+                    with t.down(ending, ["g1"]):
+                        pass
+                    t.serves(random.random())
+            t.settle()
+
+
+@scenario("--lease 1s --grace 5s")
+def vhost_in_a_random_mix(t):
+    with snapshots_of(t), machines(t):
+        for _ in range(3):
+            storm(t)
+
+
+@scenario("--gateways 2 --lease 2s")
+def vhost_migrations_while_zones_fail(t):
+    with snapshots_of(t), machines(t) as running, migrations(t, running):
+        for word in ("kill", "pause", "cut", "stop", "lossy", "limp"):
+            with zone_absent(t, word):
+                t.serves(4)
+            t.settle()
+
+
+@scenario("--gateways 2 --lease 1s --grace 5s")
+def vhost_migrations_in_a_random_mix(t):
+    with snapshots_of(t), machines(t) as running, migrations(t, running, opens_early=False):
+        for _ in range(3):
+            storm(t)
+            t.serves(2)
