@@ -427,6 +427,7 @@ scenario("--nodes 3 --lease 1s --grace 5s", "random_mix_of_three")(random_mix)
 scenario("--nodes 6 --lease 1s --grace 5s", "random_mix_of_six")(random_mix)
 scenario("--nodes 9 --lease 2s", "random_mix_of_nine")(random_mix)
 scenario("--nodes 10 --zones 5 --lease 1s --grace 5s", "random_mix_in_five_zones")(random_mix)
+scenario("--nodes 30 --zones 5 --lease 2s --grace 8s", "random_mix_of_thirty")(random_mix)
 
 
 @contextmanager
