@@ -59,7 +59,8 @@ the old attachment, and when the gateway caught up the new guest was fenced with
 | Keep a client that has had no answer yet, and attach anew for it | Its first write may have landed under the old generation, and would land again after another guest's. |
 | Refuse to open without a lease | Leaves a whole lease in which it still happens. |
 | Read a block under the attachment first | Needs no seats. But it ties opening to one slot's quorum, and misses a disk that has grown. |
-| **Wait until the view has moved, and knock to make it** | One event for each further connection, as the first has always cost. |
+| Wait until the view has moved, and knock to make it | Built first, and passed its story. We took it that a gateway hears all that it missed at once. With real processes it came in several views, and the first let the client in. |
+| **Knock, and wait for the gateway's own answer to be ordered** | Two events for each further connection. A migration's destination cannot answer, and waits for the knock alone. |
 
-So with no quorum of seats, an open disk now takes no further connection, and those that it has go on as before. A gateway that hears only
-the first part of what it has missed can still let a client in too soon.
+So with no quorum of seats, an open disk now takes no further connection, and those that it has go on as before. A destination that
+has missed somebody else's knock can still let a client in too soon.

@@ -230,18 +230,31 @@ impl Attached {
         !self.openers.is_empty() || !self.clients.is_empty() || !self.deferred.is_empty()
     }
 
-    /// A gateway that is cut off may have lost the disk without knowing, and a new client would be fenced with
-    /// the old ones. So each waits until the view has moved since it came, and a knock makes that happen.
+    /// A gateway that is behind may have lost the disk without knowing, and a new client would be fenced with the
+    /// old ones. So each waits for an event that was proposed after it came, and this says which to propose.
+    ///
+    /// A holder may have missed the knocks of others, but only it can answer one.
     fn let_in(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
-        let position = cx.view.position();
-        for Opener { client, .. } in self.openers.extract_if(.., |opener| opener.position < position) {
+        let (generation, knocks, is_holder) = (disk.generation, disk.knocks, self.stage.role().is_none());
+        let is_fresh = |opener: &mut Opener| {
+            let &mut (_, before) = opener.knocked.get_or_insert((generation, knocks));
+            match is_holder {
+                true => generation.position() > opener.position || disk.kept > before,
+                false => knocks > before,
+            }
+        };
+        for Opener { client, .. } in self.openers.extract_if(.., is_fresh) {
             self.clients.push(client);
             cx.out.push_back(Output::Opened {
                 client,
                 result: Ok(Export { size: disk.size, read_only: false }),
             });
         }
-        (!self.openers.is_empty()).then_some(Event::Knock { disk: disk.id, generation: disk.generation })
+        let (_, before) = self.openers.first()?.knocked?;
+        Some(match knocks > before {
+            true => Event::Keep { disk: disk.id, generation, knocks },
+            false => Event::Knock { disk: disk.id, generation },
+        })
     }
 }
 
