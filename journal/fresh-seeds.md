@@ -53,13 +53,18 @@ power, which had kept the seal. It now judges by the one that keeps nothing. The
 - **A node knew no member that was still there (5313435).** The leader now calls on those that are `Out`, one every 2 s.
 - **A read that had given up a lone write could use only half of the reserve to bury it (3003054521).** It may now use all.
 
+## Not fixed
+
+**Two holders were wiped, the loss was accepted, and both were full (1005036666, on ff28551).** Other slots had taken their room. They
+fetched the slot again each second and never finished rebuilding it, so its reads waited. It is now a limit of promise 4.
+
 ## Slow, and not stuck
 
-Four seeds ran out of the check's time while they were working steadily under the smallest bounds that a seed can draw.
+Six seeds ran out of the check's time while they were working steadily under the smallest bounds that a seed can draw.
 We changed neither the system nor the limits for them, so about two seeds in a million fail like this.
 
 | Seed | |
 | --- | --- |
 | 2002109761 | One move at a time, each of 0.8 s, and well over a hundred to make. |
 | 1002148783, 1004000572 | A large slot, merged at 16 to 25 requests or commits a second. |
-| 2003083117 | A write of 39 blocks in slices of one, beside a paused node. Each took 12 ms, and none waited for that node. |
+| 2003083117, 2005036378, 3005011953 | A write of some 40 blocks in slices of one, beside a paused node. Slices were still ending, one every 12 ms or so. |

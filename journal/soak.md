@@ -57,6 +57,7 @@ answer, and the gateway's medians were 22.6, 22.8 and 29.7 MiB. This time we als
 
 So the gateway used 9 MiB, while for minutes on end it held 43 or 47. We had [told glibc](tuning.md) to keep up to 32 MiB spare for each
 thread until no guest is served, and a gateway's guests never stop: one burst's memory stayed. It now keeps none for one second in 20.
+In 14 minutes with that, its medians were 14.6, 17.2 and 17.6 MiB, and a burst of 29 was gone ten seconds later.
 
 I had expected a map that grows with the epochs, and reading the gateway's and the links' found none. To find what does
 grow, we cut the log, the record of epochs and the remembered outcomes to a few dozen entries, and ran heaptrack for eight
