@@ -1,6 +1,8 @@
 """A `paddock dev` cluster, touched only as an outsider can: commands, signals, files and a packet filter."""
 
+import fcntl
 import json
+import mmap
 import os
 import random
 import shutil
@@ -234,6 +236,10 @@ class Cluster:
         for path in Path(self[name]["data"]).iterdir():
             with open(path, "r+b", buffering=0) as file:
                 pages = list(written_pages(file.fileno()))
+                if path.name == "store":
+                    # The node writes it directly. Should a cached write collide with that, Linux fails the node's next sync.
+                    with suppress(OSError):
+                        fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)
                 for page in random.sample(pages, min(count, (len(pages) + 3) // 4)):
                     invert(file.fileno(), page + random.randrange(4097 - length), length)
 
@@ -253,4 +259,8 @@ def written_pages(file):
 
 
 def invert(file, offset, length):
-    os.pwrite(file, bytes(byte ^ 0xFF for byte in os.pread(file, length, offset)), offset)
+    """Within one page, which is read and written whole, as direct I/O needs."""
+    page, start = mmap.mmap(-1, 4096), offset % 4096
+    size = os.preadv(file, [page], offset - start)
+    page[start : start + length] = bytes(byte ^ 0xFF for byte in page[start : start + length])
+    os.pwrite(file, memoryview(page)[:size], offset - start)
