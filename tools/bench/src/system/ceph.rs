@@ -113,10 +113,15 @@ impl Ceph {
 
     fn export(&self, disk: &str) -> Result<Uri, Error> {
         self.run(&format!("rbd create {disk} --size {}B", self.shape.disk_bytes))?;
-        let socket = self.dir.join(format!("{disk}.sock"));
+        let (socket, image) = (
+            self.dir.join(format!("{disk}.sock")),
+            format!("rbd:rbd/{disk}:conf={}", self.dir.join("ceph.conf").display()),
+        );
+        // A qemu-nbd that cannot open it, for lack of QEMU's Ceph driver, would only be waited for.
+        process::run(self.command("qemu-img info -f raw").arg(&image))?;
         let mut qemu_nbd =
             self.command("qemu-nbd --persistent --shared=0 --format=raw --cache=none --socket");
-        qemu_nbd.arg(&socket).arg(format!("rbd:rbd/{disk}:conf={}", self.dir.join("ceph.conf").display()));
+        qemu_nbd.arg(&socket).arg(image);
         self.adopt(disk, &mut qemu_nbd)?;
         let uri = Uri::unix(socket, "");
         interrupt::until("qemu-nbd serves", || Ok(Client::open(&uri, Duration::from_secs(10)).is_ok()))?;
