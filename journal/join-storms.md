@@ -45,4 +45,8 @@ The lower floor only looks better: it spreads the same moment over three times a
 but made a storm of 7,000 empty slots too slow for its test. Handshakes come with nodes and not with moves, so the round counts
 nodes. That needs no memory in the steward, and costs a single newcomer nothing.
 
-What is left is launching twenty processes on the cluster's own cores, about 25 ms of CPU each, which no real cluster would feel.
+**On a quiet machine with 32 cores, the gain did not show against the older code.** In turn with 0ac3705, p99.9 was 15, 10 and 19 ms against
+15, 9 and 10, and the rebalance took 21 to 26 s against 28 to 31. So the first moment was not the whole story there. We did not run 961dbc7 on that
+machine, nor look at those runs' latency over time. The next suspect is the pace, which now settles higher.
+
+Some of what is left is launching twenty processes on the cluster's own cores, about 25 ms of CPU each, which no real cluster would feel.
