@@ -46,7 +46,12 @@ but made a storm of 7,000 empty slots too slow for its test. Handshakes come wit
 nodes. That needs no memory in the steward, and costs a single newcomer nothing.
 
 **On a quiet machine with 32 cores, the gain did not show against the older code.** In turn with 0ac3705, p99.9 was 15, 10 and 19 ms against
-15, 9 and 10, and the rebalance took 21 to 26 s against 28 to 31. So the first moment was not the whole story there. We did not run 961dbc7 on that
-machine, nor look at those runs' latency over time. The next suspect is the pace, which now settles higher.
+15, 9 and 10, and the rebalance took 21 to 26 s against 28 to 31. In turn with 961dbc7, the two calm pairs had 8.1 and 8.3 ms against 8.2 and 9.2. The
+first moment had gone from 18 and 22 ms to 10, but with 32 cores it had never stood out from the scattered hiccups of 20 to 30 ms that follow.
+So the change helps where cores are few, and does not settle the goal.
+
+The third pair ran while the host withheld CPU, and the new code fell 1.9 s behind, over 25 s, beginning as the moves began. Twenty newcomers at
+their slowest still copy 240 MiB/s, which takes about three cores. So the lower floor may be worth more than it looked: the next thing to try is one floor
+that all the newcomers share, measured with cores taken away.
 
 Some of what is left is launching twenty processes on the cluster's own cores, about 25 ms of CPU each, which no real cluster would feel.
