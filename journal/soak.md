@@ -64,3 +64,9 @@ grow, we cut the log, the record of epochs and the remembered outcomes to a few 
 minutes. The gateway's least use was 7.0, 7.3 and 7.4 MiB in the thirds of the last six, nearly all of the rise in queues
 that doubled at a new peak. A node's was 8.1, 7.8 and 7.9. So its rise above is probably its log and caches filling,
 but eight minutes cannot rule out a megabyte or two an hour.
+
+## The hour again
+
+At `4c35fd8`, with that change, it passed: 197 storms and 9.8 million requests. The gateway's medians were 17.5, 19.8 and 20.1 MiB,
+and the least that it used in each ten minutes was 5.5, 8.3, 8.6, 8.8, 8.9 and 8.9. The nodes have not quite come to rest in an hour:
+from the second third to the last they grew by 0.3 to 3.1 MiB.
