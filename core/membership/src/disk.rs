@@ -56,6 +56,11 @@ impl Disk {
     pub const MAX_BYTES: u64 = 64 << 40;
     pub const SECTOR_BYTES: u64 = 512;
 
+    /// The attachment that a guest had last and has not given up, even if a caretaker has displaced it.
+    pub fn guest_attachment(&self) -> Option<Attachment> {
+        self.attachment.filter(|_| !self.caretaken).or(*self.displaced)
+    }
+
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
         placement::slot_of(self.lineage, index)
     }

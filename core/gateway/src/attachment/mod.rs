@@ -161,7 +161,7 @@ impl Attached {
     /// A source that has gone without letting go may be back in a moment, with its guest still running there.
     /// Until the destination's own guest asks for something, nothing says that it has moved.
     fn awaits_source(&self, cx: &Context, disk: &Disk, role: Role, drained: bool) -> bool {
-        let has_source = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced).is_some();
+        let has_source = disk.guest_attachment().is_some();
         let is_idle = drained && self.openers.is_empty() && self.deferred.is_empty();
         matches!(role, Role::Visitor(_)) && has_source && is_idle && !cx.view.is_ward_of(disk, cx.me.gateway)
     }

@@ -93,8 +93,7 @@ impl Change<'_> {
         }
         let stays = disk.attached_to().is_some_and(|source| access.allows(source));
         // A gateway that is thought to be gone may be only cut off, so it is fenced like any other.
-        let guest = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced);
-        if guest.is_some_and(|guest| !access.allows(guest.gateway)) {
+        if disk.guest_attachment().is_some_and(|guest| !access.allows(guest.gateway)) {
             self.check_free(disk)?;
             self.fence(id);
         }

@@ -42,6 +42,7 @@ impl Round {
         for (slot, Move { epoch, leaver, newcomer, filled }) in state.moves() {
             if filled && steps.hand_over.len() < most_moves {
                 steps.hand_over.push((slot, epoch));
+                // It holds nothing until this round is applied, but has had its debut.
                 incoming.entry(newcomer).or_default();
             } else if state.is_lost(slot) || !state.is_wanted(Step { slot, leaver, newcomer }) {
                 steps.call_off.push((slot, epoch));
