@@ -41,8 +41,9 @@ impl View {
     /// The entries that a peer at `position` lacks, so that a refusal can bring them (R4).
     /// Empty if the peer is further behind than this view remembers.
     pub fn entries_after(&self, position: Position) -> Vec<Arc<Entry>> {
-        let lacks = |entry: &&Arc<Entry>| entry.position != position.next();
-        self.recent.iter().skip_while(lacks).cloned().collect()
+        // The position is the peer's claim and may be the largest number, so adding to it could overflow.
+        let follows = |entry: &Arc<Entry>| entry.position.0.checked_sub(1) == Some(position.0);
+        self.recent.iter().skip_while(|entry| !follows(entry)).cloned().collect()
     }
 }
 

@@ -163,6 +163,16 @@ fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
     assert_eq!(site.status().epoch, epoch);
 }
 
+#[test]
+fn a_stale_request_that_claims_the_last_position_is_refused_and_harms_no_node() {
+    let site = Site::with_nodes(3);
+    let ping = Request { id: RequestId(1), epoch: Epoch(0), position: Position(u64::MAX), ask: Ask::Ping };
+
+    let answer = Rogue::new(&site, Role::Gateway, Lane::Data).ask(&ping);
+
+    assert_eq!(answer, Answer::Refused(Refusal::Stale(Vec::new())));
+}
+
 /// The lowest object id in the slot of the disk's first byte, and a way to ask about it under the current epoch.
 fn first_of_slot(site: &Site, disk: &str) -> (ObjectId, impl Fn(Query) -> Request) {
     let location: Location =
