@@ -13,6 +13,7 @@ mod agenda;
 mod check;
 mod clock;
 mod dice;
+mod features;
 mod guest;
 mod host;
 mod network;
@@ -24,7 +25,8 @@ mod trace;
 mod world;
 
 pub use check::{Anomaly, Violation};
+pub use features::{Feature, Features};
 pub use guest::Value;
-pub use run::{ARCHIVE_SEEDS, CROWDED_SEEDS, FULL_SEEDS, Failure, STREAM_SEEDS, run};
+pub use run::{Failure, run};
 pub use totals::{Fault, Totals, Work};
 pub use trace::{Detail, Trace};

@@ -11,7 +11,7 @@ use std::time::Instant;
 use std::{fs, io, thread};
 
 use clap::Parser;
-use paddock_sim::{Detail, Totals, Trace};
+use paddock_sim::{Detail, Feature, Features, Totals, Trace};
 
 /// The cores allocate a great deal, on every thread at once.
 #[global_allocator]
@@ -24,6 +24,9 @@ struct Arguments {
     /// One seed, or a range without its end.
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
+    /// Of those seeds, run only the ones that draw all of these features.
+    #[arg(long, value_delimiter = ',')]
+    with: Vec<Feature>,
     /// Defaults to the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -63,6 +66,9 @@ fn run(arguments: &Arguments) -> io::Result<Totals> {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < arguments.seeds.end
         {
+            if !Features::of(seed).has_all(&arguments.with) {
+                continue;
+            }
             let trace = arguments.trace.map(|detail| Trace::new(io::stdout(), detail));
             let outcome = paddock_sim::run(seed, trace).unwrap_or_else(|failure| {
                 eprintln!("{failure}");

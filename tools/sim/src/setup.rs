@@ -5,6 +5,7 @@ use std::time::Duration;
 use paddock_membership::Settings;
 
 use crate::dice::Dice;
+use crate::features::{Feature, Features};
 use crate::guest::Sectors;
 use crate::network::Weather;
 
@@ -64,7 +65,25 @@ impl Default for Setup {
 }
 
 impl Setup {
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
+    pub(crate) fn draw(dice: &mut Dice, features: &Features) -> Self {
+        let mut setup = Self::draw_plain(dice);
+        if features.has(Feature::Duel) {
+            // Enough seats that events are still ordered while two holders hear nothing.
+            (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
+        }
+        if features.has(Feature::SmallScheduler) {
+            setup.tunings.crowd(dice, setup.settings.lease);
+        }
+        if features.has(Feature::Streams) {
+            setup.widen();
+        }
+        if features.has(Feature::SmallStores) {
+            setup.cramp(dice, features.has(Feature::Streams));
+        }
+        setup
+    }
+
+    fn draw_plain(dice: &mut Dice) -> Self {
         let lease = Duration::from_millis(dice.pick(&[500, 1000, 1000, 2000]));
         let nodes =
             if dice.one_in(50) { 10 + dice.below(8) } else { dice.pick(&[3, 3, 4, 4, 4, 5, 5, 6, 7]) };
@@ -85,7 +104,7 @@ impl Setup {
             disk_delay: lease / dice.pick(&[u32::MAX, 2000, 200, 40]),
             hop: lease / dice.pick(&[u32::MAX, u32::MAX, 2000, 100]),
             tiny_stores: !dice.one_in(4),
-            capacity_bytes: if dice.one_in(12) { dice.pick(&[32, 128, 256]) << 10 } else { AMPLE_BYTES },
+            capacity_bytes: AMPLE_BYTES,
             sizes: &[1],
             encode: dice.one_in(4),
             sectors: Sectors::draw(dice),
@@ -94,16 +113,18 @@ impl Setup {
     }
 
     /// Lifts the bounds under which whole objects would take too long.
-    pub(crate) fn widen(&mut self) {
+    fn widen(&mut self) {
         let Tunings { replica, gateway, .. } = &mut self.tunings;
         (replica.page_blocks, replica.busy_bytes_per_second) = (128, 96 << 20);
         (replica.hold_bytes, gateway.window_bytes) = (64 << 20, 32 << 20);
-        (self.capacity_bytes, self.sectors) = (AMPLE_BYTES, Sectors::whole_blocks());
+        self.sectors = Sectors::whole_blocks();
     }
 
     /// Makes the stores too small for most loads, and mostly unequal.
-    pub(crate) fn cramp(&mut self, dice: &mut Dice) {
-        self.capacity_bytes = dice.pick(&[16, 32, 64, 128, 256]) << 10;
+    fn cramp(&mut self, dice: &mut Dice, has_streams: bool) {
+        // A stream fills a store only if its writes fit, and it overwrites only if most of its object does.
+        let kibibytes = if has_streams { [2048, 4096, 4608, 6144, 9216] } else { [16, 32, 64, 128, 256] };
+        self.capacity_bytes = dice.pick(&kibibytes) << 10;
         self.sizes = dice.pick::<&[u64]>(&[&[1], &[1, 1, 64], &[1, 64, 64], &[1, 2, 4], &[2, 1, 1, 3]]);
     }
 }

@@ -6,11 +6,15 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
+use crate::features::Feature;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub seeds: u64,
     pub failed_seeds: Vec<u64>,
     pub simulated_millis: u64,
+    /// How many of the seeds that passed had each feature.
+    pub features: BTreeMap<Feature, u64>,
     pub work: BTreeMap<Work, u64>,
     pub faults: BTreeMap<Fault, u64>,
 }
@@ -142,6 +146,9 @@ impl AddAssign for Totals {
         self.simulated_millis += other.simulated_millis;
         self.failed_seeds.extend(other.failed_seeds);
         self.failed_seeds.sort_unstable();
+        for (feature, count) in other.features {
+            *self.features.entry(feature).or_default() += count;
+        }
         for (work, count) in other.work {
             *self.work.entry(work).or_default() += count;
         }
@@ -155,6 +162,10 @@ impl fmt::Display for Totals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let in_words =
             |name: &dyn fmt::Debug| heck::AsSnakeCase(format!("{name:?}")).to_string().replace('_', " ");
+        writeln!(f, "Features")?;
+        self.features
+            .iter()
+            .try_for_each(|(feature, count)| writeln!(f, "{count:>14}  {}", in_words(feature)))?;
         writeln!(f, "Work")?;
         self.work.iter().try_for_each(|(work, count)| writeln!(f, "{count:>14}  {}", in_words(work)))?;
         writeln!(f, "Faults")?;

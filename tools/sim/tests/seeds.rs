@@ -2,24 +2,23 @@
 
 use std::cell::RefCell;
 use std::io::{self, Write};
-use std::ops::Range;
 use std::rc::Rc;
 use std::thread;
 
-use paddock_sim::{
-    ARCHIVE_SEEDS, CROWDED_SEEDS, Detail, FULL_SEEDS, Fault, STREAM_SEEDS, Totals, Trace, Work, run,
-};
+use paddock_sim::{Detail, Fault, Feature, Features, Totals, Trace, Work, run};
 use strum::IntoEnumIterator;
 
 const SEEDS: u64 = 400;
 
-fn run_all(seeds: Range<u64>) -> Totals {
+/// Runs the first `count` seeds that draw all of `features`, whatever else they draw.
+fn run_all(features: &[Feature], count: u64) -> Totals {
+    let seeds = (0..).filter(|&seed| Features::of(seed).has_all(features));
+    let seeds = Vec::from_iter(seeds.take(count.try_into().unwrap()));
     let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let share = |first| {
-        (seeds.start + first..seeds.end).step_by(threads).map(|seed| run(seed, None)).collect::<Vec<_>>()
-    };
+    let share =
+        |first| Vec::from_iter(seeds.iter().skip(first).step_by(threads).map(|&seed| run(seed, None)));
     let outcomes: Vec<_> = thread::scope(|scope| {
-        let shares: Vec<_> = (0..threads as u64).map(|first| scope.spawn(move || share(first))).collect();
+        let shares: Vec<_> = (0..threads).map(|first| scope.spawn(move || share(first))).collect();
         shares.into_iter().flat_map(|share| share.join().unwrap()).collect()
     });
     let mut totals = Totals::default();
@@ -31,7 +30,7 @@ fn run_all(seeds: Range<u64>) -> Totals {
 
 #[test]
 fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fault() {
-    let totals = run_all(ARCHIVE_SEEDS..ARCHIVE_SEEDS + SEEDS);
+    let totals = run_all(&[Feature::Snapshots], SEEDS);
     for work in [
         Work::Snapshots,
         Work::SnapshotsRestored,
@@ -46,7 +45,7 @@ fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fau
 
 #[test]
 fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_fault() {
-    let totals = run_all(CROWDED_SEEDS..CROWDED_SEEDS + SEEDS);
+    let totals = run_all(&[Feature::Limits, Feature::SmallScheduler], SEEDS);
     for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {
         assert!(totals.work[&work] > SEEDS, "too few {work:?}");
     }
@@ -54,7 +53,7 @@ fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_
 
 #[test]
 fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
-    let totals = run_all(FULL_SEEDS..FULL_SEEDS + SEEDS);
+    let totals = run_all(&[Feature::SmallStores], SEEDS);
     for work in [Work::FailedAsFull, Work::FullStoreTrials] {
         assert!(totals.work[&work] > SEEDS / 2, "too few {work:?}");
     }
@@ -64,12 +63,12 @@ fn a_full_cluster_stays_readable_through_every_kind_of_fault() {
 
 #[test]
 fn objects_that_are_overwritten_in_order_keep_every_promise_through_every_kind_of_fault() {
-    run_all(STREAM_SEEDS..STREAM_SEEDS + SEEDS / 10);
+    run_all(&[Feature::Streams], SEEDS / 10);
 }
 
 #[test]
 fn every_promise_holds_through_every_kind_of_fault() {
-    let totals = run_all(0..SEEDS);
+    let totals = run_all(&[], SEEDS);
 
     // A simulator that has quietly stopped doing something would pass for ever.
     for fault in Fault::iter() {

@@ -25,22 +25,11 @@ pub(crate) use self::unrest::unrest;
 use self::workload::Workload;
 use crate::check::Violation;
 use crate::dice::Dice;
+use crate::features::{Feature, Features};
 use crate::setup::Setup;
 use crate::totals::{Totals, Work};
-use crate::trace::Trace;
+use crate::trace::{Trace, trace};
 use crate::world::World;
-
-/// Seeds from here on also take snapshots, make clones and migrate disks.
-pub const ARCHIVE_SEEDS: u64 = 1_000_000_000;
-
-/// Seeds from here on also limit disks, and have a scheduler whose bounds a few requests reach.
-pub const CROWDED_SEEDS: u64 = 2_000_000_000;
-
-/// Seeds from here on also have stores that are too small.
-pub const FULL_SEEDS: u64 = 3_000_000_000;
-
-/// Seeds from here on have none of that, but a guest that writes whole objects in order, again and again.
-pub const STREAM_SEEDS: u64 = 4_000_000_000;
 
 /// A seed that broke a promise.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -54,9 +43,6 @@ pub struct Failure {
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
         let mut run = Run::new(seed, trace)?;
-        run.archive = (ARCHIVE_SEEDS..STREAM_SEEDS)
-            .contains(&seed)
-            .then(|| Archive::new(Dice::new(!seed), &run.world, run.storm));
         match run.storm().and_then(|()| run.calm()) {
             Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
             other => other?,
@@ -82,32 +68,26 @@ struct Run {
 
 impl Run {
     fn new(seed: u64, trace: Option<Trace>) -> Result<Self, Violation> {
-        let mut dice = Dice::new(seed);
-        let (mut setup, duel) = (Setup::draw(&mut dice), dice.one_in(3));
-        if duel {
-            // Enough seats that events are still ordered while two holders hear nothing.
-            (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
-        }
-        if (CROWDED_SEEDS..STREAM_SEEDS).contains(&seed) {
-            setup.tunings.crowd(&mut dice, setup.settings.lease);
-        }
-        if seed >= STREAM_SEEDS {
-            setup.widen();
-        } else if seed >= FULL_SEEDS {
-            setup.cramp(&mut dice);
-        }
-        let leases = if dice.one_in(100) { 100 } else { dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]) };
+        let (features, mut dice) = (Features::of(seed), Dice::new(seed));
+        let (setup, duel) = (Setup::draw(&mut dice, &features), features.has(Feature::Duel));
+        let leases = match features.has(Feature::LongStorm) {
+            true => 100,
+            false => dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]),
+        };
         let storm = setup.settings.lease * leases;
         let mut world = World::new(setup, dice.fork(), trace)?;
+        trace!(world, Events, "{features:?}");
+        world.totals.features.extend(features.iter().map(|feature| (feature, 1)));
         let mut workload = Workload::draw(dice.fork(), &world, storm, duel);
-        if (CROWDED_SEEDS..STREAM_SEEDS).contains(&seed) {
+        if features.has(Feature::Limits) {
             workload.impose_limits();
         }
-        if seed >= STREAM_SEEDS {
+        if features.has(Feature::Streams) {
             workload.stream(&world);
         }
         let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
-        Ok(Self { world, workload, archive: None, nemesis, storm, has_vouched: false })
+        let archive = features.has(Feature::Snapshots).then(|| Archive::new(dice.fork(), &world, storm));
+        Ok(Self { world, workload, archive, nemesis, storm, has_vouched: false })
     }
 
     fn storm(&mut self) -> Result<(), Violation> {

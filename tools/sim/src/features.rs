@@ -1,0 +1,98 @@
+//! The optional parts of a seeded run.
+//!
+//! A seed draws each feature independently of the others, so that every combination occurs. A bug that needs two of
+//! them, such as snapshots and small stores, is then found by any large enough range of seeds.
+
+use serde::{Deserialize, Serialize};
+use strum::IntoEnumIterator;
+
+use crate::dice::Dice;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum,
+    strum::EnumIter,
+)]
+pub enum Feature {
+    /// One hot block, and few faults other than take-overs, stranded writes and moves.
+    Duel,
+    /// A second load takes snapshots, makes clones, rolls back and migrates.
+    Snapshots,
+    /// The disks' limits keep changing.
+    Limits,
+    /// The gateway's scheduler has bounds that a few requests reach.
+    SmallScheduler,
+    /// The stores are too small for the load.
+    SmallStores,
+    /// A guest overwrites a whole object in order, again and again.
+    Streams,
+    /// The faults go on for 100 leases.
+    LongStorm,
+}
+
+impl Feature {
+    /// One seed in so many has the feature. The rare ones are those that take long to simulate.
+    fn rarity(self) -> u32 {
+        match self {
+            Self::Snapshots => 2,
+            Self::Duel | Self::Limits | Self::SmallScheduler => 3,
+            Self::SmallStores => 4,
+            Self::Streams | Self::LongStorm => 100,
+        }
+    }
+}
+
+/// The features of one seed.
+#[derive(Clone, Debug)]
+pub struct Features(Vec<Feature>);
+
+impl Features {
+    pub fn of(seed: u64) -> Self {
+        // A generator of their own keeps the features independent of what the rest of the run draws.
+        let mut dice = Dice::new(seed).fork().fork();
+        Self(Feature::iter().filter(|feature| dice.one_in(feature.rarity())).collect())
+    }
+
+    pub fn has(&self, feature: Feature) -> bool {
+        self.0.contains(&feature)
+    }
+
+    pub fn has_all(&self, features: &[Feature]) -> bool {
+        features.iter().all(|&feature| self.has(feature))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Feature> {
+        self.0.iter().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_any_range_of_seeds_each_pair_of_features_meets_as_often_as_chance_would_have_it() {
+        const SEEDS: u32 = 500_000;
+        for first in [0, 4_000_000_000] {
+            let drawn = Vec::from_iter((first..first + u64::from(SEEDS)).map(Features::of));
+            for one in Feature::iter() {
+                for other in Feature::iter().filter(|&other| other > one) {
+                    let expected = f64::from(SEEDS) / f64::from(one.rarity() * other.rarity());
+                    let met = drawn.iter().filter(|features| features.has_all(&[one, other])).count() as f64;
+                    assert!(
+                        (met - expected).abs() < 5.0 * expected.sqrt(),
+                        "{one:?} met {other:?} {met} times"
+                    );
+                }
+            }
+        }
+    }
+}
