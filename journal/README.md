@@ -29,6 +29,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The NBD server](nbd-server.md) | How does a guest's request reach the gateway? |
 | [vhost-user-blk](vhost-user.md) | What does shared memory save over a socket? |
 | [Fairness](fairness.md) | How does a quiet disk fare beside a busy one? |
+| [Hostile guests](hostile-guests.md) | What can one VM do to its neighbours, and to its own limits? |
 | [The slowest requests](slowest-requests.md) | What makes the tail, in a reboot wave and outside one? |
 | [The pace of catching up](catching-up.md) | How fast may a returning node copy, and what went round its pace? |
 | [Join storms](join-storms.md) | Was the wave worse than before, and what do guests feel when twenty nodes join? |

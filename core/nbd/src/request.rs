@@ -33,19 +33,21 @@ pub enum Command {
 pub struct Demand {
     /// Held until the reply has been sent.
     pub memory_bytes: usize,
+    /// Otherwise it is answered on the spot, like a flush or an invalid request.
+    pub needs_disk: bool,
 }
 
 impl Demand {
     /// Of a request that is answered on the spot.
-    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES };
+    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES, needs_disk: false };
 
     pub fn of_data(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize }
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize, needs_disk: true }
     }
 
     /// Of a request that covers a range, but carries none of its data.
     pub fn of_stamps(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE }
+        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE, needs_disk: true }
     }
 }
 

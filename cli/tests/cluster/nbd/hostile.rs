@@ -59,6 +59,24 @@ fn hostile_clients_neither_exhaust_memory_nor_hold_up_another_disk() {
 }
 
 #[test]
+fn a_flood_on_many_connections_gets_one_disk_s_share_of_each_turn() {
+    const FLUSHES: usize = 4000;
+    let rig = small_cluster(1);
+    reconfigure(&rig, "workers = 1");
+    rig.run("disk create evil 64M");
+    let mut flooders = Vec::from_iter((0..32).map(|_| raw::open(&rig, "evil")));
+    let turns = || rig.metric("g1", r#"paddock_gateway_turns_total{worker="0"}"#);
+    let before = turns();
+
+    flooders.iter_mut().for_each(|it| it.write_all(&request(FLUSH, 0, 0).repeat(FLUSHES)).unwrap());
+    flooders.iter_mut().for_each(|it| raw::await_replies(it, FLUSHES));
+
+    // A neighbour on this worker is served once in each turn.
+    let per_turn = (flooders.len() * FLUSHES) as u64 / (turns() - before);
+    assert!(per_turn <= 256, "the disk had {per_turn} requests served in each turn");
+}
+
+#[test]
 fn a_write_left_over_from_a_dead_connection_never_lands_on_newer_data() {
     let rig = small_cluster(1);
     rig.run("disk create vm 64M");

@@ -8,6 +8,7 @@ use crate::rig::{PATIENCE, Rig};
 pub(super) const READ: u16 = 0;
 pub(super) const WRITE: u16 = 1;
 pub(super) const FLUSH: u16 = 3;
+pub(super) const TRIM: u16 = 4;
 
 pub(super) fn connect(rig: &Rig) -> UnixStream {
     let stream = UnixStream::connect(rig.process("g1").socket).unwrap();
@@ -40,6 +41,11 @@ pub(super) fn open(rig: &Rig, disk: &str) -> UnixStream {
 pub(super) fn request(kind: u16, offset: u64, length: u32) -> Vec<u8> {
     [b"\x25\x60\x95\x13\0\0", &kind.to_be_bytes()[..], &[0; 8], &offset.to_be_bytes(), &length.to_be_bytes()]
         .concat()
+}
+
+/// For requests whose replies carry no data.
+pub(super) fn await_replies(stream: &mut impl Read, count: usize) {
+    stream.read_exact(&mut vec![0; 16 * count]).unwrap();
 }
 
 /// Reads and discards until the gateway hangs up.

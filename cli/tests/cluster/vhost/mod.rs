@@ -1,6 +1,7 @@
 //! The parts of vhost-user-blk that a guest does not show: the log of pages, and hypervisors that mean harm.
 
 mod bridge;
+mod guests;
 mod hypervisor;
 
 use std::fs::File;

@@ -109,7 +109,7 @@ impl Gateway {
 
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId) {
-        self.hurry(now, client);
+        self.start_leftovers(now, client);
         self.scheduler.leave(client);
         self.strangers.retain(|(_, opener)| opener.client != client);
         if let Some((disk, None)) = self.clients.remove(&client)

@@ -36,6 +36,12 @@ impl Gateway {
         self.scheduler.is_backed_up(client)
     }
 
+    /// Counts a request that the front end answers by itself, such as a flush, against the disk's limits.
+    /// If it says no, the request must wait: ask again after the [`deadline`](Self::deadline).
+    pub fn admit_no_op(&mut self, now: Time, client: ClientId) -> bool {
+        self.scheduler.flow_of(client).is_none_or(|flow| self.scheduler.admit_no_op(now, flow))
+    }
+
     /// Whether a busy disk of this gateway gives way to a quiet one, with which it shares the caller's thread.
     pub fn is_giving_way(&self) -> bool {
         self.scheduler.is_giving_way(self.cx.now)
@@ -60,6 +66,15 @@ impl Gateway {
         self.cx.now = now;
         if let Some(flow) = self.scheduler.flow_of(client) {
             self.start_each(|scheduler| scheduler.pop_at_once(now, flow));
+        }
+    }
+
+    /// Starts what a client that is closing still has waiting. If it has nothing, nothing starts, or a
+    /// disk could get past its limits by opening and closing further connections.
+    pub(super) fn start_leftovers(&mut self, now: Time, client: ClientId) {
+        self.cx.now = now;
+        if self.scheduler.waiting(client).any(|ticket| ticket.client == client) {
+            self.hurry(now, client);
         }
     }
 
@@ -103,10 +118,14 @@ impl Gateway {
         let pieces = request.split(io, size, slice_blocks.unwrap_or(MAX_DATA_BLOCKS))?;
         self.submitted += 1;
         self.gave_way += u64::from(slice_blocks.is_some());
-        let mut fare = Some(io.data_bytes());
+        let mut paid_object = None;
         for (part, piece) in pieces.into_iter().enumerate() {
+            // A discard or a block status has no bytes to pay for, but makes the nodes work on every object.
+            let pays = part == 0 || (io.data_bytes() == 0 && paid_object != Some(piece.index));
+            paid_object = Some(piece.index);
+            let (weight, fare) = (request.weight(part), pays.then(|| io.data_bytes()));
             let piece = Ticket { client, request: self.submitted, part, piece };
-            self.scheduler.push(now, flow, Job { weight: request.weight(part), fare: fare.take(), piece });
+            self.scheduler.push(now, flow, Job { weight, fare, piece });
         }
         if request.is_complete() {
             self.finish(request);

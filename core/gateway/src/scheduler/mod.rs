@@ -37,6 +37,9 @@ pub(crate) struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     by_export: BTreeMap<String, FlowId>,
     by_client: BTreeMap<ClientId, FlowId>,
+    /// The throttles of disks that were closed before they had saved up their burst again. A disk that
+    /// began afresh whenever it was opened could have a burst for each reconnection.
+    closed: BTreeMap<String, Throttle>,
     /// How many flows are deep, and how many jobs wait in all.
     deep_flows: u64,
     waiting_jobs: usize,
@@ -79,7 +82,7 @@ pub(crate) struct FlowId(usize);
 #[derive(Debug)]
 pub(crate) struct Job<T> {
     pub weight: u64,
-    /// The first piece of a request pays the limits for all of it, which has so many bytes.
+    /// If there is one, the piece counts as an operation of so many bytes towards the limits.
     pub fare: Option<u32>,
     pub piece: T,
 }
@@ -125,6 +128,7 @@ impl<T> Scheduler<T> {
             flows: Slab::new(),
             by_export: BTreeMap::new(),
             by_client: BTreeMap::new(),
+            closed: BTreeMap::new(),
             deep_flows: 0,
             waiting_jobs: 0,
             quiet: Default::default(),
@@ -135,8 +139,11 @@ impl<T> Scheduler<T> {
     }
 
     pub(crate) fn join(&mut self, now: Time, client: ClientId, export: &str, limits: Limits) {
+        self.closed.retain(|_, throttle| !throttle.is_full(now));
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
-            FlowId(self.flows.insert(Flow::new(export.clone(), limits, Habit::new(now, &self.fairness))))
+            let mut throttle = self.closed.remove(export).unwrap_or_default();
+            throttle.set(limits);
+            FlowId(self.flows.insert(Flow::new(export.clone(), throttle, Habit::new(now, &self.fairness))))
         });
         self.flows[id.0].clients += 1;
         self.by_client.insert(client, id);
@@ -242,6 +249,20 @@ impl<T> Scheduler<T> {
         self.forget_if_unused(id);
     }
 
+    /// Whether a request that needs no I/O may be answered now. If not, the flow will be [`due`](Self::due).
+    pub(crate) fn admit_no_op(&mut self, now: Time, id: FlowId) -> bool {
+        let passed = self.flows[id.0].throttle.pass_no_op(now);
+        if let Err(ready_at) = passed {
+            self.timers.insert((ready_at, id));
+        }
+        passed.is_ok()
+    }
+
+    /// The pieces that wait for the client's disk, whichever client they are from.
+    pub(crate) fn waiting(&self, client: ClientId) -> impl Iterator<Item = &T> {
+        self.flow_of(client).into_iter().flat_map(|id| &self.flows[id.0].waiting).map(|job| &job.piece)
+    }
+
     pub(crate) fn is_backed_up(&self, client: ClientId) -> bool {
         self.waiting_jobs > 0 && self.flow_of(client).is_some_and(|id| !self.flows[id.0].waiting.is_empty())
     }
@@ -291,18 +312,20 @@ impl<T> Scheduler<T> {
 
     fn forget_if_unused(&mut self, id: FlowId) {
         if let Flow { clients: 0, load: 0, .. } = self.flows[id.0] {
-            self.by_export.remove(&self.flows.remove(id.0).export);
+            let Flow { export, throttle, .. } = self.flows.remove(id.0);
+            self.by_export.remove(&export);
+            self.closed.insert(export, throttle);
             self.timers.retain(|&(_, flow)| flow != id);
         }
     }
 }
 
 impl<T> Flow<T> {
-    fn new(export: String, limits: Limits, habit: Habit) -> Self {
+    fn new(export: String, throttle: Throttle, habit: Habit) -> Self {
         Self {
             export,
             clients: 0,
-            throttle: Throttle::new(limits),
+            throttle,
             waiting: VecDeque::new(),
             under_way: 0,
             load: 0,

@@ -14,6 +14,9 @@ pub(super) struct Throttle {
     limits: Limits,
     operations: Bucket,
     bytes: Bucket,
+    /// Flushes and invalid requests get the rate of operations too, but from a bucket of their own, so
+    /// that a guest which flushes after every write does not lose half of its rate.
+    no_ops: Bucket,
 }
 
 /// A token bucket, kept as the moment up to which its tokens are spent.
@@ -27,7 +30,7 @@ struct Bucket {
 }
 
 impl Throttle {
-    pub(super) fn new(limits: Limits) -> Self {
+    fn new(limits: Limits) -> Self {
         Self { limits, ..Self::default() }
     }
 
@@ -37,10 +40,29 @@ impl Throttle {
         if ready_at > now {
             return Err(ready_at);
         }
-        let burst = self.limits.burst.max(LEAST_BURST);
+        let burst = self.burst();
         self.operations.spend(now, 1, self.limits.operations_per_second, burst);
         self.bytes.spend(now, bytes, self.limits.bytes_per_second, burst);
         Ok(())
+    }
+
+    /// The same for a request that needs no I/O.
+    pub(super) fn pass_no_op(&mut self, now: Time) -> Result<(), Time> {
+        if now < self.no_ops.ready_at() {
+            return Err(self.no_ops.ready_at());
+        }
+        self.no_ops.spend(now, 1, self.limits.operations_per_second, self.burst());
+        Ok(())
+    }
+
+    /// Whether it has saved up all that it can, and so is as good as a new one.
+    pub(super) fn is_full(&self, now: Time) -> bool {
+        let full = Bucket::full_until(now, self.burst());
+        [&self.operations, &self.bytes, &self.no_ops].iter().all(|bucket| bucket.spent_until <= Some(full))
+    }
+
+    fn burst(&self) -> Duration {
+        self.limits.burst.max(LEAST_BURST)
     }
 
     /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.
@@ -59,9 +81,14 @@ impl Bucket {
         Time::from_micros(self.spent_until.and_then(|nanos| (nanos / 1000).try_into().ok()).unwrap_or(0))
     }
 
+    /// A bucket that is spent only until this moment is full.
+    fn full_until(now: Time, burst: Duration) -> i128 {
+        i128::from(now.as_micros()) * 1000 - burst.as_nanos().cast_signed()
+    }
+
     fn spend(&mut self, now: Time, amount: u32, per_second: Option<NonZeroU64>, burst: Duration) {
         let Some(per_second) = per_second else { return };
-        let full = i128::from(now.as_micros()) * 1000 - burst.as_nanos().cast_signed();
+        let full = Self::full_until(now, burst);
         let cost = i128::from(amount) * 1_000_000_000 / i128::from(per_second.get());
         self.spent_until = Some(self.spent_until.unwrap_or(full).max(full) + cost);
     }

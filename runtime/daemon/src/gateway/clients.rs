@@ -219,6 +219,7 @@ impl Clients {
     /// Gives each client that has requests one turn.
     pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
         self.may_receive = false;
+        self.work.pool.begin_turn();
         self.napping.extract_if(.., |_, until| *until <= now).for_each(|(key, _)| self.to_receive.join(key));
         // The first in line gets what a shared disk has to spare, so the line must move.
         self.to_receive.rotate();
@@ -240,6 +241,7 @@ impl Clients {
             }
             self.to_send.join(key);
         }
+        self.may_receive |= self.work.pool.has_hit_quota();
     }
 
     pub(super) fn done(

@@ -99,11 +99,17 @@ impl Port for Desk<'_> {
     }
 
     fn admit(&mut self, demand: Demand) -> bool {
-        let admitted = !self.core.is_backed_up(self.books.id) && self.account().admit(demand);
-        if admitted && demand.memory_bytes > LARGE_BYTES {
+        if self.core.is_backed_up(self.books.id) || !self.account().has_room(demand) {
+            return false;
+        }
+        if !demand.needs_disk && !self.core.admit_no_op(self.now, self.books.id) {
+            return false;
+        }
+        self.account().admit(demand);
+        if demand.needs_disk && demand.memory_bytes > LARGE_BYTES {
             self.core.begin_receiving(self.now, self.books.id);
         }
-        admitted
+        true
     }
 
     fn turn_bytes(&self) -> usize {

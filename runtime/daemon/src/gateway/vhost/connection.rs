@@ -10,19 +10,21 @@ use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
+use paddock_nbd::Demand;
 use paddock_types::Time;
 use rustix::event::PollFlags;
 use slab::Slab;
 
 use super::device::Device;
 use super::messages::Messages;
-use super::request::Wish;
 use super::{VhostError, mapping};
 use crate::gateway::front::{Appetite, Applicant, Front, Gone, Port, doorbell_of, is_now};
 
 /// A device's share of one turn.
 const REQUESTS_PER_TURN: usize = 64;
 const BYTES_PER_TURN: usize = 512 << 10;
+/// A guest can have every one of its queues full of answers that wait behind one slow request each.
+const ANSWERS_PER_TURN: usize = 1024;
 
 /// A hypervisor that has connected. Its first message waits in the socket until the disk is attached.
 pub(super) struct Caller {
@@ -41,6 +43,8 @@ struct Connection {
     /// The ring that is first in the next turn.
     next_ring: usize,
     freed_bytes: usize,
+    /// A guest can break a queue and reset it without end, so only the first time is logged.
+    has_broken_a_queue: bool,
     fault: Option<VhostError>,
 }
 
@@ -80,6 +84,7 @@ impl Applicant for Caller {
             in_flight: Slab::new(),
             next_ring: 0,
             freed_bytes: 0,
+            has_broken_a_queue: false,
             fault: None,
         }))
     }
@@ -96,35 +101,43 @@ impl Connection {
     }
 
     fn take_requests(&mut self, port: &mut dyn Port) -> Result<Appetite, VhostError> {
-        let Device { rings, memory, export, .. } = &mut *lock(&self.device);
+        let Device { rings, memory, export, log, .. } = &mut *lock(&self.device);
         let (mut requests, mut bytes) = (0, 0);
         for _ in 0..rings.len() {
             let index = self.next_ring;
             self.next_ring = (index + 1) % rings.len();
             let ring = &mut rings[index];
-            while let Some(request) = ring.next(memory)? {
-                let wish = request.wish(*export)?;
-                let memory_bytes = wish.demand().memory_bytes;
-                if !port.admit(wish.demand()) {
-                    ring.put_back();
+            loop {
+                let request = match ring.next(memory, *export) {
+                    Ok(Some(request)) => request,
+                    Ok(None) => break,
+                    // Hanging up would not do: the hypervisor would reconnect, and offer the same queue again.
+                    Err(error) => {
+                        mapping::check()?;
+                        if !mem::replace(&mut self.has_broken_a_queue, true) {
+                            tracing::warn!(
+                                disk = self.name,
+                                "stopped a queue until the guest resets it: {error}"
+                            );
+                        }
+                        // Finding that out may have taken as long as a whole turn.
+                        return Ok(Appetite::More);
+                    }
+                };
+                let demand @ Demand { memory_bytes, .. } = request.demand();
+                if !port.admit(demand) {
+                    ring.put_back(request);
                     // A queue that got nothing keeps its place in line.
                     self.next_ring = if requests == 0 { index } else { self.next_ring };
                     return Ok(Appetite::Deferred);
                 }
-                let work = match wish {
-                    Wish::Read { offset, length } => Ok(Io::Read { offset, length }),
-                    Wish::Write { offset, length } => Ok(request.write(offset, length)?),
-                    Wish::Zero { offset, length } => Ok(Io::Zero { offset, length }),
-                    Wish::Serial => Err(request.answer_serial(&self.name)?),
-                    Wish::Settled(status) => Err(request.settle(status)?),
-                };
+                let begun = ring.begin(request, &self.name, log)?;
                 mapping::check()?;
-                let number = ring.take(request, work.as_ref().err().copied());
-                match work {
-                    Ok(io) => {
+                match begun {
+                    Some((number, io)) => {
                         port.submit(self.in_flight.insert(InFlight { ring: index, number, memory_bytes }), io)
                     }
-                    Err(_) => port.release(memory_bytes),
+                    None => port.release(memory_bytes),
                 }
                 (requests, bytes) = (requests + 1, bytes + memory_bytes);
                 if requests >= REQUESTS_PER_TURN || bytes >= BYTES_PER_TURN.min(port.turn_bytes()) {
@@ -149,19 +162,26 @@ impl Front for Connection {
     }
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
-        let InFlight { ring, number, memory_bytes } = self.in_flight.remove(tag);
-        self.freed_bytes += memory_bytes;
-        let answered = lock(&self.device).rings[ring].answer(number, |request| request.answer(result));
-        self.fault = self.fault.take().or(mapping::check().and(answered).err());
+        let InFlight { ring, number, .. } = self.in_flight[tag];
+        let Device { rings, log, .. } = &mut *lock(&self.device);
+        let next = rings[ring].proceed(number, result, log);
+        match mapping::check().and(next) {
+            Ok(Some(io)) => return Some(io),
+            Ok(None) => {}
+            Err(fault) => _ = self.fault.get_or_insert(fault),
+        }
+        self.freed_bytes += self.in_flight.remove(tag).memory_bytes;
         None
     }
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
         port.release(mem::take(&mut self.freed_bytes));
         let Device { rings, memory, log, .. } = &mut *lock(&self.device);
-        let published = rings.iter_mut().try_for_each(|ring| ring.publish(memory, log));
-        mapping::check().and(published)?;
-        self.fault.take().map_or(Ok(false), |fault| Err(fault.into()))
+        let left = rings
+            .iter_mut()
+            .try_fold(ANSWERS_PER_TURN, |left, ring| Ok(left - ring.publish(memory, log, left)?));
+        let left = mapping::check().and(left)?;
+        self.fault.take().map_or(Ok(left == 0), |fault| Err(fault.into()))
     }
 
     fn announce(&mut self, export: Export) -> bool {

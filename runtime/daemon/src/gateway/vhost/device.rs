@@ -20,13 +20,11 @@ use vm_memory::{GuestAddress, GuestRegionMmap};
 
 use super::dirty_log::DirtyLog;
 use super::request::{MAX_ZERO_SECTORS, SECTOR_BYTES};
-use super::ring::{Kick, Ring};
+use super::ring::{Kick, MAX_SEGMENTS, Ring};
 use super::{Memory, mapping};
 
 /// QEMU asks for one for each of the guest's processors. Only those in use cost anything.
 const MAX_QUEUES: u16 = 256;
-/// With its header and status, a request then fits the smallest queue that QEMU makes by default.
-const MAX_SEGMENTS: u32 = 126;
 const MAX_REGIONS: usize = 256;
 
 pub(super) struct Device {
@@ -95,7 +93,7 @@ impl Device {
         set(
             offset_of!(virtio_blk_config, size_max),
             4,
-            (MAX_PAYLOAD_BYTES / MAX_SEGMENTS.next_power_of_two()).into(),
+            (MAX_PAYLOAD_BYTES / u32::from(MAX_SEGMENTS.next_power_of_two())).into(),
         );
         set(offset_of!(virtio_blk_config, seg_max), 4, MAX_SEGMENTS.into());
         set(offset_of!(virtio_blk_config, blk_size), 4, SECTOR_BYTES);

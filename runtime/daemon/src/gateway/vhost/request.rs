@@ -1,28 +1,38 @@
 //! One virtio-blk request, read from a guest's memory and answered there.
 //!
-//! The guest can change that memory at any time, so data is copied out once and nothing is trusted twice.
-
-use std::io::{self, ErrorKind, Read, Write};
+//! The guest can change that memory at any time, so each byte is read once and nothing is trusted twice.
 
 use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_nbd::{Demand, MAX_PAYLOAD_BYTES};
 use virtio_bindings::virtio_blk::*;
-use virtio_queue::{DescriptorChain, Reader, Writer};
-use vm_memory::{GuestAddress, Le32, Le64};
 
-use super::{Memory, VhostError};
+use super::VhostError;
+use super::chain::Chain;
+use super::dirty_log::DirtyLog;
 
 pub(super) const SECTOR_BYTES: u64 = 512;
 /// The most that one request may discard or zero: 1 GiB.
 pub(super) const MAX_ZERO_SECTORS: u32 = 1 << 21;
+/// A larger read or write is done in parts of this size, one after another, because the worker serves
+/// nobody else while it copies.
+pub(super) const PART_BYTES: u32 = 2 << 20;
+/// A type, a priority and a sector.
+const HEADER_BYTES: u64 = 16;
+/// A sector, a count of sectors and flags.
+const RANGE_BYTES: u64 = 16;
+/// What each descriptor is charged, as if it were data. Following one takes about as long as copying this much.
+const DESCRIPTOR_BYTES: usize = 256;
 
 pub(super) struct Request {
-    chain: DescriptorChain<Memory>,
+    chain: Chain,
+    wish: Wish,
+    /// How much of a read or a write has been done.
+    done_bytes: u32,
 }
 
 /// What a request asks for.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Wish {
+enum Wish {
     Read {
         offset: u64,
         length: u32,
@@ -40,117 +50,130 @@ pub(super) enum Wish {
     Settled(u32),
 }
 
+/// What a request needs next.
+pub(super) enum Progress {
+    /// Submit this, and pass its result to [`Request::proceed`].
+    Submit(Io),
+    /// The answer is in the guest's memory, and has so many bytes.
+    Answered(u32),
+}
+
 impl Request {
-    pub(super) fn new(chain: DescriptorChain<Memory>) -> Self {
-        Self { chain }
+    pub(super) fn new(chain: Chain, export: Export) -> Result<Self, VhostError> {
+        Ok(Self { wish: Wish::of(&chain, export)?, chain, done_bytes: 0 })
     }
 
     pub(super) fn head(&self) -> u16 {
-        self.chain.head_index()
+        self.chain.head
     }
 
-    /// Where its answer goes.
-    pub(super) fn writable(&self) -> impl Iterator<Item = (GuestAddress, u32)> {
-        // Lazily, because this is needed only during a migration.
-        let descriptors = std::iter::once(self).flat_map(|request| request.chain.clone().writable());
-        descriptors.map(|descriptor| (descriptor.addr(), descriptor.len()))
-    }
-
-    pub(super) fn wish(&self, export: Export) -> Result<Wish, VhostError> {
-        let mut reader = self.reader()?;
-        let (kind, sector) = read_header(&mut reader)?;
-        let place = |sector: u64, bytes: u64, limit: u64| {
-            let offset = sector.checked_mul(SECTOR_BYTES)?;
-            let fits = (1..=limit).contains(&bytes) && offset.checked_add(bytes)? <= export.size;
-            Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
+    pub(super) fn demand(&self) -> Demand {
+        let mut demand = match self.wish {
+            Wish::Read { length, .. } | Wish::Write { length, .. } => Demand::of_data(length.min(PART_BYTES)),
+            Wish::Zero { length, .. } => Demand::of_stamps(length),
+            Wish::Serial | Wish::Settled(_) => Demand::NOTHING,
         };
-        let data = |bytes: usize| place(sector, bytes as u64, MAX_PAYLOAD_BYTES.into());
-        let wish = match kind {
-            VIRTIO_BLK_T_IN => {
-                let bytes = self.writers()?.0.available_bytes();
-                data(bytes).map(|(offset, length)| Wish::Read { offset, length })
-            }
-            VIRTIO_BLK_T_OUT => {
-                data(reader.available_bytes()).map(|(offset, length)| Wish::Write { offset, length })
-            }
-            VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => {
-                let (sector, sectors) =
-                    (reader.read_obj::<Le64>()?.to_native(), reader.read_obj::<Le32>()?.to_native());
-                let only_range = reader.available_bytes() == size_of::<Le32>();
-                let range = place(
-                    sector,
-                    u64::from(sectors) * SECTOR_BYTES,
-                    u64::from(MAX_ZERO_SECTORS) * SECTOR_BYTES,
-                );
-                range.filter(|_| only_range).map(|(offset, length)| Wish::Zero { offset, length })
-            }
-            // Every write is durable when it is answered.
-            VIRTIO_BLK_T_FLUSH => Some(Wish::Settled(VIRTIO_BLK_S_OK)),
-            VIRTIO_BLK_T_GET_ID => Some(Wish::Serial),
-            _ => Some(Wish::Settled(VIRTIO_BLK_S_UNSUPP)),
-        };
-        Ok(wish.unwrap_or(Wish::Settled(VIRTIO_BLK_S_IOERR)))
+        demand.memory_bytes += self.chain.descriptors() * DESCRIPTOR_BYTES;
+        demand
     }
 
-    pub(super) fn write(&self, offset: u64, length: u32) -> Result<Io, VhostError> {
-        let mut reader = self.reader()?;
-        read_header(&mut reader)?;
-        let mut data = vec![0; length as usize];
-        reader.read_exact(&mut data)?;
-        Ok(Io::Write { offset, data: data.into() })
-    }
-
-    /// This and the other answers return how many bytes they wrote into the guest.
-    pub(super) fn answer(&self, result: Result<Outcome, IoError>) -> Result<u32, VhostError> {
-        match result {
-            Ok(Outcome::Data(pieces)) => self.answer_with(VIRTIO_BLK_S_OK, &pieces),
-            Ok(_) => self.settle(VIRTIO_BLK_S_OK),
-            Err(_) => self.settle(VIRTIO_BLK_S_IOERR),
+    /// `name` is the disk's, which the guest sees as its serial number.
+    pub(super) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, VhostError> {
+        match self.wish {
+            Wish::Read { offset, length } | Wish::Write { offset, length } => self.part(offset, length, log),
+            Wish::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
+            Wish::Serial => {
+                let mut serial = name.as_bytes().to_vec();
+                serial.resize(VIRTIO_BLK_ID_BYTES as usize, 0);
+                self.put(0, &[serial], log)?;
+                self.answer(VIRTIO_BLK_S_OK, VIRTIO_BLK_ID_BYTES, log)
+            }
+            Wish::Settled(status) => self.answer(status, 0, log),
         }
     }
 
-    pub(super) fn answer_serial(&self, name: &str) -> Result<u32, VhostError> {
-        let serial: Vec<u8> =
-            name.bytes().chain(std::iter::repeat(0)).take(VIRTIO_BLK_ID_BYTES as usize).collect();
-        self.answer_with(VIRTIO_BLK_S_OK, &[serial])
+    pub(super) fn proceed(
+        &mut self,
+        result: Result<Outcome, IoError>,
+        log: &DirtyLog,
+    ) -> Result<Progress, VhostError> {
+        let Ok(outcome) = result else { return self.answer(VIRTIO_BLK_S_IOERR, 0, log) };
+        if let Outcome::Data(pieces) = outcome {
+            self.put(self.done_bytes.into(), &pieces, log)?;
+        }
+        let (Wish::Read { offset, length } | Wish::Write { offset, length }) = self.wish else {
+            return self.answer(VIRTIO_BLK_S_OK, 0, log);
+        };
+        self.done_bytes = length.min(self.done_bytes + PART_BYTES);
+        self.part(offset, length, log)
     }
 
-    pub(super) fn settle(&self, status: u32) -> Result<u32, VhostError> {
-        self.answer_with::<&[u8]>(status, &[])
+    /// The next part of a read or a write of this range, or its answer if none is left.
+    fn part(&self, offset: u64, length: u32, log: &DirtyLog) -> Result<Progress, VhostError> {
+        let is_read = matches!(self.wish, Wish::Read { .. });
+        if self.done_bytes == length {
+            return self.answer(VIRTIO_BLK_S_OK, if is_read { length } else { 0 }, log);
+        }
+        let (offset, length) =
+            (offset + u64::from(self.done_bytes), PART_BYTES.min(length - self.done_bytes));
+        if is_read {
+            return Ok(Progress::Submit(Io::Read { offset, length }));
+        }
+        let mut data = vec![0; length as usize];
+        self.chain.readable.read(HEADER_BYTES + u64::from(self.done_bytes), &mut data)?;
+        Ok(Progress::Submit(Io::Write { offset, data: data.into() }))
     }
 
-    fn answer_with<P: AsRef<[u8]>>(&self, status: u32, pieces: &[P]) -> Result<u32, VhostError> {
-        let (mut data, mut last_byte) = self.writers()?;
-        pieces.iter().try_for_each(|piece| data.write_all(piece.as_ref()))?;
-        last_byte.write_all(&status.to_le_bytes()[..1])?;
-        Ok(u32::try_from(data.bytes_written() + 1).expect("payloads are bounded"))
+    /// The status goes into the last writable byte, after `data_bytes` of data have been written.
+    fn answer(&self, status: u32, data_bytes: u32, log: &DirtyLog) -> Result<Progress, VhostError> {
+        self.put(self.chain.writable.bytes() - 1, &[&status.to_le_bytes()[..1]], log)?;
+        Ok(Progress::Answered(data_bytes + 1))
     }
 
-    fn reader(&self) -> Result<Reader<'_>, VhostError> {
-        Ok(self.chain.clone().reader(self.chain.memory())?)
-    }
-
-    /// The room for data, and the byte after it that takes the status.
-    fn writers(&self) -> Result<(Writer<'_>, Writer<'_>), VhostError> {
-        let mut data = self.chain.clone().writer(self.chain.memory())?;
-        let end = data.available_bytes().checked_sub(1).ok_or(io::Error::from(ErrorKind::WriteZero))?;
-        let status = data.split_at(end)?;
-        Ok((data, status))
+    /// Logs only what it writes. A guest can offer gigabytes of room for an answer of one byte.
+    fn put<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P], log: &DirtyLog) -> Result<(), VhostError> {
+        let bytes = self.chain.writable.write(offset, pieces)?;
+        log.mark(self.chain.writable.ranges(offset, bytes));
+        Ok(())
     }
 }
 
 impl Wish {
-    pub(super) fn demand(self) -> Demand {
-        match self {
-            Self::Read { length, .. } | Self::Write { length, .. } => Demand::of_data(length),
-            Self::Zero { length, .. } => Demand::of_stamps(length),
-            Self::Serial | Self::Settled(_) => Demand::NOTHING,
-        }
+    fn of(chain: &Chain, export: Export) -> Result<Self, VhostError> {
+        let room_bytes = chain.writable.bytes().checked_sub(1).ok_or(VhostError::ShortRequest)?;
+        let [[kind, _priority], sector] = read_words(chain, 0)?;
+        let sent_bytes = chain.readable.bytes() - HEADER_BYTES;
+        let place = |sector: [[u8; 4]; 2], bytes: u64, limit: u64| {
+            let sector = u64::from_le_bytes(sector.as_flattened().try_into().expect("two words"));
+            let offset = sector.checked_mul(SECTOR_BYTES)?;
+            let fits = (1..=limit).contains(&bytes) && offset.checked_add(bytes)? <= export.size;
+            Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
+        };
+        let data = |bytes: u64| place(sector, bytes, MAX_PAYLOAD_BYTES.into());
+        let wish = match u32::from_le_bytes(kind) {
+            VIRTIO_BLK_T_IN => data(room_bytes).map(|(offset, length)| Self::Read { offset, length }),
+            // The core would refuse these too, but only after the data had been copied.
+            VIRTIO_BLK_T_OUT | VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if export.read_only => None,
+            VIRTIO_BLK_T_OUT => data(sent_bytes).map(|(offset, length)| Self::Write { offset, length }),
+            VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if sent_bytes == RANGE_BYTES => {
+                let [sector, [sectors, _flags]] = read_words(chain, HEADER_BYTES)?;
+                let bytes = u64::from(u32::from_le_bytes(sectors)) * SECTOR_BYTES;
+                let range = place(sector, bytes, u64::from(MAX_ZERO_SECTORS) * SECTOR_BYTES);
+                range.map(|(offset, length)| Self::Zero { offset, length })
+            }
+            VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => None,
+            // Every write is durable when it is answered.
+            VIRTIO_BLK_T_FLUSH => Some(Self::Settled(VIRTIO_BLK_S_OK)),
+            VIRTIO_BLK_T_GET_ID => (room_bytes >= VIRTIO_BLK_ID_BYTES.into()).then_some(Self::Serial),
+            _ => Some(Self::Settled(VIRTIO_BLK_S_UNSUPP)),
+        };
+        Ok(wish.unwrap_or(Self::Settled(VIRTIO_BLK_S_IOERR)))
     }
 }
 
-fn read_header(reader: &mut Reader) -> io::Result<(u32, u64)> {
-    let (kind, _priority, sector): (Le32, Le32, Le64) =
-        (reader.read_obj()?, reader.read_obj()?, reader.read_obj()?);
-    Ok((kind.into(), sector.into()))
+/// Sixteen bytes of what the guest sends, as two pairs of words.
+fn read_words(chain: &Chain, offset: u64) -> Result<[[[u8; 4]; 2]; 2], VhostError> {
+    let mut words = [[[0; 4]; 2]; 2];
+    chain.readable.read(offset, words.as_flattened_mut().as_flattened_mut())?;
+    Ok(words)
 }

@@ -12,14 +12,18 @@ use std::sync::atomic::Ordering;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use paddock_gateway::{Export, Io, IoError, Outcome};
 use virtio_queue::{Error, Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestAddress;
 
+use super::chain::Chain;
 use super::dirty_log::DirtyLog;
-use super::request::Request;
+use super::request::{Progress, Request};
 use super::{Memory, VhostError};
 
 const MAX_SIZE: u16 = 1024;
+/// With its header and status, a request then fits the smallest queue that QEMU makes by default.
+pub(super) const MAX_SEGMENTS: u16 = 126;
 
 pub(super) struct Ring {
     pub(super) queue: Queue,
@@ -28,6 +32,10 @@ pub(super) struct Ring {
     pub(super) call: Option<File>,
     /// Set while the ring runs.
     kick: Option<Kick>,
+    /// The guest has broken the ring's rules, so nothing more is taken until it is stopped and started.
+    is_broken: bool,
+    /// Read from the ring, but not admitted yet. Keeping it saves following its chain again in every turn.
+    waiting: Option<Request>,
     /// Oldest first.
     taken: VecDeque<Taken>,
     /// The number of the first of `taken`. Numbers go on across a stop, so a late answer finds nothing.
@@ -35,10 +43,13 @@ pub(super) struct Ring {
     owes_interrupt: bool,
 }
 
-struct Taken {
-    request: Request,
-    /// How many bytes the answer has, once there is one.
-    answered: Option<u32>,
+enum Taken {
+    Running(Box<Request>),
+    /// Its chain is not kept, because any number of these may wait behind one that is running.
+    Answered {
+        head: u16,
+        bytes: u32,
+    },
 }
 
 /// What the guest signals when it has queued requests. Each signal is an edge, so it is never read.
@@ -55,6 +66,8 @@ impl Ring {
             enabled: false,
             call: None,
             kick: None,
+            is_broken: false,
+            waiting: None,
             taken: VecDeque::new(),
             first_number: 0,
             owes_interrupt: false,
@@ -80,26 +93,40 @@ impl Ring {
 
     /// Returns where to start again. The guest's memory is not touched for any request taken before.
     pub(super) fn stop(&mut self) -> u16 {
-        self.kick = None;
+        (self.kick, self.is_broken, self.waiting) = (None, false, None);
         self.queue.set_ready(false);
         self.first_number += self.taken.drain(..).len() as u64;
         self.queue.next_used()
     }
 
-    /// The next request. It must be [taken](Self::take) or [put back](Self::put_back).
-    pub(super) fn next(&mut self, memory: &Memory) -> Result<Option<Request>, VhostError> {
-        if self.kick.is_none() || !self.enabled {
+    /// The next request. It must be [begun](Self::begin) or [put back](Self::put_back). After an error the
+    /// ring yields no more, but still answers those that it has begun.
+    pub(super) fn next(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, VhostError> {
+        if self.kick.is_none() || !self.enabled || self.is_broken {
             return Ok(None);
         }
+        if self.waiting.is_some() {
+            return Ok(self.waiting.take());
+        }
+        let request = self.read_request(memory, export);
+        self.is_broken = request.is_err();
+        request
+    }
+
+    fn read_request(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, VhostError> {
+        // The specification allows no chain longer than the queue. Linux keeps only to the offered number of
+        // segments, however small the queue is.
+        let max_descriptors = self.queue.size().max(MAX_SEGMENTS + 2).into();
         // The guest may queue a request just before it is asked to signal the next one, hence the second look.
         for _ in 0..2 {
             if let Some(chain) = self.queue.iter(memory.clone())?.next() {
-                let overfull = self.taken.len() >= self.queue.size().into();
-                return if overfull {
-                    Err(Error::InvalidAvailRingIndex.into())
-                } else {
-                    Ok(Some(Request::new(chain)))
-                };
+                if self.taken.len() >= self.queue.size().into() {
+                    return Err(Error::InvalidAvailRingIndex.into());
+                }
+                if chain.head_index() >= self.queue.size() {
+                    return Err(Error::InvalidDescriptorIndex.into());
+                }
+                return Request::new(Chain::copy(chain, memory, max_descriptors)?, export).map(Some);
             }
             if !self.queue.enable_notification(memory.as_ref())? {
                 return Ok(None);
@@ -108,46 +135,75 @@ impl Ring {
         Err(Error::InvalidAvailRingIndex.into())
     }
 
-    pub(super) fn put_back(&mut self) {
-        self.queue.go_to_previous_position();
+    pub(super) fn put_back(&mut self, request: Request) {
+        self.waiting = Some(request);
     }
 
-    /// Returns the request's number.
-    pub(super) fn take(&mut self, request: Request, answered: Option<u32>) -> u64 {
-        self.taken.push_back(Taken { request, answered });
-        self.first_number + self.taken.len() as u64 - 1
+    /// Unless the request is answered on the spot, returns its number and what to submit for it.
+    pub(super) fn begin(
+        &mut self,
+        request: Request,
+        name: &str,
+        log: &DirtyLog,
+    ) -> Result<Option<(u64, Io)>, VhostError> {
+        let number = self.first_number + self.taken.len() as u64;
+        match request.begin(name, log)? {
+            Progress::Submit(io) => {
+                self.taken.push_back(Taken::Running(Box::new(request)));
+                Ok(Some((number, io)))
+            }
+            Progress::Answered(bytes) => {
+                self.taken.push_back(Taken::Answered { head: request.head(), bytes });
+                Ok(None)
+            }
+        }
     }
 
-    pub(super) fn answer(
+    /// Takes the result of what was submitted for a request. Returns what to submit for it next, if anything.
+    pub(super) fn proceed(
         &mut self,
         number: u64,
-        write: impl FnOnce(&Request) -> Result<u32, VhostError>,
-    ) -> Result<(), VhostError> {
+        result: Result<Outcome, IoError>,
+        log: &DirtyLog,
+    ) -> Result<Option<Io>, VhostError> {
         let index = number.checked_sub(self.first_number).and_then(|index| usize::try_from(index).ok());
-        if let Some(taken) = index.and_then(|index| self.taken.get_mut(index)) {
-            taken.answered = Some(write(&taken.request)?);
+        let Some(taken) = index.and_then(|index| self.taken.get_mut(index)) else { return Ok(None) };
+        let Taken::Running(request) = taken else { panic!("a request was answered twice") };
+        match request.proceed(result, log)? {
+            Progress::Submit(io) => Ok(Some(io)),
+            Progress::Answered(bytes) => {
+                *taken = Taken::Answered { head: request.head(), bytes };
+                Ok(None)
+            }
         }
-        Ok(())
     }
 
-    /// Hands back what can be, with one interrupt at most.
-    pub(super) fn publish(&mut self, memory: &Memory, log: &DirtyLog) -> Result<(), VhostError> {
-        let first_before = self.first_number;
-        // Flags, an index and an event, around eight bytes for each request.
-        let used_ring = (GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()));
-        while let Some(Taken { request, answered: Some(bytes) }) = self.taken.front() {
-            self.queue.add_used(memory.as_ref(), request.head(), *bytes)?;
-            log.mark(request.writable().chain([used_ring]));
+    /// Hands back up to `most` requests, with one interrupt at most. Returns how many.
+    pub(super) fn publish(
+        &mut self,
+        memory: &Memory,
+        log: &DirtyLog,
+        most: usize,
+    ) -> Result<usize, VhostError> {
+        let mut published = 0;
+        while published < most
+            && let Some(&Taken::Answered { head, bytes }) = self.taken.front()
+        {
+            self.queue.add_used(memory.as_ref(), head, bytes)?;
             self.taken.pop_front();
             self.first_number += 1;
+            published += 1;
         }
-        self.owes_interrupt |=
-            self.first_number > first_before && self.queue.needs_notification(memory.as_ref())?;
+        if published > 0 {
+            // Flags, an index and an event, around eight bytes for each request.
+            log.mark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
+            self.owes_interrupt |= self.queue.needs_notification(memory.as_ref())?;
+        }
         if let Some(call) = self.call.as_mut().filter(|_| self.owes_interrupt) {
-            call.write_all(&1_u64.to_ne_bytes())?;
+            call.write_all(&1_u64.to_ne_bytes()).map_err(VhostError::Interrupt)?;
             self.owes_interrupt = false;
         }
-        Ok(())
+        Ok(published)
     }
 }
 
@@ -168,12 +224,10 @@ impl Drop for Kick {
 #[cfg(test)]
 mod tests {
     use mio::Poll;
-    use paddock_gateway::{Export, Outcome};
     use rand::prelude::*;
     use rustix::event::{EventfdFlags, eventfd};
     use vm_memory::{Bytes, GuestMemoryMmap};
 
-    use super::super::request::Wish;
     use super::*;
 
     const SIZE: u16 = 16;
@@ -209,13 +263,16 @@ mod tests {
 
     /// Returns the head and the number of each.
     fn take_all(ring: &mut Ring, memory: &Memory) -> Vec<(u16, u64)> {
-        let take = || ring.next(memory).unwrap().map(|request| (request.head(), ring.take(request, None)));
+        let take = || {
+            let request = ring.next(memory, DISK).unwrap()?;
+            Some((request.head(), ring.begin(request, "vm", &DirtyLog::default()).unwrap().unwrap().0))
+        };
         std::iter::from_fn(take).collect()
     }
 
     fn answer(ring: &mut Ring, memory: &Memory, number: u64) {
-        ring.answer(number, |request| request.answer(Ok(Outcome::Done))).unwrap();
-        ring.publish(memory, &DirtyLog::default()).unwrap();
+        assert_eq!(ring.proceed(number, Ok(Outcome::Done), &DirtyLog::default()).unwrap(), None);
+        ring.publish(memory, &DirtyLog::default(), usize::MAX).unwrap();
     }
 
     #[test]
@@ -242,21 +299,38 @@ mod tests {
     }
 
     #[test]
+    fn a_request_is_answered_as_it_was_read_whatever_the_guest_changes_afterwards() {
+        let (memory, mut ring, log) = (guest_with_reads(&[0]), Ring::new(), DirtyLog::default());
+        start(&mut ring, &memory);
+        let request = ring.next(&memory, DISK).unwrap().unwrap();
+        ring.put_back(request);
+        memory.write_slice(&[0xff; 32], GuestAddress(0)).unwrap();
+        memory.write_slice(&[0xff; 16], GuestAddress(BUFFERS)).unwrap();
+
+        let request = ring.next(&memory, DISK).unwrap().unwrap();
+        let (number, io) = ring.begin(request, "vm", &log).unwrap().unwrap();
+        assert_eq!(io, Io::Read { offset: 0, length: 512 });
+        ring.proceed(number, Ok(Outcome::Data([vec![7; 512].into()].into())), &log).unwrap();
+        assert_eq!(memory.read_obj::<[u8; 2]>(GuestAddress(BUFFERS + 16 + 511)).unwrap(), [7, 0]);
+    }
+
+    #[test]
     fn no_guest_can_make_a_ring_panic_or_reach_past_its_disk() {
         let serve = |ring: &mut Ring, memory: &Memory, served: &mut u32| -> Result<(), VhostError> {
-            while let Some(request) = ring.next(memory)? {
-                let wish = request.wish(DISK)?;
-                if let Wish::Read { offset, length }
-                | Wish::Write { offset, length }
-                | Wish::Zero { offset, length } = wish
-                {
+            let log = DirtyLog::default();
+            while let Some(request) = ring.next(memory, DISK)? {
+                if let Some((number, io)) = ring.begin(request, "vm", &log)? {
+                    let (offset, length) = match io {
+                        Io::Write { offset, .. } => (offset, io.data_bytes()),
+                        Io::Read { offset, length } | Io::Zero { offset, length } => (offset, length),
+                        Io::Status { .. } | Io::Changes { .. } => panic!("virtio has no {io:?}"),
+                    };
                     assert!(length > 0 && offset + u64::from(length) <= DISK.size);
                     *served += 1;
+                    ring.proceed(number, Ok(Outcome::Done), &log)?;
                 }
-                let answered = request.answer_serial("vm")?;
-                ring.take(request, Some(answered));
             }
-            ring.publish(memory, &DirtyLog::default())
+            ring.publish(memory, &log, usize::MAX).map(drop)
         };
         let (mut served, mut refused) = (0, 0);
         for seed in 0..5000 {

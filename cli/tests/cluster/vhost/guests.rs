@@ -1,0 +1,134 @@
+//! Guests that misuse their queues. Their hypervisor is honest, so they can only write their memory and kick.
+
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::time::Instant;
+
+use super::harms_nobody;
+use super::hypervisor::{AVAILABLE, DATA, HEADER, Hypervisor, PAGE, QUEUE_SIZE, USED, bytes, descriptors};
+use crate::nbd::small_cluster;
+use crate::rig::until;
+
+const READ: u64 = 0;
+const WRITE: u64 = 1;
+const FLUSH: u64 = 4;
+const GET_ID: u64 = 8;
+const UNKNOWN: u64 = 99;
+
+/// A descriptor's flags, where they lie in its second word.
+const NEXT: u64 = 1 << 32;
+const WRITABLE: u64 = 2 << 32;
+const INDIRECT: u64 = 4 << 32;
+const TABLE: u64 = 16 << 20;
+
+#[test]
+fn a_chain_that_is_too_long_or_loops_stops_its_own_queue_and_nothing_else() {
+    harms_nobody(|socket| {
+        for (count, last_flags) in [(65_535, 0), (129, 0), (3, NEXT | 1 << 48)] {
+            let guest = Hypervisor::connect(socket);
+            guest.put(HEADER, &[FLUSH, 0]);
+            guest.put_indirect(count, last_flags);
+            guest.offer(0, 1);
+            // The gateway looks at both queues in each of these turns.
+            guest.put(PAGE, &[HEADER, 16 | NEXT | 1 << 48, DATA, 1 | WRITABLE]);
+            (1..=3).for_each(|count| guest.serve(1, count));
+            assert_eq!(guest.answered(0), 0, "a chain of {count} descriptors was served");
+        }
+        let guest = Hypervisor::connect(socket);
+        guest.put(HEADER, &[FLUSH, 0]);
+        guest.put_indirect(128, 0);
+        guest.serve(0, 1);
+    });
+}
+
+#[test]
+fn requests_that_need_no_io_keep_to_the_disk_s_limit() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    rig.run("disk limit vm --operations 200 --burst 0s");
+    rig.run("wait");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 512, false), 0).unwrap();
+
+    // The last is a read past the end.
+    for (round, header) in (1..).zip([[FLUSH, 0], [GET_ID, 0], [UNKNOWN, 0], [READ, u64::MAX]]) {
+        guest.put(HEADER, &header);
+        let started = Instant::now();
+        guest.serve(0, round * QUEUE_SIZE);
+        assert!(started.elapsed().as_millis() >= 250, "{header:?} took only {:?}", started.elapsed());
+    }
+}
+
+#[test]
+fn a_large_request_is_served_in_parts_and_keeps_every_byte() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let data = Vec::from_iter((0..(9 << 20) + 512).map(|at: u32| (at % 251).to_le_bytes()[0]));
+
+    guest.memory.write_all_at(&data, DATA).unwrap();
+    for (count, kind) in [(1, WRITE), (2, READ)] {
+        guest.memory.write_all_at(&descriptors(0, HEADER, DATA, data.len(), kind == WRITE), 0).unwrap();
+        guest.put(HEADER, &[kind, 3]);
+        guest.serve(0, count);
+        let mut found = vec![0; data.len()];
+        guest.memory.read_exact_at(&mut found, DATA).unwrap();
+        assert!(found == data);
+        guest.memory.write_all_at(&vec![0; data.len()], DATA).unwrap();
+    }
+
+    assert!(rig.client("vm").read(3 * 512, data.len().try_into().unwrap()).unwrap() == data);
+    assert_eq!(rig.metric("g1", r#"paddock_gateway_request_seconds_count{kind="write"}"#), 5);
+}
+
+#[test]
+fn a_migration_logs_the_pages_of_an_answer_and_not_all_the_room_that_the_guest_offered() {
+    let rig = small_cluster(1);
+    rig.offer_vhost("g1", "");
+    rig.run("disk create vm 64M");
+    let mut guest = Hypervisor::connect(&rig.vhost_socket("g1", "vm"));
+    let log = guest.start_log();
+
+    guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 8 << 20, false), 0).unwrap();
+    guest.put(HEADER, &[FLUSH, 0]);
+    (1..=2).for_each(|count| guest.serve(0, count));
+
+    let mut bits = [0; 8];
+    log.read_exact_at(&mut bits, 0).unwrap();
+    assert_eq!(u64::from_le_bytes(bits), 1 << 0 | 1 << 2, "only the ring and the status were written");
+}
+
+impl Hypervisor {
+    fn put(&self, at: u64, words: &[u64]) {
+        self.memory.write_all_at(&bytes(words), at).unwrap();
+    }
+
+    /// Makes the first descriptor of the first queue an indirect table: a header, and then single bytes.
+    fn put_indirect(&self, count: u64, last_flags: u64) {
+        let mut table = vec![HEADER, 16 | NEXT | 1 << 48];
+        table.extend((2..count).flat_map(|next| [DATA, 1 | WRITABLE | NEXT | next << 48]));
+        table.extend([DATA, 1 | WRITABLE | last_flags]);
+        self.put(TABLE, &table);
+        self.put(0, &[TABLE, (16 * count) | INDIRECT]);
+    }
+
+    /// Offers the queue's first descriptor again and again, until it has been offered `count` times in all.
+    fn offer(&self, queue: u64, count: u16) {
+        self.memory.write_all_at(&count.to_le_bytes(), queue * PAGE + AVAILABLE + 2).unwrap();
+        (&self.kick).write_all(&1_u64.to_ne_bytes()).unwrap();
+    }
+
+    fn answered(&self, queue: u64) -> u16 {
+        let mut index = [0; 2];
+        self.memory.read_exact_at(&mut index, queue * PAGE + USED + 2).unwrap();
+        u16::from_le_bytes(index)
+    }
+
+    #[track_caller]
+    fn serve(&self, queue: u64, count: u16) {
+        self.offer(queue, count);
+        until("the requests are answered", || self.answered(queue) == count);
+    }
+}
