@@ -19,14 +19,9 @@ impl State {
         self.layer(self.chain(top).last()?)?.parent
     }
 
-    /// The disks that lie directly on a snapshot's layer. This visits every layer.
+    /// The disks that lie directly on a snapshot's layer.
     pub fn clones_of(&self, layer: LayerId) -> impl Iterator<Item = &Disk> {
-        let lineage = self.layer(layer).map(|layer| layer.lineage);
-        let on_it = self
-            .layers
-            .values()
-            .filter(move |above| above.parent == Some(layer) && Some(above.lineage) != lineage);
-        on_it.filter_map(|above| self.disk_of(above.lineage))
+        self.layers.clones_of(layer).filter_map(|above| self.disk_of(self.layer(above)?.lineage))
     }
 
     /// The disk that began a lineage. The two are given one number.

@@ -6,7 +6,7 @@ use paddock_placement::Placement;
 use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::tables::{Disks, Members, Outcomes, Slots};
+use crate::tables::{Disks, Layers, Members, Outcomes, Slots};
 use crate::{
     BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot,
 };
@@ -28,7 +28,7 @@ pub struct State {
     #[serde(skip)]
     pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
-    pub(crate) layers: OrdMap<LayerId, Layer>,
+    pub(crate) layers: Layers,
     /// The disks whose history needs a gateway's work.
     pub(crate) upkeep: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
@@ -84,7 +84,7 @@ impl State {
             loss_accepted: OrdSet::new(),
             crowded: OrdSet::new(),
             disks: Disks::default(),
-            layers: OrdMap::new(),
+            layers: Layers::default(),
             upkeep: OrdSet::new(),
             last_id: 0,
             revoked: OrdMap::new(),
@@ -229,7 +229,7 @@ impl State {
 
     /// `None` for a layer that was deleted, or is not yet created.
     pub fn layer(&self, layer: LayerId) -> Option<&Layer> {
-        self.layers.get(&layer)
+        self.layers.get(layer)
     }
 
     pub fn is_revoked(&self, holder: &str, serial: u64) -> bool {

@@ -77,7 +77,7 @@ impl Change<'_> {
         }
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
         self.state.upkeep.remove(&id);
-        for layer in disk.history.sealed.iter().chain([&disk.top]) {
+        for &layer in disk.history.sealed.iter().chain([&disk.top]) {
             self.state.layers.remove(layer);
         }
         for slot in disk.slots() {

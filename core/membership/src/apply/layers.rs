@@ -194,9 +194,12 @@ impl Change<'_> {
     /// Deletes a sealed layer. Whatever named it, or lay on it, now has its parent instead.
     fn splice_out(&mut self, id: DiskId, layer: LayerId) {
         let parent = self.parent(layer);
-        self.state.layers.remove(&layer);
-        let above = self.state.layers.iter().filter(|(_, above)| above.parent == Some(layer));
-        for above in Vec::from_iter(above.map(|(&above, _)| above)) {
+        let disk = self.state.disk(id).expect("the event was checked to name a disk");
+        let own = disk.history.sealed.iter().copied().chain([disk.top]);
+        let own = own.filter(|&above| self.parent(above) == Some(layer));
+        let children = Vec::from_iter(own.chain(self.state.layers.clones_of(layer)));
+        self.state.layers.remove(layer);
+        for above in children {
             self.set_parent(above, parent);
         }
         let history = &mut self.disk_mut(id).history;
@@ -226,7 +229,8 @@ impl Change<'_> {
     }
 
     fn set_parent(&mut self, layer: LayerId, parent: Option<LayerId>) {
-        self.state.layers.get_mut(&layer).expect("a disk's layers exist").parent = parent;
+        let lineage = self.state.layer(layer).expect("a disk's layers exist").lineage;
+        self.state.layers.insert(layer, Layer { lineage, parent });
     }
 
     fn named_snapshot(&self, id: DiskId, name: &str) -> Result<&Snapshot, Refusal> {

@@ -1,12 +1,14 @@
 //! The state's larger parts. Each keeps its own indexes and digest right, and leaves them out of snapshots.
 
 mod disks;
+mod layers;
 mod members;
 mod outcomes;
 mod rows;
 mod slots;
 
 pub(crate) use disks::Disks;
+pub(crate) use layers::Layers;
 pub(crate) use members::Members;
 pub(crate) use outcomes::Outcomes;
 pub(crate) use slots::Slots;
