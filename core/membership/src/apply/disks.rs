@@ -38,7 +38,7 @@ impl Change<'_> {
             limits: Rare::default(),
             access,
         };
-        self.acquire(disk.slots(), self.state.epoch());
+        self.acquire(&disk.slots(), self.state.epoch());
         self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: base });
         self.state.disks.insert(Arc::new(disk));
         Ok(())
@@ -55,7 +55,7 @@ impl Change<'_> {
         if !added.is_empty() {
             // The generation stays, so only an epoch makes a replica wait until it knows these slots.
             self.causes.name(disk.name.clone(), "grew");
-            self.acquire(added, self.epoch);
+            self.acquire(&added, self.epoch);
         }
         self.disk_mut(id).size = size;
         Ok(())
@@ -80,22 +80,20 @@ impl Change<'_> {
         for &layer in disk.history.sealed.iter().chain([&disk.top]) {
             self.state.layers.remove(layer);
         }
-        for slot in disk.slots() {
-            for node in self.state.slots.release(slot).into_iter().flatten() {
+        for (slot, holders) in self.state.slots.release(&disk.slots()) {
+            for node in holders {
                 self.state.distrusted.remove(&(node, slot));
-                self.state.loss_accepted.remove(&slot);
-                self.state.crowded.remove(&slot);
             }
+            self.state.loss_accepted.remove(&slot);
+            self.state.crowded.remove(&slot);
         }
         Ok(())
     }
 
     /// A slot that comes into use is empty, so it starts at its target with nothing to copy.
-    fn acquire(&mut self, slots: Vec<SlotId>, tenure: Epoch) {
+    fn acquire(&mut self, slots: &[SlotId], tenure: Epoch) {
         let placement = Arc::clone(self.state.placement());
-        for slot in slots {
-            self.state.slots.acquire(slot, tenure, || placement.target(slot).expect("zones were counted"));
-        }
+        self.state.slots.acquire(slots, tenure, |slot| placement.target(slot).expect("zones were counted"));
     }
 
     fn check_size(&self, size: u64) -> Outcome {

@@ -49,25 +49,34 @@ impl Slots {
         near.filter(|&slot| self.holders(slot) != earlier.holders(slot)).collect()
     }
 
-    /// Adds a user. The first one brings the slot into use, with the holders that `first` names.
-    pub(crate) fn acquire(&mut self, slot: SlotId, tenure: Epoch, first: impl FnOnce() -> [NodeId; 3]) {
-        let row = self.rows.get(slot).copied().unwrap_or_else(|| {
-            let row = Row { users: 0, nodes: first(), tenures: [Tenure::since(tenure); 3] };
-            holders_in(&row).into_iter().for_each(|holder| self.count_in(slot, holder));
-            row
+    /// Adds a user to each slot. Its first brings a slot into use, with the holders that `first` names.
+    pub(crate) fn acquire(&mut self, slots: &[SlotId], tenure: Epoch, first: impl Fn(SlotId) -> [NodeId; 3]) {
+        let unused = self.rows.change_users(slots, |users| {
+            *users += 1;
+            true
         });
-        self.rows.set(slot, Row { users: row.users + 1, ..row });
+        for slot in unused {
+            let row = Row { users: 1, nodes: first(slot), tenures: [Tenure::since(tenure); 3] };
+            holders_in(&row).into_iter().for_each(|holder| self.count_in(slot, holder));
+            self.rows.set(slot, row);
+        }
     }
 
-    /// Drops a user. If that was the last, forgets the slot and returns who held it.
-    pub(crate) fn release(&mut self, slot: SlotId) -> Option<[NodeId; 3]> {
-        let row = *self.rows.get(slot).expect("a disk's slots are in use");
-        self.rows.set(slot, Row { users: row.users - 1, ..row });
-        (row.users == 1).then(|| {
+    /// Drops a user of each slot. Forgets the slots that have no other, and returns them with who held them.
+    pub(crate) fn release(&mut self, slots: &[SlotId]) -> Vec<(SlotId, [NodeId; 3])> {
+        let unshared = self.rows.change_users(slots, |users| {
+            let is_shared = *users > 1;
+            *users -= u32::from(is_shared);
+            is_shared
+        });
+        let forget = |slot| {
+            let row = *self.rows.get(slot).expect("a disk's slots are in use");
+            self.rows.set(slot, Row { users: 0, ..row });
             holders_in(&row).into_iter().for_each(|holder| self.count_out(slot, holder));
             self.set_move(slot, None);
-            row.nodes
-        })
+            (slot, row.nodes)
+        };
+        unshared.into_iter().map(forget).collect()
     }
 
     pub(crate) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {

@@ -73,6 +73,31 @@ impl Rows {
         place.take_if(|page| page.rows.is_empty());
     }
 
+    /// Offers `change` the number of users of each of these slots that has a row. It must leave at least one.
+    /// Returns the slots that have no row, and those for which `change` returns false.
+    ///
+    /// The largest disk has 16,384 slots, so each page is made writable once for all of its own.
+    pub(super) fn change_users(
+        &mut self,
+        slots: &[SlotId],
+        change: impl Fn(&mut u32) -> bool,
+    ) -> Vec<SlotId> {
+        let (pages, mut others) = (Arc::make_mut(&mut self.pages), Vec::new());
+        for slots in slots.chunk_by(|&a, &b| page_of(a) == page_of(b)) {
+            let Some(Page { used, rows }) = &mut pages[page_of(slots[0])] else {
+                others.extend(slots);
+                continue;
+            };
+            let rows = Arc::make_mut(rows);
+            for &slot in slots {
+                if !used.has(slot) || !change(&mut rows[used.before(slot)].users) {
+                    others.push(slot);
+                }
+            }
+        }
+        others
+    }
+
     pub(super) fn starting_at(&self, slot: SlotId) -> impl Iterator<Item = (SlotId, &Row)> {
         let pages = iter::zip(0.., &self.pages[..]).skip(page_of(slot));
         let pages = pages.filter_map(|(number, page)| Some((number, page.as_ref()?)));
