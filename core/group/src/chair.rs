@@ -1,11 +1,11 @@
 //! What a seat does with proposals. The leader makes entries of them, and adds what nobody else
 //! proposes: who is gone, who has the seats, and the steward's plans. Any other seat passes them on.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use paddock_membership::{Command, Departure, Event, Proposal, ProposalId, Reports, State, Steward};
-use paddock_types::{NodeId, Time};
+use paddock_types::{GatewayId, NodeId, Time};
 
 use crate::Tuning;
 use crate::codec::{budget, size_of};
@@ -14,6 +14,7 @@ use crate::order::Order;
 use crate::output::Outbox;
 use crate::proposer::Ids;
 use crate::pulse::{Roll, Stay};
+use crate::queue::{Origin, ProposalQueue, Waiting};
 use crate::seats::Seating;
 
 /// Events that make an epoch wait this long for others of the same cause, such as a zone that stops.
@@ -27,14 +28,11 @@ const LEISURELY_GAP_PER_MEMBER: Duration = Duration::from_micros(600);
 /// Without a leader, proposals are kept this long. Their proposers retry anyway.
 const KEEP: Duration = Duration::from_secs(2);
 const REVIEW_GAP: Duration = Duration::from_millis(20);
-const MOST_QUEUED: usize = 16_384;
 
 pub(crate) struct Chair {
     me: NodeId,
     tuning: Tuning,
-    queue: VecDeque<(Time, Proposal)>,
-    /// Those in the queue or in the entry in flight.
-    known: BTreeSet<ProposalId>,
+    queue: ProposalQueue,
     /// When paced events last went into an entry, or anything made an epoch.
     last_batch_at: Option<Time>,
     office: Option<Office>,
@@ -63,18 +61,16 @@ pub(crate) struct Table<'a> {
 
 impl Chair {
     pub(crate) fn new(me: NodeId, tuning: Tuning) -> Self {
-        let (queue, known) = Default::default();
-        Self { me, tuning, queue, known, last_batch_at: None, office: None, wake_at: Time::NEVER }
+        let queue = ProposalQueue::new(tuning);
+        Self { me, tuning, queue, last_batch_at: None, office: None, wake_at: Time::NEVER }
     }
 
-    pub(crate) fn submit(&mut self, now: Time, proposal: Proposal) {
-        if self.queue.len() < MOST_QUEUED && self.known.insert(proposal.id) {
-            self.queue.push_back((now, proposal));
-        }
+    pub(crate) fn submit(&mut self, now: Time, origin: Origin, proposal: Proposal) {
+        self.queue.submit(now, origin, proposal);
     }
 
     pub(crate) fn ordered(&mut self, id: ProposalId) {
-        self.known.remove(&id);
+        self.queue.ordered(id);
     }
 
     pub(crate) fn installed(&mut self, now: Time, new_epoch: bool, new_seats: bool) {
@@ -101,7 +97,7 @@ impl Chair {
         let term = table.order.leads().then(|| table.order.ballot().term);
         if self.office.as_ref().map(|office| office.term) != term {
             self.office = term.map(|term| Office::new(term, &self.tuning, table.roll.reports(now)));
-            self.known = self.queue.iter().map(|(_, proposal)| proposal.id).collect();
+            self.queue.forget_taken();
         }
         if table.order.can_append() {
             self.preside(now, table);
@@ -115,16 +111,25 @@ impl Chair {
     }
 
     fn pass_on(&mut self, now: Time, leader: Option<NodeId>, outbox: &mut Outbox) {
-        if let Some(leader) = leader {
-            while !self.queue.is_empty() {
-                outbox.tell(leader, Request::Propose(self.take(|_| true)));
+        let Some(leader) = leader else { return self.queue.expire(now, KEEP) };
+        while !self.queue.is_empty() {
+            let mut fits = budget(self.tuning.batch_bytes);
+            let batch = self.queue.take(|waiting| fits(size_of(&(GatewayId(u64::MAX), &waiting.proposal))));
+            let (mut of_nodes, mut of_gateways) = (Vec::new(), Vec::new());
+            for Waiting { origin, proposal, .. } in batch {
+                match origin {
+                    Origin::Nodes => of_nodes.push(proposal),
+                    Origin::Gateway(gateway) => of_gateways.push((gateway, proposal)),
+                }
             }
-            self.known.clear();
+            if !of_nodes.is_empty() {
+                outbox.tell(leader, Request::Propose(of_nodes));
+            }
+            if !of_gateways.is_empty() {
+                outbox.tell(leader, Request::Forward(of_gateways));
+            }
         }
-        while let Some((_, proposal)) = self.queue.front().filter(|(at, _)| now - *at > KEEP) {
-            self.known.remove(&proposal.id);
-            self.queue.pop_front();
-        }
+        self.queue.forget_taken();
     }
 
     fn preside(&mut self, now: Time, table: &mut Table) {
@@ -137,24 +142,23 @@ impl Chair {
         }
         self.wake_at = office.deadline();
         for event in events {
-            self.initiate(now, Proposal { id: table.ids.draw(), event });
+            self.queue.initiate(now, Proposal { id: table.ids.draw(), event });
         }
-        let members = u32::try_from(table.state.members().len()).unwrap_or(u32::MAX);
-        let dues =
-            self.queue.iter().filter_map(|(at, proposal)| self.batch_due(*at, &proposal.event, members));
+        let state = table.state;
+        let dues = self.queue.iter().filter_map(|waiting| self.batch_due(waiting, state));
         let batch_due = dues.min().unwrap_or(Time::NEVER);
         if now >= batch_due {
             self.last_batch_at = Some(now);
         }
         // No guest's data may rest on events that only the founder's disk has. It is about to seat two more.
         let is_growing = || {
-            let joins = self.queue.iter().any(|(_, proposal)| matches!(proposal.event, Event::Arrive(_)));
+            let joins = self.queue.iter().any(|waiting| matches!(waiting.proposal.event, Event::Arrive(_)));
             joins || table.state.placement().zones() >= 3
         };
         let holds_disks = table.state.seats().len() == 1 && is_growing();
-        let mut proposals = self.take(|event| match event {
+        let mut proposals = self.take_entry(state, |event| match event {
             Event::Command(Command::CreateDisk { .. }) => !holds_disks,
-            _ => now >= batch_due || !is_paced(event),
+            _ => now >= batch_due || !is_paced(event, state),
         });
         proposals.extend(seat_change.into_iter().map(|event| Proposal { id: table.ids.draw(), event }));
         if proposals.is_empty() {
@@ -165,45 +169,39 @@ impl Chair {
         }
     }
 
-    /// The steward's new plan takes the place of one that still waits, since it has all that is left of that.
-    /// Otherwise, whenever plans come faster than epochs, each would wait behind ever more old ones.
-    fn initiate(&mut self, now: Time, proposal: Proposal) {
-        let is_plan = |proposal: &Proposal| matches!(proposal.event, Event::Rebalance(_));
-        self.known.insert(proposal.id);
-        let waiting = is_plan(&proposal).then(|| self.queue.iter_mut().find(|(_, it)| is_plan(it)));
-        match waiting.flatten() {
-            Some((_, old)) => _ = self.known.remove(&std::mem::replace(old, proposal).id),
-            None => self.queue.push_back((now, proposal)),
+    /// When a proposal may be ordered; `None` if it need not wait.
+    fn batch_due(&self, Waiting { since, proposal, .. }: &Waiting, state: &State) -> Option<Time> {
+        if !is_paced(&proposal.event, state) {
+            return None;
         }
-    }
-
-    /// When an event that came at `at` may be ordered; `None` if it need not wait.
-    fn batch_due(&self, at: Time, event: &Event, members: u32) -> Option<Time> {
         let Tuning { epoch_gap, join_gap, .. } = self.tuning;
-        let gap = match event {
+        let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
+        let gap = match &proposal.event {
             Event::Arrive(arrival) if arrival.follows.is_none() => join_gap,
             Event::Arrive(_) => epoch_gap.max(join_gap.min(RETURN_GAP_PER_MEMBER * members)),
-            // A node that says goodbye waits only a second for it.
-            Event::Leave { .. } => epoch_gap,
+            // A node that says goodbye waits only a second for it, and a drained disk's guest is paused.
+            Event::Leave { .. } | Event::Drained { .. } => epoch_gap,
             _ => epoch_gap.max(LEISURELY_GAP_PER_MEMBER * members),
         };
-        is_paced(event).then(|| (at + GATHER).max(self.last_batch_at.map_or(Time::ZERO, |last| last + gap)))
+        Some((*since + GATHER).max(self.last_batch_at.map_or(Time::ZERO, |last| last + gap)))
     }
 
-    /// Takes one batch of the proposals that are `ready`, in order.
-    fn take(&mut self, ready: impl Fn(&Event) -> bool) -> Vec<Proposal> {
-        let mut fits = budget(self.tuning.batch_bytes);
-        let (batch, rest): (VecDeque<_>, _) =
-            self.queue.drain(..).partition(|(_, proposal)| ready(&proposal.event) && fits(size_of(proposal)));
-        self.queue = rest;
-        batch.into_iter().map(|(_, proposal)| proposal).collect()
+    /// Takes as many of the proposals that are `ready` as one entry may hold. Those that take no work to
+    /// apply pass the ones that must wait for a later entry.
+    fn take_entry(&mut self, state: &State, ready: impl Fn(&Event) -> bool) -> Vec<Proposal> {
+        let (mut fits, mut affords) = (budget(self.tuning.batch_bytes), budget(self.tuning.entry_work));
+        let taken = self.queue.take(|Waiting { proposal, .. }| {
+            let work = state.work_of(&proposal.event);
+            ready(&proposal.event) && (work == 0 || affords(work)) && fits(size_of(proposal))
+        });
+        taken.into_iter().map(|waiting| waiting.proposal).collect()
     }
 }
 
 /// The events that come in crowds and make epochs, or only lead to them: each entry wakes every process.
-/// An operator's rare commands need no pacing.
-fn is_paced(event: &Event) -> bool {
-    matches!(
+/// An operator's rare commands about nodes need no pacing.
+fn is_paced(event: &Event, state: &State) -> bool {
+    let concerns_nodes = matches!(
         event,
         Event::Arrive(_)
             | Event::Leave { .. }
@@ -211,7 +209,8 @@ fn is_paced(event: &Event) -> bool {
             | Event::Filled { .. }
             | Event::Rebalance(_)
             | Event::Retire { .. }
-    )
+    );
+    concerns_nodes || state.makes_epoch_for_a_disk(event)
 }
 
 impl Office {

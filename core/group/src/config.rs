@@ -49,6 +49,11 @@ pub struct Tuning {
     pub log_bytes: usize,
     /// How much a message carries of entries, proposals or a snapshot, unless one item alone is larger.
     pub batch_bytes: usize,
+    /// How many slots applying an entry may visit, unless one event alone visits more.
+    pub entry_work: usize,
+    /// A gateway may have so many events ordered at once, and after that one in each `gateway_gap`.
+    pub gateway_burst: u32,
+    pub gateway_gap: Duration,
     /// How many epochs a node's record lists.
     pub history_epochs: usize,
     /// The least time between two epochs, since each restarts the I/O in flight.
@@ -67,6 +72,9 @@ impl Default for Tuning {
             log_entries: 8192,
             log_bytes: 2 << 20,
             batch_bytes: 256 << 10,
+            entry_work: 1 << 17,
+            gateway_burst: 8192,
+            gateway_gap: Duration::from_millis(1),
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
             join_gap: Duration::from_millis(100),

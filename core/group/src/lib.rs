@@ -38,6 +38,7 @@ mod output;
 mod presence;
 mod proposer;
 mod pulse;
+mod queue;
 mod recall;
 mod restart;
 mod seats;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paddock_membership::{Entry, Proposal, Session};
-use paddock_types::{NodeId, Position, Time};
+use paddock_types::{GatewayId, NodeId, Position, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Count;
@@ -62,6 +62,8 @@ pub(crate) enum Request {
     Pull {
         after: Position,
     },
+    /// Gateways' proposals, which a seat passes on to the leader. Only a node may send this.
+    Forward(Vec<(GatewayId, Proposal)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

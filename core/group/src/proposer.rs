@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::codec::{budget, size_of};
 
 /// So many are sent ahead of their outcomes. The state remembers the outcomes of more commands than this.
-const WINDOW: usize = 1024;
+pub(crate) const WINDOW: usize = 1024;
 const FIRST_RETRY: Duration = Duration::from_millis(150);
 const LONGEST_RETRY: Duration = Duration::from_millis(600);
 

@@ -7,6 +7,7 @@ mod access;
 mod apply;
 mod chain;
 mod command;
+mod cost;
 mod custody;
 mod damage;
 mod disk;

@@ -201,6 +201,7 @@ impl Tunings {
             join_gap: lease / 10,
             pledge: lease / 4,
             steward,
+            ..paddock_group::Tuning::default()
         };
         Self { group, replica, gateway }
     }

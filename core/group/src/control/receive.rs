@@ -2,18 +2,23 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Event, Proposal};
+use paddock_membership::{Entry, Proposal};
 use paddock_types::{NodeId, Peer, Time};
 
 use super::Control;
 use crate::census::Count;
-use crate::codec::fits_an_entry;
+use crate::codec::{fits_an_entry, size_of};
 use crate::feed::Shelf;
 use crate::ledger::{Ledger, Snapshot};
 use crate::message::{Body, Inquiry, Request, Statement, Testimony};
+use crate::proposer::WINDOW;
+use crate::queue::Origin;
 use crate::restart::Account;
 use crate::witness::sightings::LastWords;
 use crate::{Exit, Message, Output};
+
+/// More than any event of an honest gateway takes. Quotas count events, so their size needs a bound too.
+const GATEWAY_EVENT_BYTES: usize = 512;
 
 impl Control {
     /// `from` is whom the link has authenticated.
@@ -69,6 +74,13 @@ impl Control {
                 );
             }
             Request::Propose(proposals) => self.take_proposals(now, from, proposals),
+            // A gateway could otherwise propose in another's name.
+            Request::Forward(_) if matches!(from, Peer::Gateway(_)) => {}
+            Request::Forward(proposals) => {
+                for (gateway, proposal) in proposals {
+                    self.admit(now, Peer::Gateway(gateway), proposal);
+                }
+            }
             Request::Census { asked } => {
                 let count = Count::take(now, me, self.ledger.state(), &self.order, &self.roll);
                 if from == Peer::Node(me) {
@@ -81,19 +93,28 @@ impl Control {
     }
 
     pub(super) fn take_proposals(&mut self, now: Time, from: Peer, proposals: Vec<Proposal>) {
-        let Some(seat) = self.seat.as_mut().filter(|_| self.order.has_seat()) else { return };
-        self.feed.proposed(now, from);
+        if self.order.has_seat() {
+            self.feed.proposed(now, from);
+        }
+        let most = if let Peer::Gateway(_) = from { WINDOW } else { usize::MAX };
+        for proposal in proposals.into_iter().take(most) {
+            self.admit(now, from, proposal);
+        }
+    }
 
-        let state = self.ledger.state();
-        let allowed = |event: &Event| {
-            event.is_allowed_from(from)
-                && !event.speaks_for_another(from, state)
-                && state.admits(event).is_ok()
+    fn admit(&mut self, now: Time, from: Peer, proposal: Proposal) {
+        let Some(seat) = self.seat.as_mut().filter(|_| self.order.has_seat()) else { return };
+        let (state, event) = (self.ledger.state(), &proposal.event);
+        let (origin, fits) = match from {
+            Peer::Node(_) => (Origin::Nodes, fits_an_entry(event)),
+            Peer::Gateway(gateway) => (Origin::Gateway(gateway), size_of(event) <= GATEWAY_EVENT_BYTES),
         };
-        for proposal in
-            proposals.into_iter().filter(|each| allowed(&each.event) && fits_an_entry(&each.event))
+        if fits
+            && event.is_allowed_from(from)
+            && !event.speaks_for_another(from, state)
+            && state.admits(event).is_ok()
         {
-            seat.chair.submit(now, proposal);
+            seat.chair.submit(now, origin, proposal);
         }
     }
 

@@ -146,6 +146,10 @@ impl Cluster {
         self.process(host).control.view().map_or(Position(0), |view| view.position())
     }
 
+    pub(crate) fn events_ordered(&self) -> usize {
+        self.entries.values().map(|entry| entry.proposals.len()).sum()
+    }
+
     pub(crate) fn seats(&self) -> Vec<usize> {
         self.all().filter(|&host| self.newest.is_seat(self.id(host))).collect()
     }

@@ -1,6 +1,7 @@
 //! Whole clusters of the group layer, on a simulated clock, network and disk.
 
 mod cluster;
+mod floods;
 mod following;
 mod forks;
 mod leases;

@@ -1,0 +1,137 @@
+//! Neither a gateway that keeps no rule nor an operator's large job holds up the order for others.
+
+use std::ops::Range;
+
+use paddock_group::{Message, Tuning};
+use paddock_membership::{Command, Disk, Event, Proposal, ProposalId, Session};
+use paddock_types::{GatewayId, Peer};
+
+use crate::cluster::Cluster;
+use crate::{millis, seconds};
+
+/// Hands a node a frame of barriers, as from a gateway that does not run in the simulated world.
+fn forge(cluster: &mut Cluster, from: &str, to: usize, ids: Range<u128>) {
+    let barriers = Vec::from_iter(ids.map(|id| Proposal { id: ProposalId(id), event: Event::Barrier }));
+    // The version, a request, and then the kind of request.
+    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], barriers)).unwrap()).unwrap();
+    let from = Peer::Gateway(GatewayId::of(from));
+    cluster.tell(to, |process, now| process.control.receive(now, from, message));
+}
+
+/// Keeps every queue of every seat as full as it can be for a while.
+fn flood(cluster: &mut Cluster, next_id: &mut u128) {
+    for to in (0..3).cycle().take(60) {
+        *next_id += 1000;
+        forge(cluster, "thief", to, *next_id - 1000..*next_id);
+    }
+}
+
+fn with_a_gateway() -> (Cluster, usize) {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = cluster.add_gateway();
+    cluster.start([gateway]);
+    cluster.settle(seconds(3));
+    (cluster, gateway)
+}
+
+#[test]
+fn a_gateway_s_flood_delays_neither_its_revocation_nor_another_gateway() {
+    let (mut cluster, honest) = with_a_gateway();
+    let follower = (cluster.leader() + 1) % 3;
+    let mut next_id = 0;
+    flood(&mut cluster, &mut next_id);
+
+    let revoke = Event::Command(Command::Revoke { holder: "gateway/thief".into(), through: 1 });
+    cluster.tell(follower, |process, now| process.control.propose(now, revoke));
+    cluster.tell(honest, |process, now| process.control.propose(now, Event::Barrier));
+    // Less than a proposer waits before it sends again, so nothing of theirs may be dropped.
+    for _ in 0..40 {
+        flood(&mut cluster, &mut next_id);
+        cluster.run_for(millis(1));
+    }
+
+    assert_eq!([follower, honest].map(|host| cluster.process(host).outcomes.len()), [1, 1]);
+}
+
+#[test]
+fn a_gateway_has_events_ordered_no_faster_than_its_rate_however_many_seats_it_asks() {
+    let mut cluster = Cluster::of(3, 3);
+    let (before, mut next_id) = (cluster.events_ordered(), 0);
+
+    for _ in 0..100 {
+        flood(&mut cluster, &mut next_id);
+        cluster.run_for(millis(10));
+    }
+
+    let burst = Tuning::default().gateway_burst as usize;
+    let ordered = cluster.events_ordered() - before;
+    assert!((burst..burst + 1100).contains(&ordered), "{ordered} events in a second");
+}
+
+#[test]
+fn a_gateway_cannot_suppress_a_node_s_proposal_by_guessing_its_id() {
+    let mut cluster = Cluster::of(3, 3);
+    let leader = cluster.leader();
+    let ProposalId(last) = cluster.tell(leader, |process, now| process.control.propose(now, Event::Barrier));
+
+    forge(&mut cluster, "thief", leader, last + 1..last + 100);
+
+    let revoke = Command::Revoke { holder: "gateway/thief".into(), through: 1 };
+    cluster.order(leader, Event::Command(revoke), millis(50)).unwrap();
+}
+
+#[test]
+fn an_honest_gateway_has_five_thousand_events_ordered_at_once() {
+    let (mut cluster, gateway) = with_a_gateway();
+    let name = cluster.hosts[gateway].name.clone();
+    let Session(session) = cluster.newest.gateway(GatewayId::of(&name)).unwrap().session;
+
+    cluster.tell(gateway, |process, now| {
+        for _ in 0..5000 {
+            process
+                .control
+                .propose(now, Event::GatewayHello { name: name.clone(), session: Session(session) });
+        }
+    });
+
+    cluster.wait(millis(140), "all are ordered", |cluster| cluster.process(gateway).outcomes.len() == 5000);
+}
+
+#[test]
+fn a_batch_of_the_largest_disks_takes_many_entries_and_other_events_pass_it() {
+    let mut cluster = Cluster::new(1, 3, 3, Tuning { entry_work: 20_000, ..Tuning::default() });
+    let leader = cluster.leader();
+    cluster.tell(leader, |process, now| {
+        for number in 0..5 {
+            let command = Command::CreateDisk { name: format!("d{number}"), size: Disk::MAX_BYTES };
+            process.control.propose(now, Event::Command(command));
+        }
+    });
+
+    cluster.order(leader, Event::Barrier, seconds(1)).unwrap();
+
+    assert_eq!(cluster.newest.disks().count(), 2, "one in each entry");
+    cluster.wait(seconds(1), "all exist", |cluster| cluster.newest.disks().count() == 5);
+}
+
+#[test]
+fn removing_snapshots_or_growing_disks_one_by_one_makes_epochs_no_faster_than_any_other_cause() {
+    let mut cluster = Cluster::of(3, 3);
+    cluster.create_disk(0, "web-1");
+    let disk = cluster.newest.disk_named("web-1").unwrap().id;
+    let names = || (0..10).map(|number| format!("s{number}"));
+    for name in names() {
+        cluster.order(0, Event::Command(Command::Snapshot { disk, name }), seconds(1)).unwrap();
+    }
+    let removals = Vec::from_iter(names().map(|name| Command::RemoveSnapshot { disk, name }));
+    let growths = Vec::from_iter((1..=10).map(|step| Command::GrowDisk { disk, size: step << 40 }));
+
+    for commands in [removals, growths] {
+        let (began, first) = (cluster.now, cluster.newest.epoch());
+        for command in commands {
+            cluster.order(0, Event::Command(command), seconds(1)).unwrap();
+        }
+        assert_eq!(cluster.newest.epoch().0 - first.0, 10);
+        assert!(cluster.now - began >= 9 * cluster.tuning.epoch_gap);
+    }
+}
