@@ -88,9 +88,11 @@ impl Rows {
                 others.extend(slots);
                 continue;
             };
-            let rows = Arc::make_mut(rows);
+            // Counting the rows before a slot's is most of the work, and a full page needs none of it.
+            let (is_full, rows) = (used.count() == PAGE_SLOTS as usize, Arc::make_mut(rows));
             for &slot in slots {
-                if !used.has(slot) || !change(&mut rows[used.before(slot)].users) {
+                let index = if is_full { (slot.0 % PAGE_SLOTS) as usize } else { used.before(slot) };
+                if !used.has(slot) || !change(&mut rows[index].users) {
                     others.push(slot);
                 }
             }
@@ -211,6 +213,23 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn users_change_in_the_rows_that_are_named_whether_or_not_their_page_is_full() {
+        let mut rows = Rows::default();
+        let in_use = (0..PAGE_SLOTS).chain([PAGE_SLOTS + 7, PAGE_SLOTS + 99]).map(SlotId);
+        in_use.for_each(|slot| rows.set(slot, Row { users: 1, ..Row::default() }));
+        let named = [3, 511, PAGE_SLOTS + 8, PAGE_SLOTS + 99, 5 * PAGE_SLOTS].map(SlotId);
+
+        let without_a_row = rows.change_users(&named, |users| {
+            *users += 1;
+            true
+        });
+
+        assert_eq!(without_a_row, [named[2], named[4]]);
+        let shared = rows.starting_at(SlotId(0)).filter(|(_, row)| row.users == 2).map(|(slot, _)| slot);
+        assert_eq!(Vec::from_iter(shared), [named[0], named[1], named[3]]);
+    }
 
     #[test]
     fn rows_behave_as_a_map_and_a_copy_is_left_as_it_was() {
