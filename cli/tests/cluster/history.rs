@@ -345,3 +345,26 @@ fn a_guest_that_has_not_moved_yet_keeps_its_disk_while_its_gateway_restarts_or_h
     assert_eq!(destination.read(0, 1).unwrap(), [3]);
     assert_eq!(rig.json::<Disk>("disk info vm").attached_to.as_deref(), Some("g2"));
 }
+
+#[test]
+fn a_nearly_empty_clone_of_the_largest_disk_is_flattened_and_its_origin_folded() {
+    const LAST: u64 = (64 << 40) - 4096;
+    let rig = Rig::new();
+    rig.run("disk create image 64T");
+    let data = noise(4096);
+    rig.client("image").write(0, &data).unwrap();
+    rig.run("disk snapshot image old");
+    rig.client("image").write(LAST, &data).unwrap();
+    rig.run("disk snapshot image clean");
+    rig.run("disk clone image@clean vm");
+
+    rig.run("disk flatten vm --no-wait");
+    until("the clone is flat", || !rig.json::<Disk>("disk info vm").flattening);
+    rig.run("disk remove image@old --yes");
+    until("the layer is folded", || !rig.json::<Disk>("disk info image").folding);
+
+    for name in ["vm", "image@clean"] {
+        let mut client = rig.client(name);
+        assert!([0, LAST].iter().all(|&offset| client.read(offset, 4096).unwrap() == data), "{name}");
+    }
+}

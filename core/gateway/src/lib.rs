@@ -7,7 +7,8 @@
 //! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and
 //! by its `writing` asks every holder in one `round`, over the `links`. A `reading` also weighs its answers
 //! in a `tally`. Around them, `attachment`
-//! takes and gives back disks, and `upkeep` runs a disk's `sweep` and `transfer`s in the background.
+//! takes and gives back disks, and `upkeep` runs a disk's `sweep` in the background. The gateway inside a
+//! node also carries out `transfer`s between layers, for disks that it need not have attached.
 //!
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
 
@@ -18,6 +19,7 @@ mod gateway;
 mod guest;
 mod io;
 mod links;
+mod listing;
 mod locks;
 mod numbered;
 mod operation;

@@ -13,12 +13,14 @@ use crate::IoError;
 use crate::compose::{cause, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
 use crate::links::Links;
+use crate::listing::Listing;
 use crate::locks::{Access, Locks};
 use crate::piece::{Piece, Purpose, Yield};
 use crate::reading::{Caution, Question, Reading};
 use crate::round::Round;
 use crate::subject::Subject;
 use crate::tally::Finding;
+use crate::transfer;
 use crate::writing::{Cause, Write, Writing, Written};
 
 #[derive(Debug)]
@@ -49,6 +51,7 @@ enum Phase {
         writing: Writing,
         found: Option<Finding>,
     },
+    Listing(Listing),
     /// A read has found no room for its remedy, and will try again.
     Resting {
         until: Time,
@@ -81,7 +84,7 @@ impl Operation {
     /// The lock that the operation needs, if any.
     fn access(&self) -> Option<Access> {
         match (self.subject, &self.piece.purpose, self.caution) {
-            (Subject::Visit(_) | Subject::Snapshot { .. }, ..) | (_, Purpose::Transfer { .. }, _) => None,
+            (Subject::Visit(_) | Subject::Snapshot { .. } | Subject::Transfer(_), ..) => None,
             (_, Purpose::Read | Purpose::Status { .. }, Caution::None) => Some(Access::Shared),
             _ => Some(Access::Exclusive),
         }
@@ -102,7 +105,8 @@ impl Operation {
     pub(crate) fn round(&self) -> Option<&Round> {
         match &self.phase {
             Phase::Reading { reading: Reading { round, .. }, .. }
-            | Phase::Writing { writing: Writing { round, .. }, .. } => Some(round),
+            | Phase::Writing { writing: Writing { round, .. }, .. }
+            | Phase::Listing(Listing { round, .. }) => Some(round),
             Phase::Locking | Phase::Resting { .. } | Phase::Stranded => None,
         }
     }
@@ -112,8 +116,17 @@ impl Operation {
         let (content, data) = match &self.piece.purpose {
             Purpose::Write(data) => (Content::Data, data.clone()),
             Purpose::Zero => (Content::Zero, Bytes::new()),
+            &Purpose::List { transfer, lineage, slot } => {
+                self.check_transfer(cx)?;
+                let layer = transfer::source(&cx.view, transfer, lineage).ok_or(IoError::Fenced)?;
+                let round = Round::new(cx, self.id, slot).ok_or(IoError::Fenced)?;
+                let with_chain = matches!(transfer.from, Origin::Base(_));
+                self.phase = Phase::Listing(Listing::new(round, layer, with_chain, self.piece.index));
+                return Ok(());
+            }
             _ => {
-                let (target, layer) = self.origin(cx)?;
+                self.check_transfer(cx)?;
+                let (target, layer) = self.subject.resolve(&cx.view)?;
                 return self.read(cx, target, layer, None);
             }
         };
@@ -126,7 +139,7 @@ impl Operation {
     pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) -> Result<(), IoError> {
         self.round().inspect(|round| round.end(links));
         match &mut self.phase {
-            Phase::Reading { .. } => self.begin(cx),
+            Phase::Reading { .. } | Phase::Listing(_) => self.begin(cx),
             Phase::Writing { .. } => {
                 let round = self.writing_round(cx)?;
                 if let Phase::Writing { writing, .. } = &mut self.phase {
@@ -142,6 +155,7 @@ impl Operation {
         match &mut self.phase {
             Phase::Reading { reading, .. } => reading.accept(cx, node, reply),
             Phase::Writing { writing, .. } => writing.accept(cx, node, reply),
+            Phase::Listing(listing) => listing.accept(cx, node, reply),
             Phase::Locking | Phase::Resting { .. } | Phase::Stranded => {}
         }
     }
@@ -165,6 +179,10 @@ impl Operation {
         match &mut self.phase {
             Phase::Writing { writing, .. } => match writing.advance(cx, links) {
                 Some(written) => self.written(cx, links, written),
+                None => Progress::Pending,
+            },
+            Phase::Listing(listing) => match listing.advance(cx, links) {
+                Some(page) => Progress::Ended(Ok(Yield::Objects(page))),
                 None => Progress::Pending,
             },
             Phase::Resting { until } if *until <= cx.now => {
@@ -279,7 +297,18 @@ impl Operation {
         let may_bury = (is_visit || self.access() == Some(Access::Exclusive)) && above.is_none();
         let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
         let disk = self.subject.disk();
-        let question = Question { disk, target, index, range, with_data, caution, may_bury, carries_damage };
+        let sealed_before = cx.view.oldest_writable_generation(cx.view.disk(disk).ok_or(IoError::Fenced)?);
+        let question = Question {
+            disk,
+            target,
+            index,
+            range,
+            with_data,
+            caution,
+            may_bury,
+            sealed_before,
+            carries_damage,
+        };
         let reading = Reading::new(self.new_round(cx, layer)?, question);
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())
@@ -298,28 +327,17 @@ impl Operation {
     }
 
     fn writing_round(&self, cx: &Context) -> Result<Round, IoError> {
-        if let Purpose::Transfer { .. } = self.piece.purpose {
-            self.origin(cx)?;
-        }
-        let (_, top) = self.subject.resolve(&cx.view)?;
-        self.new_round(cx, top)
+        self.check_transfer(cx)?;
+        self.new_round(cx, cx.view.disk(self.subject.disk()).ok_or(IoError::Fenced)?.top)
     }
 
-    /// Where a read begins. An error if that is gone, or the transfer is no longer wanted.
-    fn origin(&self, cx: &Context) -> Result<(Target, LayerId), IoError> {
-        let Purpose::Transfer { transfer, .. } = self.piece.purpose else {
-            return self.subject.resolve(&cx.view);
+    /// An error if the operation is part of a transfer that is no longer wanted.
+    fn check_transfer(&self, cx: &Context) -> Result<(), IoError> {
+        let (Purpose::Transfer { transfer, .. } | Purpose::List { transfer, .. }) = self.piece.purpose else {
+            return Ok(());
         };
-        let disk = cx.view.disk(self.subject.disk());
-        match disk
-            .and_then(|disk| disk.history.transfer)
-            .filter(|&wanted| wanted == transfer)
-            .ok_or(IoError::Fenced)?
-            .from
-        {
-            Origin::Layer(layer) => Ok((Target::Layer(layer), layer)),
-            Origin::Base(base) => Ok((Target::Sealed(base), base)),
-        }
+        let wanted = cx.view.disk(self.subject.disk()).and_then(|disk| disk.history.transfer);
+        if wanted == Some(transfer) { Ok(()) } else { Err(IoError::Fenced) }
     }
 
     fn new_round(&self, cx: &Context, layer: LayerId) -> Result<Round, IoError> {
@@ -332,9 +350,12 @@ impl Operation {
     }
 
     fn fence(&self) -> Fence {
-        match self.subject {
-            Subject::Disk(fence) => fence,
-            subject => unreachable!("wrote to {subject:?}"),
+        match (self.subject, &self.piece.purpose) {
+            (Subject::Disk(fence), _) => fence,
+            (Subject::Transfer(disk), Purpose::Transfer { transfer, .. }) => {
+                Fence { disk, generation: transfer.generation() }
+            }
+            (subject, _) => unreachable!("wrote to {subject:?}"),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::numbered::Numbered;
 use crate::operation::{Operation, Progress};
 use crate::piece::{Piece, Yield};
 use crate::subject::Subject;
-use crate::transfer::Page;
+use crate::transfer::Step;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {
@@ -33,7 +33,7 @@ pub(crate) struct Operations {
 pub(crate) enum Owner {
     Guest { request: u64, part: usize },
     Sweep,
-    Copier { copier: u64, page: Page },
+    Copier { copier: u64, step: Step },
 }
 
 #[derive(Debug)]

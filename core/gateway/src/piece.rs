@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use paddock_membership::Transfer;
-use paddock_types::{BlockRange, Blocks, Generation, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, Generation, Lineage, ObjectIndex, SlotId};
+use paddock_wire::IndexPage;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Piece {
@@ -32,6 +33,12 @@ pub(crate) enum Purpose {
         transfer: Transfer,
         copy: bool,
     },
+    /// Lists the objects that a transfer must copy from one slot of one lineage, beginning at the piece's.
+    List {
+        transfer: Transfer,
+        lineage: Lineage,
+        slot: SlotId,
+    },
 }
 
 impl Purpose {
@@ -46,4 +53,5 @@ pub(crate) enum Yield {
     Blocks(Blocks),
     /// For each block, whether it is sure to read as zeroes.
     Zeroes(Vec<bool>),
+    Objects(IndexPage),
 }

@@ -4,7 +4,7 @@
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
-use paddock_types::{BlockRange, Blocks, DiskId, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex};
 use paddock_wire::{Answer, Ask, Reply, Target};
 use smallvec::SmallVec;
 
@@ -39,6 +39,8 @@ pub(crate) struct Question {
     pub with_data: bool,
     pub caution: Caution,
     pub may_bury: bool,
+    /// Stamps of earlier generations than this are not written back.
+    pub sealed_before: Generation,
     /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
     /// so every holder must be heard first, even one that is `Out`.
     pub carries_damage: bool,
@@ -170,6 +172,7 @@ impl Reading {
             slot: self.round.slot,
             with_data: self.question.with_data,
             rewrite_before,
+            sealed_before: self.question.sealed_before,
             all_vouch,
             burial,
         }

@@ -1,4 +1,4 @@
-use paddock_membership::{SnapshotId, State};
+use paddock_membership::{Origin, SnapshotId, State};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{Fence, Target};
 
@@ -16,13 +16,15 @@ pub(crate) enum Subject {
         disk: DiskId,
         id: SnapshotId,
     },
+    /// A disk whose fold or flattening this node carries out, wherever the disk is attached.
+    Transfer(DiskId),
 }
 
 impl Subject {
     pub(crate) fn fence(self) -> Option<Fence> {
         match self {
             Self::Disk(fence) | Self::Visit(fence) => Some(fence),
-            Self::Snapshot { .. } => None,
+            Self::Snapshot { .. } | Self::Transfer(_) => None,
         }
     }
 
@@ -30,7 +32,8 @@ impl Subject {
         match self {
             Self::Disk(Fence { disk, .. })
             | Self::Visit(Fence { disk, .. })
-            | Self::Snapshot { disk, .. } => disk,
+            | Self::Snapshot { disk, .. }
+            | Self::Transfer(disk) => disk,
         }
     }
 
@@ -49,13 +52,17 @@ impl Subject {
                 let layer = disk.history.snapshot(id).ok_or(IoError::Fenced)?.layer;
                 Ok((Target::Sealed(layer), layer))
             }
+            Self::Transfer(_) => match disk.history.transfer.ok_or(IoError::Fenced)?.from {
+                Origin::Layer(layer) => Ok((Target::Layer(layer), layer)),
+                Origin::Base(base) => Ok((Target::Sealed(base), base)),
+            },
         }
     }
 
     pub(crate) fn size(self, state: &State) -> Option<u64> {
         let disk = state.disk(self.disk())?;
         match self {
-            Self::Disk(_) | Self::Visit(_) => Some(disk.size),
+            Self::Disk(_) | Self::Visit(_) | Self::Transfer(_) => Some(disk.size),
             Self::Snapshot { id, .. } => disk.history.snapshot(id).map(|snapshot| snapshot.size),
         }
     }

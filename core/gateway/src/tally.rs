@@ -43,6 +43,9 @@ pub(crate) struct Standard<'a> {
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
+    /// A winner of an earlier generation than this was sealed, and so is on a write quorum already. Holders
+    /// refuse such a stamp from a gateway, and one that lacks it gets it by a merge.
+    pub sealed_before: Generation,
     /// Every holder has caught up and answered.
     pub all_vouch: bool,
     /// Only once every holder has answered, and only for a read that may draw a stamp, or settles nothing.
@@ -124,7 +127,9 @@ impl Tally {
                 Remedy::Rewrite
             } else if buried {
                 Remedy::Bury
-            } else if standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node)) {
+            } else if winner.stamp.generation < standard.sealed_before
+                || standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node))
+            {
                 Remedy::None
             } else {
                 Remedy::WriteBack

@@ -1,39 +1,58 @@
 //! Carries out a transfer: the copying by which a layer is folded into another, or a clone is flattened.
 //!
-//! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock, and
-//! may be given up at any point. A block with no good copy is copied as that: a stamp, marked as damaged.
+//! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
+//!
+//! Blocks keep their stamps, so a copy never changes what any read returns. It needs no lock and no attachment,
+//! and may be given up at any point. A block with no good copy is copied as that: a stamp, marked as damaged.
+//!
+//! The work goes from coarse to fine, so that its cost follows the data that is stored: it lists the objects in
+//! each slot, finds the written blocks of each object, and copies those.
 
-use paddock_membership::{Disk, Origin, State, Transfer};
-use paddock_types::{BlockRange, ObjectIndex, Time, Version};
+use std::collections::BTreeSet;
+use std::iter;
+
+use paddock_membership::{Disk, Event, Origin, State, Transfer};
+use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
 use crate::context::Context;
 use crate::piece::{Piece, Purpose, Yield};
 
-/// Few and small, because the guest's own I/O shares the links.
+/// Few and small, because guests' I/O shares the links.
 const AT_ONCE: usize = 4;
 const PAGE_BLOCKS: u16 = 64;
+/// A listing moves no data, and most slots of a thin disk are empty.
+const LISTINGS_AT_ONCE: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct Copier {
     pub transfer: Transfer,
-    /// The next object to look into.
-    next: ObjectIndex,
-    pages: Vec<Page>,
+    /// The lineages whose slots are yet to be listed, the next one last.
+    ///
+    /// A base may itself be a clone, and be flattened meanwhile. That moves its objects up, and then cuts off the
+    /// lineages below it. So each lineage is finished before the one above it is begun, or both could miss an object.
+    lineages: Vec<Lineage>,
+    /// What is left to do in the current lineage, the next step last.
+    steps: Vec<Step>,
+    /// The objects that earlier lineages have listed. An object is copied through all lineages at once.
+    listed: BTreeSet<ObjectIndex>,
     running: usize,
+    /// When to start the next step, or to propose the end again.
     resume_at: Time,
 }
 
-/// Blocks to copy, or with `None` an object in which to look for some.
-pub(crate) type Page = (ObjectIndex, Option<BlockRange>);
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Step {
+    List { lineage: Lineage, slot: SlotId, from: ObjectIndex },
+    FindBlocks { index: ObjectIndex },
+    Copy { index: ObjectIndex, range: BlockRange },
+}
 
 impl Copier {
-    pub(crate) fn new(transfer: Transfer) -> Self {
-        Self { transfer, next: ObjectIndex(0), pages: Vec::new(), running: 0, resume_at: Time::ZERO }
-    }
-
-    pub(crate) fn is_done(&self, state: &State, disk: &Disk) -> bool {
-        self.running == 0 && self.pages.is_empty() && self.next.offset() >= self.end(state, disk)
+    pub(crate) fn new(state: &State, transfer: Transfer) -> Self {
+        let lineages = sources(state, transfer).map(|(lineage, _)| lineage).collect();
+        let (steps, listed) = Default::default();
+        Self { transfer, lineages, steps, listed, running: 0, resume_at: Time::ZERO }
     }
 
     pub(crate) fn wake_at(&self, now: Time) -> Option<Time> {
@@ -41,42 +60,82 @@ impl Copier {
     }
 
     /// Something to run, whose result goes to [`Copier::ended`].
-    pub(crate) fn next(&mut self, cx: &Context, disk: &Disk) -> Option<(Page, Piece)> {
-        if self.running == AT_ONCE || cx.now < self.resume_at {
+    pub(crate) fn next(&mut self, cx: &Context) -> Option<(Step, Piece)> {
+        while self.running == 0 && self.steps.is_empty() {
+            let lineage = self.lineages.pop()?;
+            let slots = cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default();
+            self.steps.extend(slots.into_iter().map(|slot| Step::List {
+                lineage,
+                slot,
+                from: ObjectIndex(0),
+            }));
+        }
+        let most = if let Step::List { .. } = self.steps.last()? { LISTINGS_AT_ONCE } else { AT_ONCE };
+        if self.running >= most || cx.now < self.resume_at {
             return None;
         }
-        if self.pages.is_empty() && self.next.offset() < self.end(&cx.view, disk) {
-            self.pages.push((self.next, None));
-            self.next.0 += 1;
-        }
-        let page @ (index, range) = self.pages.pop()?;
+        let (step, transfer) = (self.steps.pop()?, self.transfer);
         self.running += 1;
-        let purpose = Purpose::Transfer { transfer: self.transfer, copy: range.is_some() };
-        Some((page, Piece { index, range: range.unwrap_or(BlockRange::OBJECT), purpose }))
+        let (index, range, purpose) = match step {
+            Step::List { lineage, slot, from } => {
+                (from, BlockRange::OBJECT, Purpose::List { transfer, lineage, slot })
+            }
+            Step::FindBlocks { index } => {
+                (index, BlockRange::OBJECT, Purpose::Transfer { transfer, copy: false })
+            }
+            Step::Copy { index, range } => (index, range, Purpose::Transfer { transfer, copy: true }),
+        };
+        Some((step, Piece { index, range, purpose }))
     }
 
-    pub(crate) fn ended(&mut self, cx: &Context, page: Page, result: &Result<Yield, IoError>) {
+    pub(crate) fn ended(&mut self, cx: &Context, step: Step, result: Result<Yield, IoError>) {
         self.running -= 1;
-        match result {
-            Ok(Yield::Blocks(versions)) => {
+        match (step, result) {
+            (Step::List { lineage, slot, .. }, Ok(Yield::Objects(page))) => {
+                self.steps.extend(page.next.map(|from| Step::List { lineage, slot, from }));
+                let new = page.objects.iter().rev().filter(|index| !self.listed.contains(index));
+                self.steps.extend(new.map(|&index| Step::FindBlocks { index }));
+                if !self.lineages.is_empty() {
+                    self.listed.extend(page.objects);
+                }
+            }
+            (Step::FindBlocks { index }, Ok(Yield::Blocks(versions))) => {
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
                 let ranges = BlockRange::covering(written.map(|(block, ..)| block), PAGE_BLOCKS);
-                self.pages.extend(ranges.map(|range| (page.0, Some(range))));
+                self.steps.extend(ranges.map(|range| Step::Copy { index, range }));
             }
-            Ok(_) => {}
-            Err(error) => {
-                self.pages.push(page);
-                // A new generation ends every page under way, and is no reason to wait long.
-                self.resume_at =
-                    cx.now + if *error == IoError::Fenced { cx.tuning.retry } else { cx.tuning.repropose };
+            (Step::Copy { .. }, Ok(_)) => {}
+            (_, Ok(other)) => unreachable!("{step:?} ended with {other:?}"),
+            // The lineage was cut off by a flattening, and the one above it now has its objects.
+            (Step::List { lineage, .. }, Err(_)) if source(&cx.view, self.transfer, lineage).is_none() => {}
+            (_, Err(_)) => {
+                self.steps.push(step);
+                self.resume_at = cx.now + cx.tuning.repropose;
             }
         }
     }
 
-    /// A clone that has grown reaches beyond its base, where there is nothing to copy and no slot to ask.
-    fn end(&self, state: &State, disk: &Disk) -> u64 {
-        let (Origin::Layer(layer) | Origin::Base(layer)) = self.transfer.from;
-        let origin = state.layer(layer).and_then(|layer| state.disk_of(layer.lineage));
-        origin.map_or(disk.size, |origin| origin.size.min(disk.size))
+    /// Proposes the end of the transfer once everything is copied, and again until the view shows it.
+    pub(crate) fn announce(&mut self, cx: &mut Context, disk: DiskId) {
+        let is_done = self.running == 0 && self.steps.is_empty() && self.lineages.is_empty();
+        if is_done && cx.now >= self.resume_at {
+            cx.propose(Event::Transferred { disk, transfer: self.transfer });
+            self.resume_at = cx.now + cx.tuning.repropose;
+        }
     }
+}
+
+/// The layer of this lineage that the transfer copies from. A fold in that lineage can change it.
+pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
+    sources(state, transfer).find(|&(of, _)| of == lineage).map(|(_, layer)| layer)
+}
+
+/// The layers that the transfer copies from, one for each lineage, from the top down.
+fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
+    let (first, most) = match transfer.from {
+        Origin::Layer(layer) => (layer, 1),
+        Origin::Base(base) => (base, usize::MAX),
+    };
+    let layers = iter::successors(Some(first), |&layer| state.base(layer)).take(most);
+    layers.filter_map(|layer| Some((state.layer(layer)?.lineage, layer)))
 }

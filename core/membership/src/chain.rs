@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use paddock_types::{DiskId, Generation, LayerId, Lineage};
+use paddock_types::{DiskId, Generation, LayerId, Lineage, NodeId, ObjectIndex};
 
 use crate::{Disk, Snapshot, State};
 
@@ -17,6 +17,31 @@ impl State {
     /// The snapshot that shows through where all of `top`'s chain is unwritten, if this is a clone.
     pub fn base(&self, top: LayerId) -> Option<LayerId> {
         self.layer(self.chain(top).last()?)?.parent
+    }
+
+    /// The oldest generation whose stamps the disk's gateway may write.
+    ///
+    /// An older stamp in the top layer could tie with a sealed block, or hide a higher stamp in a clone's base.
+    /// A fold or a flattening would then change what a snapshot of that layer shows.
+    pub fn oldest_writable_generation(&self, disk: &Disk) -> Generation {
+        self.layer(disk.top).expect("a disk's layers exist").writable_since
+    }
+
+    /// The disks whose transfers this node is to carry out.
+    pub fn transfers_of(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
+        let disks = self.upkeep.iter().filter_map(|&disk| self.disk(disk));
+        disks.filter(move |disk| self.transfer_node(disk) == Some(node))
+    }
+
+    /// The node that carries out the disk's transfer, if it has one. Safety does not depend on there being only one.
+    ///
+    /// It is the holder of the disk's first slot that has been present longest. A holder that returns
+    /// therefore never takes the work from one that is part of the way through it.
+    pub fn transfer_node(&self, disk: &Disk) -> Option<NodeId> {
+        disk.history.transfer?;
+        let holders = self.slot(disk.slot_of(ObjectIndex(0)))?.old_holders();
+        let present = holders.into_iter().filter(|&node| self.is_present(node));
+        present.min_by_key(|&node| self.member(node).map(|member| member.return_epoch))
     }
 
     /// The disks that lie directly on a snapshot's layer.

@@ -42,7 +42,7 @@ impl State {
     /// A holder that was reported gone may be only cut off. It is then `displaced`, and takes the disk back.
     pub fn may_adopt(&self, disk: &Disk) -> bool {
         let abandoned = |held: Attachment| self.running(held).is_none();
-        disk.history.needs_upkeep() && !self.is_claimed(disk) && disk.attachment.is_none_or(abandoned)
+        disk.history.needs_seal() && !self.is_claimed(disk) && disk.attachment.is_none_or(abandoned)
     }
 
     /// The disks that this node's own gateway should adopt now.

@@ -131,10 +131,9 @@ pub enum Event {
         disk: DiskId,
         generation: Generation,
     },
-    /// Every block of a transfer was acknowledged.
+    /// Every block of a transfer was acknowledged. Only a node may say so, because the source layer is then deleted.
     Transferred {
         disk: DiskId,
-        generation: Generation,
         transfer: Transfer,
     },
     /// The destination of a migration has a write waiting.
@@ -160,7 +159,7 @@ impl Event {
             Self::GatewayHello { name, .. } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,
             Self::Claim { by, .. } => by.gateway == proposer,
-            Self::Drained { .. } | Self::Transferred { .. } => true,
+            Self::Drained { .. } => true,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,
         }
@@ -173,7 +172,6 @@ impl Event {
         let (Self::Detach { disk, generation }
         | Self::Drained { disk, generation }
         | Self::Keep { disk, generation, .. }
-        | Self::Transferred { disk, generation, .. }
         | Self::Swept { disk, generation }) = *self
         else {
             return false;

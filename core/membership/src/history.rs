@@ -36,7 +36,7 @@ pub struct Snapshot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
-/// Blocks that a gateway is to copy, stamps and all, so that the layer they come from can be let go.
+/// Blocks that a node is to copy, stamps and all, so that the layer they come from can be let go.
 ///
 /// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +45,14 @@ pub struct Transfer {
     pub into: LayerId,
     /// Tells this transfer from an earlier one between the same layers.
     pub since: Position,
+}
+
+impl Transfer {
+    /// The generation that the transfer's writes name. They do not depend on who has the disk attached,
+    /// so the disk's own generation would only interrupt them. No stamp that they copy is later.
+    pub fn generation(self) -> Generation {
+        Generation(self.since.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +84,7 @@ impl History {
         self.pending.is_some() || self.reopening
     }
 
-    /// Whether some gateway must attach the disk, even if no guest does.
+    /// Whether a seal or a transfer is outstanding.
     pub fn needs_upkeep(&self) -> bool {
         self.needs_seal() || self.transfer.is_some()
     }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use paddock_membership::{Disk, View};
-use paddock_types::{Epoch, GatewayId, Peer, Position};
+use paddock_types::{Epoch, GatewayId, LayerId, Peer, Position};
 use paddock_wire::{Fence, Refusal, Target};
 
 /// Why a request does not go to the store now.
@@ -26,11 +26,16 @@ pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Halt> {
     }
 }
 
-pub(crate) fn check_generation(view: &View, fence: Fence) -> Result<&Disk, Halt> {
+/// The fence's disk, once this node has applied the entry that began the fence's generation.
+fn installed_disk(view: &View, fence: Fence) -> Result<&Disk, Halt> {
     if fence.generation.position() > view.position() {
         return Err(Halt::Behind);
     }
-    let disk = view.disk(fence.disk).ok_or(Halt::Stale)?;
+    view.disk(fence.disk).ok_or(Halt::Stale)
+}
+
+pub(crate) fn check_generation(view: &View, fence: Fence) -> Result<&Disk, Halt> {
+    let disk = installed_disk(view, fence)?;
     match fence.generation.cmp(&disk.generation) {
         Ordering::Less => Err(Halt::Stale),
         Ordering::Equal => Ok(disk),
@@ -49,6 +54,19 @@ pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), H
         Some(_) => Err(Halt::Refuse(Refusal::Invalid)),
         // The third copy of an acknowledged write, overtaken by the detach. A hint will bring it.
         None => Err(Halt::Stale),
+    }
+}
+
+/// A transfer writes into a layer that snapshots show, so only a node may carry one out. A gateway that
+/// could would be able to rewrite those snapshots, and their clones on other hosts.
+pub(crate) fn check_transfer(view: &View, fence: Fence, into: LayerId, peer: Peer) -> Result<&Disk, Halt> {
+    if matches!(peer, Peer::Gateway(_)) {
+        return Err(Halt::Refuse(Refusal::Invalid));
+    }
+    let disk = installed_disk(view, fence)?;
+    match disk.history.transfer {
+        Some(transfer) if (transfer.generation(), transfer.into) == (fence.generation, into) => Ok(disk),
+        _ => Err(Halt::Stale),
     }
 }
 

@@ -41,6 +41,7 @@ pub(crate) enum Shape {
     Blocks,
     Unmerged,
     Survey { layer: LayerId, from: ObjectIndex },
+    List { layer: LayerId, with_chain: bool, from: ObjectIndex },
     Query(Query),
 }
 

@@ -8,5 +8,5 @@ mod reply;
 mod request;
 
 pub use frame::{MAX_DATA_BLOCKS, MAX_FRAME_BYTES, WireError};
-pub use reply::{Answer, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, Summary};
+pub use reply::{Answer, IndexPage, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, Summary};
 pub use request::{Ask, Fence, Query, Request, RequestId, Target, WriteKind};

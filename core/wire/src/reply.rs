@@ -34,6 +34,11 @@ pub enum Answer {
     DoneButCramped,
     /// As `Blocks`, from a holder that has returned and has no room to catch up on the object (R9).
     Unmerged(Blocks),
+    /// `caught_up` is false if the holder has returned and has yet to merge the slot (R9).
+    Listed {
+        page: IndexPage,
+        caught_up: bool,
+    },
 }
 
 impl Answer {
@@ -46,6 +51,14 @@ impl Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectPage {
     pub objects: Vec<(ObjectIndex, Digest)>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<ObjectIndex>,
+}
+
+/// Some of the objects that exist in one slot, in order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexPage {
+    pub objects: Vec<ObjectIndex>,
     /// Where the next page begins, if there is one.
     pub next: Option<ObjectIndex>,
 }

@@ -34,6 +34,9 @@ pub enum Ask {
     /// Sets room aside for a write of these versions, which is to follow. With no allowance it is not
     /// to follow after all, and the room is free again.
     Room { fence: Fence, index: ObjectIndex, versions: Blocks, kind: WriteKind, allowance: Option<Allowance> },
+    /// Which objects exist in one slot of a sealed layer, and with `with_chain` of the layers of its lineage
+    /// below it. Only nodes may ask, for a transfer.
+    List { layer: LayerId, with_chain: bool, slot: SlotId, from: ObjectIndex },
 }
 
 /// Names the attachment that guest I/O belongs to.
@@ -49,7 +52,8 @@ pub enum WriteKind {
     Ordinary,
     /// This holder has said that it has room, and the others were sent the write on its word.
     Expected,
-    /// Goes to this layer, and not to the top one.
+    /// Goes to this layer, and not to the top one. Only nodes may send it, and its fence names the
+    /// transfer's generation instead of the disk's.
     Transfer(LayerId),
 }
 

@@ -34,6 +34,7 @@ fn requests() -> impl Iterator<Item = Request> {
         },
         Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
         Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
+        Ask::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
         Ask::Merge(Query::Summary {
             first: object,
             last: ObjectId { index, ..object },

@@ -201,9 +201,8 @@ impl Attached {
             return None;
         }
         let knock = self.let_in(cx, disk);
-        let is_needed = self.has_guests()
-            || is_kept_for_return(cx, disk)
-            || disk.caretaken && disk.history.needs_upkeep();
+        let is_needed =
+            self.has_guests() || is_kept_for_return(cx, disk) || disk.caretaken && disk.history.needs_seal();
         let must_go = !is_needed || cx.view.is_claimed(disk);
         self.stage = match (must_go, may_seal(disk), drained) {
             (false, false, _) => Stage::Serving(fence),
@@ -211,9 +210,9 @@ impl Attached {
             (true, _, true) => Stage::Detaching(fence),
             (false, true, true) => Stage::Sealing(fence),
         };
-        self.stage.may_write().then(|| {
-            knock.or_else(|| self.answer_knocks(cx, disk)).or_else(|| self.upkeep.notice(cx, disk))
-        })?
+        self.stage
+            .may_write()
+            .then(|| knock.or_else(|| self.answer_knocks(cx, disk)).or_else(|| self.upkeep.notice(disk)))?
     }
 
     fn answer_knocks(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {

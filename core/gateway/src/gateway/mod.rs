@@ -1,5 +1,6 @@
 mod requests;
 mod tending;
+mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -17,6 +18,7 @@ use crate::links::Links;
 use crate::numbered::Numbered;
 use crate::operations::{News, Operations, Owner};
 use crate::scheduler::Scheduler;
+use crate::transfer::Copier;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
@@ -29,13 +31,16 @@ pub struct Gateway {
     links: Links,
     operations: Operations,
     disks: BTreeMap<DiskId, Attached>,
+    /// The transfers under way. Each is numbered, so that it never takes a predecessor's result for its own.
+    copiers: BTreeMap<DiskId, (u64, Copier)>,
+    copiers_begun: u64,
     /// Each client's disk, or snapshot of it. A fenced client is no longer here.
     clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
     /// Clients that named a disk which this gateway has not heard of yet.
     strangers: Vec<(String, Opener)>,
     requests: Numbered<GuestRequest>,
     scheduler: Scheduler<Ticket>,
-    /// When each disk next needs [`Gateway::tend`].
+    /// When each disk next needs [`Gateway::tend`], or its transfer can go on.
     timers: BTreeSet<(Time, DiskId)>,
     submitted: u64,
     gave_way: u64,
@@ -76,6 +81,8 @@ impl Gateway {
             links: Links::default(),
             operations: Operations::default(),
             disks: BTreeMap::new(),
+            copiers: BTreeMap::new(),
+            copiers_begun: 0,
             clients: BTreeMap::new(),
             strangers: Vec::new(),
             requests: Numbered::default(),
@@ -94,6 +101,13 @@ impl Gateway {
             self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
             self.tend(disk);
         }
+    }
+
+    /// Carries out the disk's fold or flattening, unless that has begun. Call this for each of the node's
+    /// [`transfers`](paddock_membership::State::transfers_of), after every install.
+    pub fn transfer(&mut self, now: Time, disk: DiskId) {
+        self.cx.now = now;
+        self.begin_transfer(disk);
     }
 
     /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`. Attaches the disk, if need be, and answers with [`Output::Opened`].
@@ -144,6 +158,7 @@ impl Gateway {
         if new_epoch {
             self.operations.enter_epoch(&mut self.cx, &mut self.links);
         }
+        self.review_transfers();
         self.greet_strangers();
     }
 
@@ -240,6 +255,7 @@ impl Gateway {
         {
             self.timers.pop_first();
             self.tend(disk);
+            self.advance_transfer(disk);
         }
     }
 
@@ -258,9 +274,12 @@ impl Gateway {
                     self.tend(subject.disk());
                 }
             }
-            News::Ended { owner, subject, result } => {
+            News::Ended { owner: Owner::Copier { copier, step }, subject, result } => {
+                self.transfer_step_ended(subject.disk(), copier, step, result)
+            }
+            News::Ended { owner: Owner::Sweep, subject, result } => {
                 if let Some(attached) = self.disks.get_mut(&subject.disk()) {
-                    attached.upkeep.ended(&self.cx, owner, subject, &result);
+                    attached.upkeep.rewrite_ended(&self.cx, subject, result.is_ok());
                     self.tend(subject.disk());
                 }
             }

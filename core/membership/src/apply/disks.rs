@@ -39,7 +39,8 @@ impl Change<'_> {
             access,
         };
         self.acquire(&disk.slots(), self.state.epoch());
-        self.state.layers.insert(disk.top, Layer { lineage: disk.lineage, parent: base });
+        let layer = Layer { lineage: disk.lineage, parent: base, writable_since: self.generation() };
+        self.state.layers.insert(disk.top, layer);
         self.state.disks.insert(Arc::new(disk));
         Ok(())
     }

@@ -82,9 +82,8 @@ impl Change<'_> {
     }
 
     /// Every block of the transfer is on a write quorum, so its origin can go.
-    pub(super) fn transferred(&mut self, id: DiskId, generation: Generation, transfer: Transfer) -> Outcome {
+    pub(super) fn transferred(&mut self, id: DiskId, transfer: Transfer) -> Outcome {
         let disk = self.disk(id)?;
-        require(disk.attachment.is_some() && disk.generation == generation)?;
         require(disk.history.transfer == Some(transfer))?;
         let name = disk.name.clone();
         match transfer.from {
@@ -171,6 +170,7 @@ impl Change<'_> {
             self.causes.name(name, "reopened a layer");
             self.set_parent(old, self.parent(hidden));
             self.set_parent(hidden, Some(old));
+            self.change_layer(hidden, |layer| layer.writable_since = sealed);
             hidden
         } else {
             return;
@@ -220,7 +220,9 @@ impl Change<'_> {
         let lineage = self.disk(id)?.lineage;
         self.state.last_id += 1;
         let layer = LayerId(self.state.last_id);
-        self.state.layers.insert(layer, Layer { lineage, parent: Some(parent) });
+        self.state
+            .layers
+            .insert(layer, Layer { lineage, parent: Some(parent), writable_since: self.generation() });
         Ok(layer)
     }
 
@@ -229,8 +231,13 @@ impl Change<'_> {
     }
 
     fn set_parent(&mut self, layer: LayerId, parent: Option<LayerId>) {
-        let lineage = self.state.layer(layer).expect("a disk's layers exist").lineage;
-        self.state.layers.insert(layer, Layer { lineage, parent });
+        self.change_layer(layer, |layer| layer.parent = parent);
+    }
+
+    fn change_layer(&mut self, id: LayerId, change: impl FnOnce(&mut Layer)) {
+        let mut layer = *self.state.layer(id).expect("a disk's layers exist");
+        change(&mut layer);
+        self.state.layers.insert(id, layer);
     }
 
     fn named_snapshot(&self, id: DiskId, name: &str) -> Result<&Snapshot, Refusal> {

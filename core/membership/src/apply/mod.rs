@@ -112,7 +112,7 @@ impl Change<'_> {
             }
             Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
             Event::Drained { disk, generation } => self.drained(disk, generation),
-            Event::Transferred { disk, generation, transfer } => self.transferred(disk, generation, transfer),
+            Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
             Event::Claim { disk, by, since } => self.claim(disk, by, since),
             Event::Damaged { node, ref blocks } => self.damaged(node, blocks),
             Event::Barrier => Ok(()),

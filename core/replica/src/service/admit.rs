@@ -3,13 +3,13 @@
 use paddock_membership::Slot;
 use paddock_placement::slot_of;
 use paddock_store::Op;
-use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId};
+use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Version};
 use paddock_wire::{Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
 use crate::context::{Context, read_one_layer};
-use crate::fence::{Halt, check_epoch, check_generation, check_reader, check_writer};
+use crate::fence::{Halt, check_epoch, check_generation, check_reader, check_transfer, check_writer};
 use crate::job::{Address, Admitted, Job, Shape};
 use crate::merge::{Merge, Readiness};
 
@@ -77,9 +77,17 @@ pub(super) fn admit(
             }
             Plan { slot, fence: Some(fence), shape: Shape::Survey { layer, from }, op: Op::Barrier }
         }
-        Ask::Merge(_) if matches!(caller.peer, Peer::Gateway(_)) => return Err(INVALID),
+        Ask::Merge(_) | Ask::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => return Err(INVALID),
         // Slots and layers come and go without an epoch, and both sides must mean the same ones.
-        Ask::Merge(_) if request.position > cx.view.position() => return Err(Halt::Behind),
+        Ask::Merge(_) | Ask::List { .. } if request.position > cx.view.position() => {
+            return Err(Halt::Behind);
+        }
+        &Ask::List { layer, with_chain, slot, from } => {
+            if !may_vouch(cx, slot)? {
+                return Err(NOT_READY);
+            }
+            Plan { slot, fence: None, shape: Shape::List { layer, with_chain, from }, op: Op::Barrier }
+        }
         &Ask::Merge(query) => plan_query(cx, query)?,
     };
     cx.take_up(slot, cx.tenure(slot).ok_or(NOT_READY)?);
@@ -108,18 +116,25 @@ fn destination(
     (fence, index, blocks): (Fence, ObjectIndex, &Blocks),
     kind: WriteKind,
 ) -> Result<ObjectId, Halt> {
-    let disk = check_generation(&cx.view, fence)?;
-    check_writer(&cx.view, disk, caller.peer)?;
-    let layer = match kind {
-        WriteKind::Ordinary | WriteKind::Expected => Some(disk.top),
-        WriteKind::Transfer(into) => {
-            disk.history.transfer.map(|transfer| transfer.into).filter(|&wanted| wanted == into)
+    let (disk, layer) = match kind {
+        WriteKind::Transfer(into) => (check_transfer(&cx.view, fence, into, caller.peer)?, into),
+        WriteKind::Ordinary | WriteKind::Expected => {
+            let disk = check_generation(&cx.view, fence)?;
+            check_writer(&cx.view, disk, caller.peer)?;
+            let oldest = cx.view.oldest_writable_generation(disk);
+            let is_too_old =
+                |version: Version| version != Version::UNWRITTEN && version.stamp.generation < oldest;
+            if blocks.spans.iter().any(|span| is_too_old(span.version)) {
+                return Err(INVALID);
+            }
+            (disk, disk.top)
         }
     };
-    let sound = index.offset() < disk.size && blocks.highest_stamp().generation <= fence.generation;
-    // A disk can grow, and a transfer begin, without an epoch.
-    let unknown = if sender > cx.view.position() { Halt::Behind } else { INVALID };
-    Ok(ObjectId { slot: disk.slot_of(index), layer: layer.filter(|_| sound).ok_or(unknown)?, index })
+    if index.offset() >= disk.size || blocks.highest_stamp().generation > fence.generation {
+        // A disk can grow without an epoch.
+        return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
+    }
+    Ok(ObjectId { slot: disk.slot_of(index), layer, index })
 }
 
 fn plan_read(

@@ -1,8 +1,10 @@
 //! The way out: makes an answer of the store's result, if the fence still lets it be given (R7).
 
+use std::collections::BTreeSet;
+
 use paddock_store::{Done, OpError};
 use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId, whole_layer};
-use paddock_wire::{Answer, ObjectPage, Query, Refusal};
+use paddock_wire::{Answer, IndexPage, ObjectPage, Query, Refusal};
 
 use super::Parts;
 use crate::context::{Context, StoreResult};
@@ -42,6 +44,13 @@ pub(super) fn conclude(
             Answer::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
         }
         (Shape::Survey { layer, from }, Done::Ok) => Answer::Objects(survey(cx, admitted.slot, layer, from)),
+        (Shape::List { layer, with_chain, from }, Done::Ok) => {
+            // A layer that is gone has no objects, which must not pass for an empty one.
+            cx.view.layer(layer).ok_or(Halt::Stale)?;
+            let layers = cx.view.chain(layer).take(if with_chain { usize::MAX } else { 1 });
+            let page = list(cx, admitted.slot, layers, from);
+            Answer::Listed { page, caught_up: !merge.is_behind(admitted.slot) }
+        }
         (shape, done) => unreachable!("the store answered {shape:?} with {done:?}"),
     })
 }
@@ -51,4 +60,16 @@ fn survey(cx: &Context, slot: SlotId, layer: LayerId, from: ObjectIndex) -> Obje
     let mut objects = cx.store.objects(range).map(|(object, digest)| (object.index, digest));
     let page = objects.by_ref().take(cx.tuning.survey_objects).collect();
     ObjectPage { objects: page, next: objects.next().map(|(index, _)| index) }
+}
+
+fn list(cx: &Context, slot: SlotId, layers: impl Iterator<Item = LayerId>, from: ObjectIndex) -> IndexPage {
+    let mut found = BTreeSet::new();
+    for layer in layers {
+        let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
+        found.extend(
+            cx.store.objects(range).map(|(object, _)| object.index).take(cx.tuning.survey_objects + 1),
+        );
+    }
+    let mut found = found.into_iter();
+    IndexPage { objects: found.by_ref().take(cx.tuning.survey_objects).collect(), next: found.next() }
 }

@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use paddock_membership::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::GatewayConfig;
@@ -67,6 +68,10 @@ impl Crew {
 
     pub(super) fn adopt(&self, name: String) {
         self.post(name, Mail::Ward);
+    }
+
+    pub(super) fn transfer(&self, disk: &Disk) {
+        self.post(disk.name.clone(), |_| Mail::Transfer(disk.id));
     }
 
     fn post(&self, name: String, mail: impl FnOnce(String) -> Mail) {

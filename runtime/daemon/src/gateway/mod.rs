@@ -70,12 +70,14 @@ impl Gateways {
         Ok(Self { crew, entrances })
     }
 
-    /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node. Never returns.
+    /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node, and each
+    /// fold or flattening that falls to it. Never returns.
     pub(crate) async fn adopt_wards(&self, handle: &Handle) {
         let node = NodeId::of(&handle.0.name);
         let mut view = handle.view();
         loop {
             view.wards_of(node).for_each(|disk| self.crew.adopt(disk.name.clone()));
+            view.transfers_of(node).for_each(|disk| self.crew.transfer(disk));
             view = handle.0.views.reach(view.position().next()).await;
         }
     }

@@ -11,7 +11,7 @@ use mio::{Events, Poll, Token};
 use paddock_gateway::{Gateway, Output, Tuning};
 use paddock_membership::GatewayReport;
 use paddock_net::{LinkEvent, Links};
-use paddock_types::Time;
+use paddock_types::{DiskId, Time};
 use paddock_wire::Reply;
 
 use super::GatewayConfig;
@@ -54,6 +54,8 @@ pub(super) enum Mail {
     },
     /// A disk to adopt for its upkeep.
     Ward(String),
+    /// A disk whose fold or flattening falls to this node.
+    Transfer(DiskId),
     Stop,
 }
 
@@ -153,6 +155,7 @@ impl Worker {
                     self.clients.arrive(now, &mut self.core, name, applicant)
                 }
                 Mail::Ward(name) => self.core.adopt(now, &name),
+                Mail::Transfer(disk) => self.core.transfer(now, disk),
                 Mail::Stop => self.clients.stop(now, &mut self.core),
             }
         }

@@ -310,6 +310,9 @@ impl Process {
                 node.into_iter()
                     .flat_map(|(node, _)| view.wards_of(node))
                     .for_each(|ward| gateway.adopt(now, &ward.name));
+                node.into_iter()
+                    .flat_map(|(node, _)| view.transfers_of(node))
+                    .for_each(|disk| gateway.transfer(now, disk.id));
             }
             ToGateway::Open(client, name) => gateway.open(now, client, &name),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),

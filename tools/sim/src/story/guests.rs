@@ -190,7 +190,7 @@ impl Cluster {
         }
     }
 
-    fn word(&self, value: Value) -> &'static str {
+    pub(super) fn word(&self, value: Value) -> &'static str {
         match value {
             Value::Zero => "",
             Value::Tagged(tag) => self.words[&tag],

@@ -18,6 +18,7 @@
 
 mod faults;
 mod guests;
+mod hostile;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, Slot
 
 pub use self::faults::{Backup, Hold};
 pub use self::guests::{Guest, Pending};
+pub use self::hostile::Forgery;
 use crate::dice::Dice;
 use crate::guest::Value;
 pub use crate::host::{HostId, Thread};

@@ -63,7 +63,7 @@ fn a_copy_that_rots_in_the_middle_of_a_flattening_does_not_hide_the_base() {
     let guest = cluster.open(cluster.gateway(2), block);
     let [rotten, sound, _] = cluster.holders(block);
     let merges = cluster.hold_all(Traffic::Merges);
-    let others = cluster.hold(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[rotten]));
+    let others = cluster.hold(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[rotten]));
     cluster.command(Command::Flatten { disk: block.disk });
     cluster.wait_for_copy(rotten, block, "monday");
     let writes = cluster.hold_all(Traffic::Writes);

@@ -1,8 +1,9 @@
-//! Directed tests of rules R1 to R12. Each stages an interleaving that seeded runs meet only rarely.
+//! Directed tests of rules R1 to R13. Each stages an interleaving that seeded runs meet only rarely.
 
 mod damage;
 mod filling;
 mod group;
+mod layers;
 mod merging;
 mod moving;
 mod reading;

@@ -1,0 +1,85 @@
+//! A quorum's answer to which objects exist in one slot of a sealed layer.
+//!
+//! Every acknowledged write is on a write quorum, so the union of a quorum's lists misses no object.
+
+use std::collections::BTreeMap;
+
+use paddock_membership::MemberState;
+use paddock_types::{LayerId, NodeId, ObjectIndex};
+use paddock_wire::{Answer, Ask, IndexPage, Reply};
+
+use crate::context::Context;
+use crate::links::Links;
+use crate::round::Round;
+
+#[derive(Debug)]
+pub(crate) struct Listing {
+    pub round: Round,
+    layer: LayerId,
+    with_chain: bool,
+    from: ObjectIndex,
+    answers: BTreeMap<NodeId, HolderList>,
+}
+
+/// One holder's latest answer.
+#[derive(Debug)]
+struct HolderList {
+    page: IndexPage,
+    caught_up: bool,
+}
+
+impl Listing {
+    pub(crate) fn new(round: Round, layer: LayerId, with_chain: bool, from: ObjectIndex) -> Self {
+        Self { round, layer, with_chain, from, answers: BTreeMap::new() }
+    }
+
+    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+        let fits = |answer| match answer {
+            Answer::Listed { page, caught_up } if page.next.is_none_or(|next| next > self.from) => {
+                Some(HolderList { page, caught_up })
+            }
+            _ => None,
+        };
+        if let Some(list) = self.round.accept(cx, node, reply, fits) {
+            self.answers.insert(node, list);
+        }
+    }
+
+    /// Asks whoever must be asked now. `None` until enough holders have answered.
+    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<IndexPage> {
+        if self.has_quorum(cx) {
+            return Some(self.union());
+        }
+        // A holder that was still catching up may have finished by the time that it is asked again.
+        for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
+            self.round.reopen_later(cx, node);
+        }
+        let Self { layer, with_chain, from, .. } = *self;
+        let slot = self.round.slot_id();
+        self.round.ask_all(cx, links, |_| Ask::List { layer, with_chain, slot, from });
+        None
+    }
+
+    /// A holder that has not caught up may lack a write that it once acknowledged (R9), so it counts only when
+    /// no holder is left to hear. It must count then: a full holder may need this very fold to catch up.
+    fn has_quorum(&self, cx: &Context) -> bool {
+        let slot = self.round.slot;
+        let is_gone = |node| {
+            cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
+                || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
+        };
+        slot.is_write_quorum(|node| self.answers.get(&node).is_some_and(|list| list.caught_up))
+            || slot.is_write_quorum(|node| self.answers.contains_key(&node))
+                && slot.all_holders().all(|node| self.answers.contains_key(&node) || is_gone(node))
+    }
+
+    /// The union is complete only as far as every page reaches.
+    fn union(&self) -> IndexPage {
+        let next = self.answers.values().filter_map(|list| list.page.next).min();
+        let listed = self.answers.values().flat_map(|list| list.page.objects.iter().copied());
+        let mut objects: Vec<_> = listed.filter(|&index| next.is_none_or(|next| index < next)).collect();
+        objects.sort_unstable();
+        objects.dedup();
+        IndexPage { objects, next }
+    }
+}

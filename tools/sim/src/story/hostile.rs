@@ -1,0 +1,85 @@
+//! What a story can do with a gateway's credential, without keeping any of a gateway's rules.
+
+use bytes::Bytes;
+use paddock_membership::Event;
+use paddock_types::{Blocks, Content, GatewayId, LayerId, Peer, Stamp, Version};
+use paddock_wire::{Answer, Ask, Fence, Request, RequestId, Target, WriteKind};
+
+use super::{Block, Cluster, HostId};
+use crate::host::{Input, Link, ToControl, locate};
+use crate::network::Lane;
+
+/// A write of one block that no honest gateway would send.
+#[derive(Clone, Copy, Debug)]
+pub struct Forgery {
+    pub block: Block,
+    pub fence: Fence,
+    pub kind: WriteKind,
+    pub version: Version,
+    /// What the block says, if the version has data.
+    pub word: &'static str,
+}
+
+impl Cluster {
+    /// An ordinary write under the disk's generation, with a stamp above any that its gateway will draw.
+    pub fn forgery(&self, block: Block, word: &'static str) -> Forgery {
+        let generation = self.state().disk(block.disk).expect("the disk exists").generation;
+        let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
+        Forgery {
+            block,
+            fence: Fence { disk: block.disk, generation },
+            kind: WriteKind::Ordinary,
+            version,
+            word,
+        }
+    }
+
+    /// Sends the write to one node in the name of `gateway`, and waits for the answer.
+    #[track_caller]
+    pub fn forge(&mut self, gateway: HostId, node: HostId, forgery: Forgery) -> Answer {
+        let Forgery { block, fence, kind, version, word } = forgery;
+        let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
+        // The tags of guests' writes count up from the other end.
+        let tag = u64::MAX - self.words.len() as u64;
+        self.words.insert(tag, word);
+        let sectors = &self.world.guests.sectors;
+        let data = match version.content {
+            Content::Data => sectors.encode(sectors.of_blocks(block.number..block.number + 1), tag).into(),
+            _ => Bytes::new(),
+        };
+        let blocks = Blocks::uniform(range, version, data);
+        self.ask_as(gateway, node, Ask::Write { fence, index: object.index, blocks, kind })
+    }
+
+    /// One node's copy of the block, as a layer and those below it in its lineage show it.
+    #[track_caller]
+    pub fn layer_at(&mut self, node: HostId, layer: LayerId, block: Block) -> (Version, &'static str) {
+        let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
+        let ask = Ask::Read { target: Target::Sealed(layer), index: object.index, range, with_data: true };
+        match self.ask_as(node, node, ask) {
+            Answer::Blocks(found) => {
+                let values = self.world.values(block.number, &found);
+                (found.spans[0].version, values.map_or("damaged", |values| self.word(values[0])))
+            }
+            answer => panic!("a read was answered with {answer:?}"),
+        }
+    }
+
+    /// Sends any request to one node in the name of `host`, and waits for the answer.
+    #[track_caller]
+    pub fn ask_as(&mut self, host: HostId, node: HostId, ask: Ask) -> Answer {
+        let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
+        let request = Request { id: RequestId(0), epoch: state.epoch(), position: state.position(), ask };
+        self.world.probe(node, Link { host, life: 0, lane: Lane::Guest }, request);
+        self.wait_until(|cluster| cluster.world.probed.is_some());
+        self.world.probed.take().expect("it has come").answer
+    }
+
+    /// Proposes any event in the name of `gateway`, and does not wait for it. The group layer of an honest
+    /// process refuses to send what its role may not propose, so such an event is dropped here, as a voter would drop it.
+    pub fn propose_as(&mut self, gateway: HostId, event: Event) {
+        if event.is_allowed_from(Peer::Gateway(GatewayId::of(&self.world.host(gateway).name))) {
+            self.world.hand(gateway, Input::Control(ToControl::Propose(event)));
+        }
+    }
+}

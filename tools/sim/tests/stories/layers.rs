@@ -1,0 +1,217 @@
+//! Nodes fold and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
+
+use paddock_membership::{Command, Event, Transfer};
+use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Hold, Sim, Thread, Traffic};
+use paddock_types::{BLOCK_BYTES, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, Stamp, Version};
+use paddock_wire::{Answer, Fence, Refusal, WriteKind};
+
+use crate::{MOMENT, monday};
+
+const OBJECT: u64 = OBJECT_BYTES / BLOCK_BYTES as u64;
+
+#[test]
+fn a_gateway_cannot_write_into_the_layer_that_a_fold_fills() {
+    let Fold { mut cluster, guest, block, clone, transfer, copying } = Fold::begin();
+    let destination = cluster.gateway(2);
+    cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
+    cluster.run_for(MOMENT);
+
+    let own = cluster.forgery(block, "forged");
+    for generation in [own.fence.generation, transfer.generation()] {
+        for content in [Content::Data, Content::Zero, Content::Damaged] {
+            let forgery = Forgery {
+                fence: Fence { generation, ..own.fence },
+                kind: WriteKind::Transfer(transfer.into),
+                version: Version { content, ..own.version },
+                ..own
+            };
+            for node in cluster.holders(block) {
+                cluster.forge(guest.gateway, node, forgery);
+                cluster.forge(destination, node, forgery);
+            }
+        }
+    }
+    cluster.release(copying);
+    finish_transfers(&mut cluster);
+
+    let other = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(other, clone), "tuesday");
+}
+
+#[test]
+fn a_gateway_cannot_end_a_fold_before_its_blocks_are_copied() {
+    let Fold { mut cluster, guest, block, clone, transfer, copying } = Fold::begin();
+
+    cluster.propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer });
+    cluster.run_for(MOMENT);
+    cluster.lose(copying);
+    finish_transfers(&mut cluster);
+
+    let other = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(other, clone), "tuesday");
+}
+
+#[test]
+fn a_fold_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies() {
+    let Fold { mut cluster, guest, block, copying, .. } = Fold::begin();
+    let first = cluster.state().transfer_node(cluster.state().disk(block.disk).unwrap());
+    let first = cluster.nodes().into_iter().find(|&node| Some(cluster.id(node)) == first).unwrap();
+    let attachment = cluster.state().disk(block.disk).unwrap().attachment;
+
+    cluster.pause(guest.gateway, &[Thread::Gateway]);
+    cluster.stop(first, Ending::PowerLoss);
+    cluster.lose(copying);
+    finish_transfers(&mut cluster);
+
+    assert_eq!(cluster.state().disk(block.disk).unwrap().attachment, attachment);
+    cluster.resume(guest.gateway);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_stamp_that_ties_with_a_sealed_one_cannot_make_a_fold_change_a_snapshot() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let first = take_snapshot(&mut cluster, block, "first");
+    let holders = cluster.holders(block);
+    let (version, _) = cluster.layer_at(holders[0], first, block);
+
+    let forgery = Forgery { version, ..cluster.forgery(block, "forged") };
+    for node in holders {
+        cluster.forge(guest.gateway, node, forgery);
+    }
+    let second = take_snapshot(&mut cluster, block, "second");
+    let before = holders.map(|node| cluster.layer_at(node, second, block));
+    remove_snapshot(&mut cluster, block, "first");
+    finish_transfers(&mut cluster);
+
+    assert_eq!(holders.map(|node| cluster.layer_at(node, first, block)), before);
+}
+
+#[test]
+fn a_stamp_below_its_base_s_cannot_make_a_flattening_change_a_clone_s_snapshot() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    take_snapshot(&mut cluster, block, "image");
+    let clone = cluster.clone_disk(block, "image", "web-2");
+    let guest = cluster.open(cluster.gateway(2), clone);
+    cluster.run_for(MOMENT);
+
+    for content in [Content::Data, Content::Damaged] {
+        let version = Version { stamp: Stamp { generation: Generation(1), sequence: 1 }, content };
+        let forgery = Forgery { version, ..cluster.forgery(clone, "forged") };
+        for node in cluster.holders(clone) {
+            assert_eq!(cluster.forge(guest.gateway, node, forgery), Answer::Refused(Refusal::Invalid));
+        }
+    }
+    let daily = take_snapshot(&mut cluster, clone, "daily");
+    assert_eq!(cluster.read(guest, clone), "monday");
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.run_for(MOMENT);
+    finish_transfers(&mut cluster);
+
+    assert_eq!(cluster.holders(clone).map(|node| cluster.layer_at(node, daily, clone).1), ["monday"; 3]);
+}
+
+#[test]
+fn a_read_writes_nothing_back_to_a_holder_that_lacks_a_sealed_block() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [lacking, sound, third] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[sound, third], guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "daily");
+
+    assert_eq!(cluster.read_from(&[lacking, sound], guest, block), "tuesday");
+    cluster.release(merges);
+    cluster.wait_for_copy(lacking, block, "tuesday");
+}
+
+#[test]
+fn a_fold_copies_an_object_that_one_holder_has_never_heard_of() {
+    let mut cluster = Sim::new().tune(|tunings| tunings.replica.survey_objects = 1).start();
+    let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), block);
+    take_snapshot(&mut cluster, block, "first");
+    // These objects share a slot, and each holder misses another of them.
+    let blocks = [0, 16, 32].map(|object| block.plus(object * OBJECT));
+    let merges = cluster.hold_all(Traffic::Merges);
+    for (block, lacking) in blocks.into_iter().zip(cluster.nodes()) {
+        cluster.write_to(&cluster.nodes_but(&[lacking]), guest, block, "monday");
+    }
+    take_snapshot(&mut cluster, block, "second");
+
+    remove_snapshot(&mut cluster, block, "first");
+    finish_transfers(&mut cluster);
+    cluster.release(merges);
+
+    assert_eq!(blocks.map(|block| cluster.read(guest, block)), ["monday"; 3]);
+}
+
+#[test]
+fn flattening_and_folding_read_only_the_objects_that_exist() {
+    let mut cluster = Sim::new().start();
+    let size = 256 << 30;
+    let first = cluster.create_disk_of("web-1", size);
+    let last = first.plus(size / BLOCK_BYTES as u64 - 1);
+    let guest = cluster.open(cluster.gateway(1), first);
+    cluster.write(guest, first, "monday");
+    take_snapshot(&mut cluster, first, "first");
+    cluster.write(guest, last, "tuesday");
+    take_snapshot(&mut cluster, first, "second");
+    let clone = cluster.clone_disk(last, "second", "web-2");
+
+    cluster.command(Command::Flatten { disk: clone.disk });
+    remove_snapshot(&mut cluster, first, "first");
+    finish_transfers(&mut cluster);
+
+    let reads: u64 = cluster.nodes().into_iter().map(|node| cluster.counters(node).reads).sum();
+    assert!(reads < 100, "{reads} reads for three blocks");
+    let other = cluster.open(cluster.gateway(2), clone);
+    assert_eq!([cluster.read(guest, last), cluster.read(other, clone)], ["tuesday"; 2]);
+}
+
+/// A fold that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer
+/// that has "monday", under a snapshot of which `clone` is a clone.
+struct Fold {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    clone: Block,
+    transfer: Transfer,
+    copying: Hold,
+}
+
+impl Fold {
+    fn begin() -> Self {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        take_snapshot(&mut cluster, block, "first");
+        cluster.write(guest, block, "tuesday");
+        take_snapshot(&mut cluster, block, "second");
+        let clone = cluster.clone_disk(block, "second", "web-2");
+        let copying = cluster.hold(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
+        remove_snapshot(&mut cluster, block, "first");
+        cluster.wait_until(|cluster| cluster.is_holding(copying));
+        let transfer = cluster.state().disk(block.disk).unwrap().history.transfer.unwrap();
+        Self { cluster, guest, block, clone, transfer, copying }
+    }
+}
+
+/// Returns the snapshot's layer, once every node has heard of it.
+fn take_snapshot(cluster: &mut Cluster, block: Block, name: &str) -> LayerId {
+    let layer =
+        |cluster: &Cluster| Some(cluster.state().disk(block.disk)?.history.snapshot_named(name)?.layer);
+    cluster.command(Command::Snapshot { disk: block.disk, name: name.into() });
+    cluster.wait_until(|cluster| layer(cluster).is_some());
+    cluster.run_for(MOMENT);
+    layer(cluster).unwrap()
+}
+
+fn remove_snapshot(cluster: &mut Cluster, block: Block, name: &str) {
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: name.into() });
+    cluster.wait_until(|cluster| {
+        cluster.state().disk(block.disk).unwrap().history.snapshot_named(name).is_none()
+    });
+}
+
+fn finish_transfers(cluster: &mut Cluster) {
+    cluster.wait_until(|cluster| cluster.state().disks().all(|disk| !disk.history.needs_upkeep()));
+    cluster.run_for(MOMENT);
+}
