@@ -3,7 +3,7 @@
 //! A slow or absent replica never holds up the guest and never grows the gateway's memory. Past a
 //! bound its share of the writes is dropped, and it is later told in which slots to look for them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -34,8 +34,9 @@ pub(crate) struct Links {
     /// Links that need a ping or have hints to deliver.
     chores: BTreeSet<NodeId>,
     chores_at: Option<Time>,
-    /// Operations that have a reason to look at their round again.
-    pub woken: Vec<OperationId>,
+    /// Operations that have a reason to look at their round again. They are taken in order: otherwise
+    /// new requests would keep passing an old one that waits for room in a window.
+    pub woken: VecDeque<OperationId>,
 }
 
 #[derive(Debug, Default)]
@@ -263,7 +264,7 @@ impl Links {
             self.prompt_from = RequestId(id + 1);
             self.links.entry(sent.node).or_default().stuck = true;
             if let Errand::Operation(operation) = sent.errand {
-                self.woken.push(operation);
+                self.woken.push_back(operation);
             }
         }
         while let Some((id, sent)) = self.sent.first()
@@ -378,7 +379,7 @@ impl Links {
 
     fn fail(&mut self, cx: &Context, node: NodeId, errand: Errand) {
         match errand {
-            Errand::Operation(operation) => self.woken.push(operation),
+            Errand::Operation(operation) => self.woken.push_back(operation),
             Errand::Straggler(slot) => self.hint(cx, node, [slot]),
             Errand::Hints(slots) => self.hint(cx, node, slots),
             Errand::Ping => {}

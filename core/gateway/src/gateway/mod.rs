@@ -230,7 +230,7 @@ impl Gateway {
     fn work(&mut self) -> bool {
         if let Some(news) = self.operations.news.pop_front() {
             self.hear(news);
-        } else if let Some(id) = self.links.woken.pop() {
+        } else if let Some(id) = self.links.woken.pop_front() {
             match self.operations.swept_by(id) {
                 Some(disk) => self.tend(disk),
                 None => self.operations.wake(&mut self.cx, &mut self.links, id),

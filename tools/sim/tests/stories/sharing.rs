@@ -73,3 +73,13 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     cluster.run_for(MOMENT);
     assert_eq!(started_of_fifty(&mut cluster, "wednesday"), 50);
 }
+
+#[test]
+fn requests_that_wait_for_room_on_a_link_are_sent_oldest_first() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 4096));
+    let writes = Vec::from_iter((0..20).map(|at| cluster.begin_write(guest, block.plus(at), "tuesday")));
+
+    // A link has room for one of them at a time. If newer ones went first, a steady load would starve an old one.
+    cluster.wait_until(|cluster| cluster.has_ended(writes[19]));
+    assert!(writes[..10].iter().all(|&write| cluster.has_ended(write)));
+}
