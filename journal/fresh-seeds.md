@@ -60,11 +60,34 @@ fetched the slot again each second and never finished rebuilding it, so its read
 
 ## Slow, and not stuck
 
-Six seeds ran out of the check's time while they were working steadily under the smallest bounds that a seed can draw.
-We changed neither the system nor the limits for them, so about two seeds in a million fail like this.
+Six seeds ran out of the check's time while they were working steadily under the smallest bounds that a seed can draw. We left them
+failing at first. Later we replayed each on the commit at which it had failed, and read its requests. One showed a bug.
 
-| Seed | |
-| --- | --- |
-| 2002109761 | One move at a time, each of 0.8 s, and well over a hundred to make. |
-| 1002148783, 1004000572 | A large slot, merged at 16 to 25 requests or commits a second. |
-| 2003083117, 2005036378, 3005011953 | A write of some 40 blocks in slices of one, beside a paused node. Slices were still ending, one every 12 ms or so. |
+| Seed | Commit | Why it was slow |
+| --- | --- | --- |
+| 2005036378 | da74f96 | **The gateway served waiting requests newest first.** Two disks shared links whose window held two blocks. Blocks 553 to 556 of one disk's write were passed over by every later piece, and had not been sent after half a second. |
+| 3005011953, 2003083117 | da74f96, 15598d6 | A write of about 40 blocks in slices of one, with one slice under way at a time, each taking about 13 ms. The check allowed 500 ms. The paused node cost only the first slice. |
+| 2002109761 | da74f96 | One move at a time, over 300 epochs. Each took about 0.8 s, of which the seed's delay for gathering notices was 0.5 s and its gap between epochs 0.2 s. The check allowed for the steward's pace of 0.1 s only. |
+| 1002148783 | before c9bf9d8 | Pages of one block, one at a time, on a device that takes up to 25 ms for each operation: 26 pages a second, for a slot of over 1,000 blocks. |
+| 1004000572 | before 844ad38 | The same, with round trips of about 60 ms. |
+
+The bug needs only a full window, which a slow replica gives at the default size too. Waiting requests now go oldest first, and
+the story `requests_that_wait_for_room_on_a_link_are_sent_oldest_first` failed before that.
+
+In the other five the check demanded more than the drawn bounds allow. We could have drawn larger bounds, but the small ones are what reaches the
+code for paging and waiting. We could have raised the fixed limits, but then every run would be judged less strictly. Instead the fixed limits stay,
+and a run may pass them only by the time that its own bounds need for the work, and only while it makes progress:
+
+| Wait | Usual limit | Extension | Fails sooner if |
+| --- | --- | --- | --- |
+| I/O beside a paused node | Half a lease | To one longest round trip for each round that the slices and windows force. The node heartbeats again meanwhile, so no report of its failure can help. | Any request has sent no new piece for a quarter of a lease. |
+| Coming to rest | 60 leases, grace, and the steward's pace | The notice delay and the epoch gap for each batch of handovers, and a round trip for each page. A page that is fetched again does not count, nor does a slot's fourth move. | Ten leases pass with no such handover or page. |
+
+This replaced an exception for writes of over 256 KiB, which were timed a second time and had no limit of their own.
+
+With the new checks patched into those commits, the five seeds pass, and 2005036378 still fails. It passes once the order is fixed from the pause
+onwards. To see that nothing was lost, we made a gateway wait three fifths of a lease for a silent replica: of 1,000 seeds with limits, the old check
+and the new failed the same 141.
+
+In 1004000572 the newcomer also fetched every block from all three sources, because each answer took longer than the time after which a source
+counts as late. That tripled the traffic and did not lengthen the merge, and we have not changed it.

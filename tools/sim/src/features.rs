@@ -45,7 +45,8 @@ impl Feature {
             Self::Snapshots => 2,
             Self::Duel | Self::Limits | Self::SmallScheduler => 3,
             Self::SmallStores => 4,
-            Self::Streams | Self::LongStorm => 100,
+            Self::Streams => 10,
+            Self::LongStorm => 100,
         }
     }
 }

@@ -47,8 +47,10 @@ pub enum Work {
     CopiesAudited,
     /// Runs in which I/O was shown to finish beside a holder that hung and was never reported.
     HungHolderTrials,
-    /// Runs in which the trial beside a paused node was made again: a second node left, or an operation was large.
+    /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
+    /// Waits of the calm that went on for longer than usual, because the seed's bounds made the work slow.
+    DeadlinesExtended,
     /// Runs in which every disk was read through before the stores were made larger.
     FullStoreTrials,
     /// Runs in which a read had to wait for that, as the limits of promise 4 say.

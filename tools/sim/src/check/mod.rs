@@ -6,6 +6,7 @@ mod fence;
 mod history;
 mod limits;
 mod order;
+mod progress;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ pub use self::history::Anomaly;
 pub(crate) use self::history::{History, Rank};
 pub(crate) use self::limits::Meters;
 pub(crate) use self::order::Order;
+pub(crate) use self::progress::Progress;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

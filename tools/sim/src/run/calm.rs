@@ -1,5 +1,6 @@
 //! After the storm: once faults stop, everything completes, or stalls exactly as R3 or R12 says.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,20 +11,18 @@ use paddock_types::Time;
 use super::archive::Archive;
 use super::workload::Pace;
 use super::{Run, unrest};
-use crate::check::Violation;
+use crate::check::{Progress, Violation};
 use crate::clock::TRUE_PACE;
-use crate::guest::Kind;
+use crate::guest::{Kind, Operation};
 use crate::host::{HostId, Input, Thread, ToControl, ToData};
 use crate::setup::AMPLE_BYTES;
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
 use crate::world::{Ending, World};
 
-/// How many leases anything may take, grace and the pace of moves aside. The operator looks in after each few.
+/// How many leases anything may take, grace and the seed's own bounds aside. The operator looks in after each few.
 const PATIENCE: u32 = 60;
 const VISIT: u32 = 10;
-/// All but one patch in sixty is smaller.
-const LARGE_BYTES: usize = 256 << 10;
 
 impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
@@ -104,7 +103,11 @@ impl Run {
         let Some(hung) = world.dice.any(candidates).filter(|_| applies) else { return Ok(()) };
         trace!(world, Events, "the replica of {} hangs", world.host(hung).name);
         world.hold(hung, &[Thread::Data], Time::NEVER);
-        self.serve_beside(hung, self.world.lease() * PATIENCE, |run| run.pending().or_else(|| run.unopened()))
+        let waiting = |run: &Self| run.pending().or_else(|| run.unopened());
+        self.serve_beside(hung, |run| {
+            run.wait(run.world.lease() * PATIENCE, |run| waiting(run).is_none())?;
+            Ok(waiting(run))
+        })
     }
 
     /// A node stops dead, and I/O goes on long before anyone could know.
@@ -131,49 +134,47 @@ impl Run {
                 self.settle(Self::unsteady)?;
                 self.serve_while_paused(paused)
             }
-            Err(failure @ Violation::WaitedForDetection { .. }) if self.only_large_ones_wait() => {
-                if self.large_ones_are_slow_anyway(paused)? { Ok(()) } else { Err(failure) }
-            }
             outcome => outcome,
         }
-    }
-
-    fn only_large_ones_wait(&self) -> bool {
-        let guests = &self.world.guests;
-        guests.pending.values().all(|it| guests.sectors.bytes(&it.sectors) > LARGE_BYTES)
-    }
-
-    /// Through the smallest windows and slices, a large operation can take over half a lease with every node well.
-    /// So it is timed like that, and a replica that hangs and is never reported may add no more than half a lease.
-    fn large_ones_are_slow_anyway(&mut self, silent: HostId) -> Result<bool, Violation> {
-        let (large, lease) =
-            (Vec::from_iter(self.world.guests.pending.values().cloned()), self.world.lease());
-        let time = |run: &mut Self| {
-            let began = run.world.now();
-            large.iter().for_each(|it| _ = run.world.submit(it.client, it.kind, it.sectors.clone()));
-            run.wait(lease * PATIENCE, |run| run.pending().is_none()).map(|_| run.world.now() - began)
-        };
-        self.world.totals.did(Work::TrialsRepeated, 1);
-        self.world.hold(silent, Thread::ALL, self.world.now());
-        self.settle(Self::unsteady)?;
-        let unhindered = time(self)?;
-        self.world.hold(silent, &[Thread::Data], Time::NEVER);
-        let hindered = time(self)?;
-        self.world.hold(silent, Thread::ALL, self.world.now());
-        Ok(hindered <= unhindered + lease / 2)
     }
 
     fn serve_while_paused(&mut self, paused: HostId) -> Result<(), Violation> {
         trace!(self.world, Events, "{} is paused", self.world.host(paused).name);
         self.world.hold(paused, Thread::ALL, Time::NEVER);
-        self.serve_beside(paused, self.world.lease() / 2, Self::pending)
+        self.serve_beside(paused, |run| run.finish_beside_paused(paused))
     }
 
+    /// I/O has half a lease. Only if the seed's bounds cut it into too many rounds for that does it get the time of
+    /// those rounds. Then the node heartbeats again, so that no report can help, and no request may stand still.
+    fn finish_beside_paused(&mut self, paused: HostId) -> Result<Option<String>, Violation> {
+        let (lease, in_a_block) = (self.world.lease(), self.world.guests.sectors.in_a_block());
+        let blocks = |it: &Operation| it.sectors.start / in_a_block..it.sectors.end.div_ceil(in_a_block);
+        let rounds = |it| self.world.setup.time_to_serve(blocks(it).end - blocks(it).start);
+        let deadline = self.world.now() + self.world.guests.pending.values().map(rounds).sum::<Duration>();
+        self.world.progress = Some(Progress::default());
+        if self.wait(lease / 2, |run| run.pending().is_none())? || self.world.now() >= deadline {
+            return Ok(self.pending());
+        }
+        self.world.totals.did(Work::DeadlinesExtended, 1);
+        self.world.hold(paused, &[Thread::Control, Thread::Pulse], self.world.now());
+        let stands_still = |world: &World, operation: &Operation| {
+            let last =
+                world.progress.as_ref().and_then(|it| it.last_piece(operation.disk, blocks(operation)));
+            last.is_none_or(|last| world.now() - last > lease / 4)
+        };
+        self.wait(deadline - self.world.now(), |run| {
+            run.pending().is_none()
+                || run.world.guests.pending.values().any(|it| stands_still(&run.world, it))
+        })?;
+        self.world.hold(paused, Thread::ALL, Time::NEVER);
+        Ok(self.pending())
+    }
+
+    /// `finish` waits for the I/O that has begun, and says what has not ended in time.
     fn serve_beside(
         &mut self,
         silent: HostId,
-        patience: Duration,
-        waiting: fn(&Self) -> Option<String>,
+        finish: impl Fn(&mut Self) -> Result<Option<String>, Violation>,
     ) -> Result<(), Violation> {
         for kind in [None, Some(Kind::Read), Some(Kind::Write)] {
             for disk in 0..self.workload.disks.len() {
@@ -181,9 +182,8 @@ impl Run {
                     self.workload.issue(&mut self.world, client, kind);
                 }
             }
-            if !self.wait(patience, |run| waiting(run).is_none())? {
-                let (host, waiting) =
-                    (self.world.host(silent).name.clone(), waiting(self).unwrap_or_default());
+            if let Some(waiting) = finish(self)? {
+                let host = self.world.host(silent).name.clone();
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
         }
@@ -239,30 +239,43 @@ impl Run {
     }
 
     /// Waits until nothing is left to wait for, with an operator who does only what the design asks of one.
+    ///
+    /// Past the usual limit it waits only for as long as the seed's bounds need for the moves and the copying that
+    /// have been done, and only while each of the operator's visits finds more done than the last.
     fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let lease = self.world.lease();
         let mut limit = self.world.now() + lease * PATIENCE + self.world.setup.settings.grace;
         let before = [Work::Handovers, Work::HandoverBatches].map(|work| self.world.totals.count(work));
+        let (mut done, mut is_extended) = ((0, 0), false);
+        self.world.progress = Some(Progress::default());
         self.scrub_rot();
         while !self.wait(lease * VISIT, |run| waiting(run).is_none())? {
             trace!(self.world, Events, "the operator finds that {}", waiting(self).unwrap_or_default());
             if self.intervene()? {
                 limit = limit.max(self.world.now() + lease * PATIENCE);
-            } else if self.world.now() >= limit + self.paced_since(before) {
+                continue;
+            }
+            let (world, batches) = (&self.world, self.batches_since(before));
+            let pages = world.progress.as_ref().map_or(0, Progress::pages_copied);
+            let usual = limit + world.setup.time_between(batches);
+            let bounded = usual + world.setup.time_to_hand_over(batches) + world.setup.time_to_copy(pages);
+            let stands_still = mem::replace(&mut done, (batches, pages)) == done;
+            is_extended |= world.now() >= usual;
+            if world.now() >= bounded || world.now() >= usual && stands_still {
                 return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
             }
         }
+        self.world.totals.did(Work::DeadlinesExtended, is_extended.into());
         Ok(())
     }
 
-    /// How long the steward's own pace has made the handovers since then take. No slot needs more than three.
-    fn paced_since(&self, [handovers, batches]: [u64; 2]) -> Duration {
+    /// How many batches the steward's bounds have needed for the handovers since then. No slot needs more than three.
+    fn batches_since(&self, [handovers, batches]: [u64; 2]) -> u64 {
         let steward = self.world.setup.tunings.group.steward;
         let needed = 3 * self.world.head().slots().count() as u64;
         let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
         let most_batches = made / steward.moves_into_node.min(steward.moves_in_all) as u64;
-        let batches = most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches);
-        steward.pace * u32::try_from(batches).expect("there are few slots")
+        most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
     }
 
     /// Takes a last resort that is called for, once. Says whether there was one.

@@ -4,6 +4,7 @@
 //! often. A run with few kinds goes deep where one with every kind would only thrash.
 
 mod archive;
+mod bounds;
 mod calm;
 mod full;
 mod nemesis;

@@ -25,7 +25,7 @@ pub use self::dams::Traffic;
 use self::losses::Loss;
 pub use self::power::Ending;
 use crate::agenda::Agenda;
-use crate::check::{Fences, Order, Violation};
+use crate::check::{Fences, Order, Progress, Violation};
 use crate::dice::Dice;
 use crate::guest::{Client, Guests, Kind, Operation, Value};
 use crate::host::{Effect, Host, HostId, Input, Media, Packet, Thread, ToControl, ToGateway};
@@ -44,6 +44,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) guests: Guests,
     pub(crate) order: Order,
+    /// `None` until the calm, which begins it anew for each thing that it waits for.
+    pub(crate) progress: Option<Progress>,
     pub(crate) totals: Totals,
     pub(crate) trace: Option<Trace>,
     /// For the driver to take.
@@ -104,6 +106,7 @@ impl World {
             network: Network { weather: setup.weather, obstacles: Vec::new() },
             guests: Guests::new(setup.sectors.clone()),
             order: Order::new(State::genesis(setup.settings.clone())),
+            progress: None,
             totals: Totals::default(),
             trace,
             sightings: VecDeque::new(),

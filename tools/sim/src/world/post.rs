@@ -36,6 +36,9 @@ impl World {
 
     pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
         let Some(packet) = self.pass_dams(from, to, packet) else { return };
+        if let (Some(progress), Packet::Request(_, request)) = (&mut self.progress, &packet) {
+            progress.see(self.agenda.now(), from, &request.ask);
+        }
         let sent = &mut self.hosts[from.0].control_bytes;
         let packet = if self.setup.encode { packet.through_encoding(sent) } else { packet };
         let fate = self.network.fate(from, to, packet.lane(), &mut self.dice);

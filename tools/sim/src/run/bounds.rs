@@ -1,0 +1,44 @@
+//! How long the bounds that a seed has drawn make work take, with every node well.
+
+use std::time::Duration;
+
+use paddock_types::BLOCK_BYTES;
+
+use crate::setup::Setup;
+
+/// A write of one block counts as this much in the gateway's scheduler.
+const WRITE_WEIGHT: u64 = 2;
+
+impl Setup {
+    /// The steward's own pause between the batches of so many handovers.
+    pub(super) fn time_between(&self, batches: u64) -> Duration {
+        times(self.tunings.group.steward.pace, batches)
+    }
+
+    /// What each batch waits for besides: the newcomer gathers its notices, and the leader spaces epochs out.
+    pub(super) fn time_to_hand_over(&self, batches: u64) -> Duration {
+        times(self.tunings.replica.notice_delay + self.tunings.group.epoch_gap, batches)
+    }
+
+    /// A merge has only so many pages under way at a time.
+    pub(super) fn time_to_copy(&self, pages: u64) -> Duration {
+        times(self.round_trip(), pages / self.tunings.replica.steps_per_pass as u64)
+    }
+
+    /// A gateway has one slice of a disk under way, or as many blocks as its scheduler and its links both allow.
+    pub(super) fn time_to_serve(&self, blocks: u64) -> Duration {
+        let gateway = &self.tunings.gateway;
+        let allowed =
+            (gateway.fairness.window / WRITE_WEIGHT).min((gateway.window_bytes / BLOCK_BYTES) as u64);
+        times(self.round_trip(), blocks.div_ceil(allowed.max(gateway.fairness.slice_blocks.into())))
+    }
+
+    /// The longest that one request takes: there and back, with a read, a write and a sync of the device.
+    fn round_trip(&self) -> Duration {
+        (self.weather.latency + self.hop) * 2 + self.disk_delay * 3
+    }
+}
+
+fn times(span: Duration, count: u64) -> Duration {
+    span * u32::try_from(count).expect("runs are short")
+}
