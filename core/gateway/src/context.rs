@@ -4,6 +4,7 @@ use std::sync::Arc;
 use paddock_membership::{Attachment, Event, View};
 use paddock_types::{Generation, Stamp, Time};
 
+use crate::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
 const MOST_GIVEN_UP: usize = 1 << 16;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub out: VecDeque<Output>,
     /// Writes that are known never to have been acknowledged, and for whose second copy there is no room.
     pub given_up: BTreeSet<Stamp>,
+    pub rollbacks: Rollbacks,
     /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
     sequence: u64,
 }
@@ -37,6 +39,7 @@ impl Context {
             is_stopping: false,
             out: VecDeque::new(),
             given_up: BTreeSet::new(),
+            rollbacks: Rollbacks::default(),
             sequence: 0,
         }
     }

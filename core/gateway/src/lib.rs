@@ -26,6 +26,7 @@ mod operation;
 mod operations;
 mod piece;
 mod reading;
+mod rollbacks;
 mod round;
 mod scheduler;
 mod spread;

@@ -13,6 +13,7 @@ use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
 use crate::Output;
 use crate::context::{Context, OperationId};
 use crate::numbered::Numbered;
+use crate::rollbacks::{Inquiry, Rollbacks};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
@@ -80,6 +81,7 @@ enum Errand {
     Straggler(SlotId),
     Hints(Vec<SlotId>),
     Ping,
+    Inquiry(Inquiry),
 }
 
 /// How soon a replica is likely to answer, best first.
@@ -141,8 +143,13 @@ impl Links {
         id
     }
 
+    /// The id that the next request will have.
+    pub(crate) fn next_id(&self) -> RequestId {
+        self.next_id
+    }
+
     /// Accounts for a reply, and names the operation that it is for.
-    pub(crate) fn receive(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
+    pub(crate) fn receive(&mut self, cx: &mut Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
         self.sent.get(reply.id.0).filter(|sent| sent.node == node)?;
         let sent = self.take(reply.id)?;
         let link = self.links.entry(node).or_default();
@@ -169,6 +176,11 @@ impl Links {
             Errand::Operation(operation) => return Some(operation),
             // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
             Errand::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
+            Errand::Inquiry(inquiry) => {
+                if let Answer::Merged(slots) = &reply.answer {
+                    cx.rollbacks.merged(inquiry, slots);
+                }
+            }
             errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),
             _ => {}
         }
@@ -275,6 +287,12 @@ impl Links {
             link.down |= link.stuck;
             self.lose(cx, RequestId(id));
         }
+        for (node, inquiry, ask) in Rollbacks::inquire(cx) {
+            // A replica that is silent must not have its window filled with these.
+            if self.links.get(&node).is_none_or(|link| link.unanswered_bytes < cx.tuning.window_bytes) {
+                self.dispatch(cx, node, ask, Errand::Inquiry(inquiry));
+            }
+        }
         if self.chores_at.take_if(|at| *at <= cx.now).is_some() {
             for node in mem::take(&mut self.chores) {
                 self.do_chores(cx, node);
@@ -289,7 +307,7 @@ impl Links {
             .next()
             .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
         let forgotten = self.sent.first().map(|(_, sent)| sent.at + cx.tuning.forget);
-        [overdue, forgotten, self.chores_at].into_iter().flatten().min().unwrap_or(Time::NEVER)
+        [overdue, forgotten, self.chores_at].into_iter().flatten().fold(cx.rollbacks.deadline(), Time::min)
     }
 
     /// How many slots of present nodes may lack a write without their knowing.
@@ -382,7 +400,7 @@ impl Links {
             Errand::Operation(operation) => self.woken.push_back(operation),
             Errand::Straggler(slot) => self.hint(cx, node, [slot]),
             Errand::Hints(slots) => self.hint(cx, node, slots),
-            Errand::Ping => {}
+            Errand::Ping | Errand::Inquiry(_) => {}
         }
     }
 }

@@ -62,14 +62,19 @@ impl Listing {
 
     /// A holder that has not caught up may lack a write that it once acknowledged (R9), so it counts only when
     /// no holder is left to hear. It must count then: a full holder may need this very fold to catch up.
+    /// An unverified copy counts only together with its verifiers (R10).
     fn has_quorum(&self, cx: &Context) -> bool {
         let slot = self.round.slot;
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
                 || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
         };
+        let is_backed = |node| {
+            self.answers.contains_key(&node)
+                && cx.view.verifiers(node, self.round.slot_id()).all(|it| self.answers.contains_key(&it))
+        };
         slot.is_write_quorum(|node| self.answers.get(&node).is_some_and(|list| list.caught_up))
-            || slot.is_write_quorum(|node| self.answers.contains_key(&node))
+            || slot.is_write_quorum(is_backed)
                 && slot.all_holders().all(|node| self.answers.contains_key(&node) || is_gone(node))
     }
 

@@ -143,15 +143,24 @@ impl Reading {
     }
 
     /// A holder that could not catch up (R9) may lack a write that it once acknowledged, if its disk was rolled
-    /// back too little to notice. So it counts only when there is nobody else left to hear.
+    /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
+    /// copy is unverified, only together with its verifiers (R10).
     fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
         let slot = self.round.slot;
         let is_silent = |node| {
             !links.may_answer(cx, node)
                 || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
         };
+        let is_backed = |node| {
+            self.has_vouched(node)
+                || self.tally.has_heard(node)
+                    && cx.view.verifiers(node, self.round.slot_id()).all(|it| self.tally.has_heard(it))
+        };
+        if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
+            return false;
+        }
         slot.is_write_quorum(|node| self.has_vouched(node))
-            || slot.is_write_quorum(|node| self.tally.has_heard(node))
+            || slot.is_write_quorum(is_backed)
                 && slot.all_holders().all(|node| self.tally.has_heard(node) || is_silent(node))
     }
 
@@ -208,9 +217,10 @@ impl Reading {
         let hopeful = |reading: &Self, links: &Links, node| {
             reading.has_vouched(node) || reading.round.expects(links, node)
         };
+        let asks_all =
+            self.question.is_for_all() || cx.rollbacks.required(self.round.slot_id()).next().is_some();
         let enough = |reading: &Self, links: &Links| {
-            !reading.question.is_for_all()
-                && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
+            !asks_all && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
         };
         if enough(self, links) {
             return;

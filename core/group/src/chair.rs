@@ -261,7 +261,7 @@ impl Office {
         self.reported_gone.retain(|stay| stay.lasts(table.state));
         for stay in table.roll.gone(now).filter(|stay| stay.lasts(table.state)) {
             if self.reported_gone.insert(stay) {
-                events.push(stay.end(Departure::Gone, table.roll.mark(stay.peer())));
+                events.push(stay.end(Departure::Gone, table.roll.mark(stay.peer(), table.state)));
             }
         }
         events

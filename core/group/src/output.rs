@@ -52,6 +52,12 @@ pub enum Exit {
          next:  keep a copy of its data folder, and see \"Two histories\" in the operating guide"
     )]
     Forked,
+    #[error(
+        "the voters have heard more from this process than it remembers, so it stops\n  \
+         cause: its host was reverted to a snapshot together with its memory\n  \
+         next:  start it again; a node then rebuilds its data from the other replicas"
+    )]
+    Reverted,
 }
 
 #[derive(Debug, Default)]

@@ -21,8 +21,6 @@ pub(crate) struct Presence {
     said_hello: bool,
     /// The one proposal that is on its way.
     open: Option<ProposalId>,
-    /// The return that the latest arrival named as the one before it.
-    follows: Option<Epoch>,
     goodbye: Option<Goodbye>,
     refusal: Option<Refusal>,
     /// Whether the node had a seat when it last asked to return.
@@ -51,7 +49,6 @@ impl Presence {
             returning: None,
             said_hello: false,
             open: None,
-            follows: None,
             goodbye: None,
             refusal: None,
             asked_from_seat: false,
@@ -109,17 +106,17 @@ impl Presence {
         };
         let returning = self.returning.as_ref().filter(|_| grant.has_all_marks)?;
         self.asked_from_seat = seated;
-        self.follows = member.map(|member| member.return_epoch);
         Some(Event::Arrive(Box::new(Arrival {
             name: name(),
             zone: zone.clone(),
             weight: *weight,
             address: address.clone(),
             session: self.config.session,
-            follows: self.follows,
+            follows: member.map(|member| member.return_epoch),
             found: returning.found,
             heard: grant.earlier_mark,
             lost: returning.lost.clone(),
+            is_remembered: grant.is_remembered,
         })))
     }
 
@@ -145,9 +142,8 @@ impl Presence {
         if let Some(epoch) = self.return_epoch(state)
             && let Some(Returning { found, .. }) = self.returning.take_if(|it| it.after < Some(epoch))
         {
-            // The node has run on another disk since, and what that one told a sweep must stay true (R8).
-            let superseded = self.config.node().filter(|_| Some(found.boot) < self.follows);
-            let forfeited = superseded.into_iter().flat_map(|me| state.replaceable_slots(me)).collect();
+            let me = self.config.node().expect("only nodes return");
+            let forfeited = state.replaceable_slots(me, found.boot).collect();
             outbox.push(Output::Returned { epoch, forfeited });
         }
     }

@@ -39,7 +39,7 @@ pub enum Event {
         node: NodeId,
         return_epoch: Epoch,
     },
-    /// A node that was not trusted has merged these slots from two sources (R10).
+    /// A node has merged these slots from two sources if it was not trusted, or else from their verifiers (R10).
     Rebuilt {
         node: NodeId,
         return_epoch: Epoch,
@@ -82,7 +82,8 @@ pub enum Event {
     },
     /// A node joins, or returns (R10).
     Arrive(Box<Arrival>),
-    /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it.
+    /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it, or `None`
+    /// if the leader does not remember its heartbeats.
     Leave {
         node: NodeId,
         return_epoch: Epoch,
@@ -225,6 +226,8 @@ pub struct Arrival {
     /// The highest mark in the answers of a majority of seats.
     pub heard: Option<Mark>,
     pub lost: Losses,
+    /// One of those voters remembers the heartbeats of the process that last served from this drive.
+    pub is_remembered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

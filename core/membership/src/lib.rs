@@ -28,6 +28,7 @@ mod state;
 mod steward;
 mod tables;
 mod traffic;
+mod verification;
 mod view;
 pub mod words;
 
@@ -52,4 +53,5 @@ pub use slot::{Holder, Move, Slot};
 pub use state::{Recovery, Settings, State};
 pub use steward::{Steward, Tuning};
 pub use traffic::{Latencies, Ranking, Rate, Traffic};
+pub use verification::Continuity;
 pub use view::View;

@@ -3,7 +3,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, Mark, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Session;
+use crate::{Continuity, Session};
 
 /// A storage node, as the cluster knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub struct Member {
     /// From leaving until it is next `Up`, however often it comes and goes meanwhile.
     pub absence: Option<Absence>,
     pub reservation: Option<Reservation>,
+    pub continuity: Continuity,
 }
 
 impl Member {

@@ -70,4 +70,7 @@ pub struct GatewayReport {
     pub operations: u64,
     /// `None` while its guests are idle.
     pub traffic: Option<Traffic>,
+    /// A node that the gateway has seen lose writes, while some of its reads need both other replicas for that reason.
+    /// It is only shown, because a gateway may lie.
+    pub rolled_back: Option<NodeId>,
 }

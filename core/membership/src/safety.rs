@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_types::{NodeId, SlotId};
+use paddock_types::{Epoch, NodeId, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::words::natural;
@@ -16,21 +16,38 @@ impl State {
         self.is_present(node) && self.trusts(node, slot)
     }
 
+    /// Whether a newcomer may count the old holder among its two sources. An unverified copy may lack a write.
+    pub fn is_verified_source(&self, node: NodeId, slot: SlotId) -> bool {
+        self.is_source(node, slot) && self.is_verified(node, slot)
+    }
+
     /// Whether too few trusted copies are running for the slot to answer reads.
     pub fn is_stalled(&self, slot: SlotId) -> bool {
-        let counts = |node| self.is_present(node) && (self.trusts(node, slot) || self.is_accepted(slot));
-        self.slots.nodes(slot).is_some_and(|holders| !two_of(holders, counts))
+        !self.has_two_usable_copies(slot, |node| self.is_present(node))
     }
 
     /// Whether the slot would stay stalled even if every node that is `Away` came back.
     pub fn is_lost(&self, slot: SlotId) -> bool {
-        let counts = |node| !self.is_out(node) && (self.trusts(node, slot) || self.is_accepted(slot));
-        self.slots.nodes(slot).is_some_and(|holders| !two_of(holders, counts))
+        !self.has_two_usable_copies(slot, |node| !self.is_out(node))
     }
 
-    /// The slots that the node must rebuild, and for which the other holders make its own copy needless.
-    pub fn replaceable_slots(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
-        self.distrusted_slots(node).filter(|&slot| !self.is_lost(slot) && !self.is_accepted(slot))
+    /// The slots that a node must empty when it returns with a drive that was last used under `boot` (R10).
+    ///
+    /// The node has been trusted with them under a later return, so a sweep may have seen another drive in place of
+    /// this one, and missed a dead writer's write (R8). Two other trusted copies make this one needless. One that is
+    /// `Out` counts too: if it returns the slot is rebuilt, and the dead writer's write would spread.
+    pub fn replaceable_slots(&self, node: NodeId, boot: Epoch) -> impl Iterator<Item = SlotId> {
+        self.distrusted_slots(node).filter(move |&slot| {
+            let is_superseded = boot < self.distrusted[&(node, slot)];
+            is_superseded && !self.is_accepted(slot) && self.has_two_usable_copies(slot, |_| true)
+        })
+    }
+
+    /// Whether two copies of the slot could answer reads, if the nodes that `runs` picks were running.
+    fn has_two_usable_copies(&self, slot: SlotId, runs: impl Fn(NodeId) -> bool) -> bool {
+        let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
+        let is_usable = |node| is_intact(node) && self.verifiers(node, slot).all(is_intact);
+        self.slots.nodes(slot).is_none_or(|holders| two_of(holders, is_usable))
     }
 
     /// What accepting the loss would give up on.
@@ -67,7 +84,7 @@ impl State {
         newcomer.state.is_present()
             && newcomer.reservation.is_none()
             && holders.iter().all(|&node| node == step.leaver || self.is_present(node))
-            && two_of(holders, |node| self.is_source(node, step.slot))
+            && two_of(holders, |node| self.is_verified_source(node, step.slot))
     }
 
     pub(crate) fn may_retire(&self, node: NodeId) -> bool {
@@ -109,6 +126,7 @@ impl State {
     fn has_three_copies_in_three_zones(&self) -> bool {
         self.crowded.is_empty()
             && self.distrusted.is_empty()
+            && self.unverified.is_empty()
             && self
                 .members()
                 .all(|(node, member)| member.state != MemberState::Out || self.held_by(node) == 0)
@@ -133,7 +151,9 @@ impl State {
 
     fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
         let stays = |node, slot| {
-            !wave.contains(&node) && self.is_source(node, slot) && self.known(node).reservation.is_none()
+            !wave.contains(&node)
+                && self.is_verified_source(node, slot)
+                && self.known(node).reservation.is_none()
         };
         let mut endangered = self.slots().filter_map(|(slot, holders)| {
             let node = holders.into_iter().find(|node| wave.contains(node))?;

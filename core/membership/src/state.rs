@@ -22,8 +22,13 @@ pub struct State {
     pub(crate) gateways: OrdMap<GatewayId, GatewayMember>,
     pub(crate) slots: Slots,
     /// Only old holders: a newcomer that returns loses its move instead.
-    pub(crate) distrusted: OrdSet<(NodeId, SlotId)>,
+    /// The value is the last return epoch under which the node was trusted with the slot.
+    pub(crate) distrusted: OrdMap<(NodeId, SlotId), Epoch>,
+    /// A node, a slot of which its copy is unverified, and a replica that it must merge from (see `verification`).
+    pub(crate) unverified: OrdSet<(NodeId, SlotId, NodeId)>,
     pub(crate) loss_accepted: OrdSet<SlotId>,
+    /// When a loss was last accepted in each slot. Unlike `loss_accepted`, this outlasts the rebuild.
+    pub(crate) accepted_losses: OrdMap<SlotId, Epoch>,
     /// The slots with two holders in one zone. It follows from the rest.
     #[serde(skip)]
     pub(crate) crowded: OrdSet<SlotId>,
@@ -80,8 +85,10 @@ impl State {
             members: Members::default(),
             gateways: OrdMap::new(),
             slots: Slots::default(),
-            distrusted: OrdSet::new(),
+            distrusted: OrdMap::new(),
+            unverified: OrdSet::new(),
             loss_accepted: OrdSet::new(),
+            accepted_losses: OrdMap::new(),
             crowded: OrdSet::new(),
             disks: Disks::default(),
             layers: Layers::default(),
@@ -207,11 +214,11 @@ impl State {
 
     /// Whether the node's copy of the slot is intact, caught up or not (R10).
     pub fn trusts(&self, node: NodeId, slot: SlotId) -> bool {
-        !self.distrusted.contains(&(node, slot))
+        !self.distrusted.contains_key(&(node, slot))
     }
 
     pub fn distrusted_slots(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
-        self.distrusted.range((node, SlotId(0))..=(node, SlotId(u32::MAX))).map(|&(_, slot)| slot)
+        self.distrusted.range((node, SlotId(0))..=(node, SlotId(u32::MAX))).map(|(&(_, slot), _)| slot)
     }
 
     pub fn disk(&self, disk: DiskId) -> Option<&Disk> {

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use paddock_membership::Entry;
-use paddock_types::{Blocks, Digest, Epoch, LayerId, OBJECT_BLOCKS, ObjectIndex, Position};
+use paddock_types::{Blocks, Digest, Epoch, LayerId, Mark, OBJECT_BLOCKS, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
 use crate::RequestId;
@@ -18,6 +18,8 @@ pub struct Reply {
     /// How far the replica had come: no stamp in the answer is of a later generation.
     pub position: Position,
     pub answer: Answer,
+    /// How far the replica's store had come. A gateway that later finds it behind this knows of a rollback (R10).
+    pub mark: Mark,
 }
 
 /// Any answer to a merge query but a refusal also says that the replica is a trusted old holder.
@@ -39,11 +41,17 @@ pub enum Answer {
         page: IndexPage,
         caught_up: bool,
     },
+    /// Those of the slots in an [`Ask::MergedFrom`](crate::Ask::MergedFrom) that the replica has merged.
+    Merged(Vec<SlotId>),
 }
 
 impl Answer {
     pub fn is_done(&self) -> bool {
         matches!(self, Self::Done | Self::DoneButCramped)
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Refused(_))
     }
 }
 

@@ -1,5 +1,5 @@
 use paddock_types::{
-    Allowance, BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, ObjectId, ObjectIndex,
+    Allowance, BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, NodeId, ObjectId, ObjectIndex,
     Position, SlotId,
 };
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub enum Ask {
     /// Which objects exist in one slot of a sealed layer, and with `with_chain` of the layers of its lineage
     /// below it. Only nodes may ask, for a transfer.
     List { layer: LayerId, with_chain: bool, slot: SlotId, from: ObjectIndex },
+    /// Which of these slots have you merged from `source`, in a pass that began in the epoch `since` or later?
+    /// For the others this counts as a hint.
+    MergedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId> },
 }
 
 /// Names the attachment that guest I/O belongs to.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, ObjectId,
-    ObjectIndex, Position, SlotId, Stamp, Version,
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, Mark, NodeId,
+    ObjectId, ObjectIndex, Position, SlotId, Stamp, Version,
 };
 use paddock_wire::{
     Answer, Ask, Fence, Query, RUNS, Reply, Request, RequestId, Target, WireError, WriteKind,
@@ -33,6 +33,7 @@ fn requests() -> impl Iterator<Item = Request> {
             allowance: None,
         },
         Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
+        Ask::MergedFrom { source: NodeId(3), since: Epoch(2), slots: vec![SlotId(70_000)] },
         Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
         Ask::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
         Ask::Merge(Query::Summary {
@@ -48,6 +49,7 @@ fn requests() -> impl Iterator<Item = Request> {
 fn replies() -> impl Iterator<Item = Reply> {
     let answers = [
         Answer::Done,
+        Answer::Merged(vec![SlotId(70_000)]),
         Answer::Blocks(blocks()),
         Answer::Unmerged(blocks()),
         Answer::Runs(Box::new([Digest::from_bits(5); RUNS])),
@@ -57,6 +59,7 @@ fn replies() -> impl Iterator<Item = Reply> {
         epoch: Epoch(2),
         position: Position(400),
         answer,
+        mark: Mark::default(),
     })
 }
 

@@ -10,7 +10,11 @@ use crate::features::Feature;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
+    /// All that were run. Each has passed, failed, or been cut short.
     pub seeds: u64,
+    pub passed: u64,
+    /// Runs that met a wrong answer which the limits of promise 7 allow, and so were not checked to their end.
+    pub cut_short_seeds: Vec<u64>,
     pub failed_seeds: Vec<u64>,
     pub simulated_millis: u64,
     /// How many of the seeds that passed had each feature.
@@ -59,8 +63,12 @@ pub enum Work {
     StallsForVouching,
     /// Runs that stalled as R12 says, until the operator accepted the loss.
     StallsForLoss,
-    /// Runs that ended early, because the seats forgot the mark that would have shown a rollback.
-    LateRollbacks,
+    /// A node came back with an old drive and was trusted, because no voter knew a mark that would have shown it.
+    UnnoticedRollbacks,
+    /// Runs in which the trial beside a hung replica stalled as R10 says: an unverified copy needed that replica.
+    StallsForVerification,
+    /// Runs in which a gateway that had seen a rollback waited for a replica that was gone, until it was restarted.
+    StallsForGatewayRestart,
     Snapshots,
     SnapshotsRestored,
     Clones,
@@ -122,6 +130,8 @@ pub enum Fault {
     /// A node's weight, zone or intent changes.
     Reshaping,
     DiskRemoval,
+    /// A replica loses a write that it has just acknowledged and that another missed, often in a blackout.
+    LateRollback,
 }
 
 impl Totals {
@@ -145,6 +155,9 @@ impl Totals {
 impl AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
         self.seeds += other.seeds;
+        self.passed += other.passed;
+        self.cut_short_seeds.extend(other.cut_short_seeds);
+        self.cut_short_seeds.sort_unstable();
         self.simulated_millis += other.simulated_millis;
         self.failed_seeds.extend(other.failed_seeds);
         self.failed_seeds.sort_unstable();
@@ -173,6 +186,10 @@ impl fmt::Display for Totals {
         writeln!(f, "Faults")?;
         self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>14}  {}", in_words(fault)))?;
         let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
-        write!(f, "{} seeds, {hours:.1} simulated hours, {failed} failed", self.seeds)
+        let (seeds, passed, cut_short) = (self.seeds, self.passed, self.cut_short_seeds.len());
+        write!(
+            f,
+            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {cut_short} cut short, {failed} failed"
+        )
     }
 }

@@ -70,6 +70,11 @@ fn objects_that_are_overwritten_in_order_keep_every_promise_through_every_kind_o
 fn every_promise_holds_through_every_kind_of_fault() {
     let totals = run_all(&[], SEEDS);
 
+    // A run that is cut short has not passed, and only a rare coincidence may cut one short.
+    assert_eq!(totals.passed + totals.cut_short_seeds.len() as u64, SEEDS);
+    assert!(totals.passed >= SEEDS - SEEDS / 50, "{:?} were cut short", totals.cut_short_seeds);
+    assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 8);
+
     // A simulator that has quietly stopped doing something would pass for ever.
     for fault in Fault::iter() {
         assert!(totals.faults.contains_key(&fault), "no run had {fault:?}");

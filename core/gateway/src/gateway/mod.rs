@@ -17,6 +17,7 @@ use crate::guest::GuestRequest;
 use crate::links::Links;
 use crate::numbered::Numbered;
 use crate::operations::{News, Operations, Owner};
+use crate::rollbacks::Rollbacks;
 use crate::scheduler::Scheduler;
 use crate::transfer::Copier;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
@@ -142,6 +143,9 @@ impl Gateway {
         self.scheduler.follow(now, |export| limits_of(&self.cx.view, export));
         let new_epoch = earlier.epoch() != self.cx.view.epoch();
         if new_epoch {
+            for rollback in Rollbacks::install(&mut self.cx) {
+                Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
+            }
             self.links.install(&self.cx);
             self.disks
                 .values_mut()
@@ -173,7 +177,15 @@ impl Gateway {
                 self.cx.out.push_back(Output::Behind { position: reply.position, hint: from });
             }
         }
-        let Some(id) = self.links.receive(&self.cx, from, &reply) else { return };
+        if let Some(rollback) = Rollbacks::hear(&mut self.cx, from, &reply, self.links.next_id()) {
+            Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
+        }
+        let operation = self.links.receive(&mut self.cx, from, &reply);
+        if matches!(&reply.answer, Answer::Merged(slots) if !slots.is_empty()) {
+            // Any quorum will do from now on, but not one made of answers from before that merge.
+            self.operations.enter_epoch(&mut self.cx, &mut self.links);
+        }
+        let Some(id) = operation else { return };
         match self.operations.swept_by(id) {
             Some(disk) => {
                 if let Some(sweep) =
@@ -218,7 +230,12 @@ impl Gateway {
 
     pub fn report(&self) -> GatewayReport {
         let hints_owed = self.links.hints_owed(&self.cx).try_into().unwrap_or(u32::MAX);
-        GatewayReport { hints_owed, operations: self.submitted - self.requests.len() as u64, traffic: None }
+        GatewayReport {
+            hints_owed,
+            operations: self.submitted - self.requests.len() as u64,
+            traffic: None,
+            rolled_back: self.cx.rollbacks.rolled_back(),
+        }
     }
 
     /// How many requests of busy disks have given way to quiet ones.

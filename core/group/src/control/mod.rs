@@ -27,7 +27,7 @@ use crate::recall::Recall;
 use crate::restart::Restart;
 use crate::upload::{Encoded, Upload};
 use crate::witness::Witness;
-use crate::{Config, FormatError, News, Output};
+use crate::{Config, Exit, FormatError, News, Output};
 
 /// Follows the order and proposes events; on a seat, it takes part in ordering them too.
 ///
@@ -131,6 +131,7 @@ impl Control {
             Tidings::Closed { node, at } => {
                 self.seat.iter_mut().for_each(|seat| seat.witness.closed(at, node, self.ledger.state()));
             }
+            Tidings::Reverted => self.outbox.push(Output::Exit(Exit::Reverted)),
             Tidings::Roll(roll) => {
                 self.seat.iter_mut().for_each(|seat| seat.chair.roll_changed(now, &roll));
                 self.roll = roll;

@@ -36,6 +36,8 @@ pub(super) struct Heartbeat {
     pub(super) report: Report,
     /// From a seat: those that it has not heard for longer than the lease.
     pub(super) silent: Vec<Stay>,
+    /// Counts the times that this process has sent heartbeats.
+    pub(super) number: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +48,30 @@ pub(super) struct Answer {
     pub(super) position: Position,
     /// The highest mark that it heard from the node's earlier processes (R10).
     pub(super) earlier_mark: Option<Mark>,
+    /// It has heard the node's last serving process report a mark no older than the one in the log.
+    pub(super) is_remembered: bool,
+    pub(super) furthest: Progress,
+}
+
+/// How far one process has come. It only grows, unless the host is reverted together with its memory.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    pub(super) heartbeats: u64,
+    pub(super) mark: Option<Mark>,
+}
+
+impl Progress {
+    pub(super) fn of(heartbeats: u64, report: &Report) -> Self {
+        Self { heartbeats, mark: report.store.map(|store| store.mark) }
+    }
+
+    pub(super) fn join(self, other: Self) -> Self {
+        Self { heartbeats: self.heartbeats.max(other.heartbeats), mark: self.mark.max(other.mark) }
+    }
+
+    pub(super) fn covers(self, other: Self) -> bool {
+        self.heartbeats >= other.heartbeats && self.mark >= other.mark
+    }
 }
 
 /// Where a process stands towards the seats.

@@ -21,6 +21,7 @@ pub(super) struct Lease {
     waiting: VecDeque<(Position, NodeId, Time)>,
     named: Position,
     earlier_mark: Option<Mark>,
+    is_remembered: bool,
     /// Seats whose process has ended, and so has forgotten what it heard.
     closed: BTreeSet<NodeId>,
     first_granted: Option<Time>,
@@ -34,6 +35,8 @@ pub(crate) struct Grant {
     pub(crate) until: Time,
     /// The highest mark in their answers (R10).
     pub(crate) earlier_mark: Option<Mark>,
+    /// One of them remembers the heartbeats of the node's previous process.
+    pub(crate) is_remembered: bool,
     /// No further answer that is worth waiting for could show a higher one.
     pub(crate) has_all_marks: bool,
 }
@@ -54,6 +57,7 @@ impl Lease {
     pub(super) fn add(&mut self, seat: NodeId, answer: &Answer) {
         self.named = self.named.max(answer.position);
         self.earlier_mark = self.earlier_mark.max(answer.earlier_mark);
+        self.is_remembered |= answer.is_remembered;
         if self.waiting.len() == MOST_WAITING {
             self.waiting.pop_front();
         }
@@ -81,7 +85,8 @@ impl Lease {
             self.has_all_marks || self.has_heard_enough(me, state) || waited > beat_gap(state) * 2;
         (until > self.until || has_all_marks != self.has_all_marks).then(|| {
             (self.until, self.has_all_marks) = (self.until.max(until), has_all_marks);
-            Grant { until: self.until, earlier_mark: self.earlier_mark, has_all_marks }
+            let Self { until, earlier_mark, is_remembered, .. } = *self;
+            Grant { until, earlier_mark, is_remembered, has_all_marks }
         })
     }
 

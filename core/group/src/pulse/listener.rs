@@ -3,23 +3,26 @@
 //! Silence counts only while this seat was listening. One that is new, has restarted or was itself
 //! paused counts everybody as just heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use paddock_membership::{Report, State};
+use paddock_membership::{Report, Session, State};
 use paddock_types::{NodeId, Peer, Time};
 
-use super::beat::{Answer, Heartbeat, Stay};
+use super::beat::{Answer, Heartbeat, Progress, Stay};
 use super::grantors::Grantors;
 use super::roll::{Record, Roll};
 use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
 
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
+const REMEMBERED_SESSIONS: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Listener {
     records: BTreeMap<Peer, Record>,
+    /// Each peer's earlier processes, the latest first.
+    ended: BTreeMap<Peer, VecDeque<(Session, Progress)>>,
     /// Since when this seat has known of each stay, and listened without a break. For a gateway, no earlier
     /// than the last heartbeat of the very process that said hello.
     watched: BTreeMap<Stay, Time>,
@@ -36,10 +39,18 @@ impl Listener {
 
     /// Returns whether control should hear of it soon.
     pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State) -> bool {
-        let Heartbeat { session, sent, standing, report, silent } = heartbeat;
+        let Heartbeat { session, sent, standing, report, silent, number } = heartbeat;
+        let mut furthest = Progress::of(number, &report);
+        if let Some(last) = self.records.get_mut(&from).filter(|last| last.session == session) {
+            furthest = furthest.join(last.furthest);
+            last.furthest = furthest;
+            if last.sent > sent {
+                return false;
+            }
+        }
         let last = self.records.get(&from).copied();
-        if last.is_some_and(|last| last.session == session && last.sent > sent) {
-            return false;
+        if let Some(last) = last.filter(|last| last.session != session) {
+            furthest = furthest.join(self.change_session(from, &last, session));
         }
         if let Peer::Gateway(gateway) = from
             && state.gateway(gateway).is_some_and(|member| member.session == session)
@@ -52,8 +63,24 @@ impl Listener {
         let closed_at =
             last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
         let earlier_mark = last.and_then(|last| last.earlier_mark.max(last.mark().filter(|_| restarted)));
-        self.records
-            .insert(from, Record { at: now, session, sent, standing, report, earlier_mark, closed_at });
+        let mut serving_mark = last.and_then(|last| last.serving_mark);
+        if let Peer::Node(node) = from
+            && state.member(node).is_some_and(|member| member.session == session)
+        {
+            serving_mark = serving_mark.max(report.store.map(|store| store.mark));
+        }
+        let record = Record {
+            at: now,
+            session,
+            sent,
+            standing,
+            report,
+            furthest,
+            earlier_mark,
+            serving_mark,
+            closed_at,
+        };
+        self.records.insert(from, record);
         let accuses = !silent.is_empty();
         if let Peer::Node(seat) = from
             && standing.votes()
@@ -65,6 +92,16 @@ impl Listener {
         accuses || restarted || caught_up || last.is_none_or(|last| last.standing.differs_from(standing))
     }
 
+    /// Remembers how far the peer's last process came, and returns the same for `session` if it was heard before.
+    /// A host that is reverted together with its memory brings back a process that seemed to have ended.
+    fn change_session(&mut self, peer: Peer, last: &Record, session: Session) -> Progress {
+        let ended = self.ended.entry(peer).or_default();
+        let known = ended.iter().position(|&(earlier, _)| earlier == session).and_then(|at| ended.remove(at));
+        ended.push_front((last.session, last.furthest));
+        ended.truncate(REMEMBERED_SESSIONS);
+        known.map(|(_, progress)| progress).unwrap_or_default()
+    }
+
     /// The peer's process has ended. Returns whether control should hear of it soon.
     pub(super) fn closed(&mut self, now: Time, peer: Peer) -> bool {
         let open = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none());
@@ -72,8 +109,9 @@ impl Listener {
     }
 
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
-        let &Record { session, sent, earlier_mark, .. } = self.records.get(&to)?;
-        Some(Answer { session, sent, position: state.position(), earlier_mark })
+        let record @ &Record { session, sent, earlier_mark, furthest, .. } = self.records.get(&to)?;
+        let is_remembered = record.remembers(to, state);
+        Some(Answer { session, sent, position: state.position(), earlier_mark, is_remembered, furthest })
     }
 
     pub(super) fn heard_since(&self, since: impl Fn(Time) -> bool) -> Vec<Peer> {
@@ -100,6 +138,7 @@ impl Listener {
         self.records.retain(|&peer, record| {
             now - record.at < state.settings().lease * FORGET_AFTER || is_member(peer)
         });
+        self.ended.retain(|peer, _| self.records.contains_key(peer));
     }
 
     pub(super) fn follow_seats(&mut self, now: Time, state: &State) {

@@ -15,7 +15,7 @@ use paddock_membership::{MemberState, Report, Session, State, View};
 use paddock_types::{NodeId, Peer, Position, Time};
 
 pub use self::beat::Beat;
-use self::beat::{Answer, Body, Heartbeat};
+use self::beat::{Answer, Body, Heartbeat, Progress};
 pub(crate) use self::beat::{Standing, Stay};
 pub(crate) use self::lease::Grant;
 use self::lease::Lease;
@@ -56,6 +56,10 @@ pub struct Pulse {
     standing: Standing,
     report: Report,
     store_stuck: bool,
+    /// What its heartbeats have shown so far.
+    progress: Progress,
+    /// A voter has heard more from this process than the process remembers. It is about to exit.
+    is_reverted: bool,
     lease: Lease,
     listener: Listener,
     beat_at: Time,
@@ -96,6 +100,7 @@ pub(crate) enum Tidings {
     Ahead { seat: NodeId, position: Position },
     Closed { node: NodeId, at: Time },
     Roll(Arc<Roll>),
+    Reverted,
 }
 
 impl Pulse {
@@ -107,6 +112,8 @@ impl Pulse {
             standing: Standing::default(),
             report: Report::default(),
             store_stuck: false,
+            progress: Progress::default(),
+            is_reverted: false,
             lease: Lease::default(),
             listener: Listener::default(),
             beat_at: Time::NEVER,
@@ -247,9 +254,18 @@ impl Pulse {
         if self.store_stuck {
             return;
         }
-        let Self { session, standing, report, .. } = *self;
+        let Self { session, standing, mut report, .. } = *self;
+        let number = self.progress.heartbeats + 1;
+        self.progress = self.progress.join(Progress::of(number, &report));
+        if self.is_reverted
+            && let Some(store) = &mut report.store
+        {
+            // Writes since the revert may have carried the store past the mark that it lost. No drive covers this one.
+            store.mark.commits = u64::MAX;
+        }
         for &seat in seats {
-            let heartbeat = Heartbeat { session, sent: now, standing, report, silent: silent.to_vec() };
+            let heartbeat =
+                Heartbeat { session, sent: now, standing, report, silent: silent.to_vec(), number };
             self.send(now, Peer::Node(seat), Body::Heartbeat(Box::new(heartbeat)));
         }
     }
@@ -262,7 +278,13 @@ impl Pulse {
     }
 
     fn answered(&mut self, now: Time, seat: NodeId, answer: &Answer, state: &State) {
-        if answer.session != self.session || answer.sent > now {
+        if answer.session != self.session || self.is_reverted {
+            return;
+        }
+        if !self.progress.covers(answer.furthest) {
+            return self.stop_reverted(now, state);
+        }
+        if answer.sent > now {
             return;
         }
         if answer.position > state.position() {
@@ -272,7 +294,19 @@ impl Pulse {
         self.renew_lease(now, state);
     }
 
+    /// The host was put back to an earlier moment together with its memory, so this process has forgotten writes,
+    /// votes and stamps without restarting. Only a restart makes R3, R5 and R10 allow for that.
+    fn stop_reverted(&mut self, now: Time, state: &State) {
+        self.is_reverted = true;
+        self.outputs.push_back(PulseOutput::Lease(Time::ZERO));
+        self.beat(now, &state.seats().collect::<Vec<_>>(), &[]);
+        self.tell_control(Tidings::Reverted);
+    }
+
     fn renew_lease(&mut self, now: Time, state: &State) {
+        if self.is_reverted {
+            return;
+        }
         if let Some(grant) = self.lease.renew(now, self.me, state) {
             self.outputs.push_back(PulseOutput::Lease(grant.until));
             self.tell_control(Tidings::Grant(grant));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use paddock_membership::{Heard, Report, Reports, Session, State};
 use paddock_types::{Mark, NodeId, Peer, Time};
 
-use super::beat::{Standing, Stay};
+use super::beat::{Progress, Standing, Stay};
 use crate::seats::Fitness;
 
 #[derive(Debug, Default)]
@@ -29,14 +29,24 @@ pub(super) struct Record {
     pub(super) sent: Time,
     pub(super) standing: Standing,
     pub(super) report: Report,
+    /// The most that any heartbeat of this session has shown.
+    pub(super) furthest: Progress,
     /// The highest from earlier sessions.
     pub(super) earlier_mark: Option<Mark>,
+    /// The highest from a process that had returned. Any other only repeats what it found on a drive that may be old.
+    pub(super) serving_mark: Option<Mark>,
     pub(super) closed_at: Option<Time>,
 }
 
 impl Record {
     pub(super) fn mark(&self) -> Option<Mark> {
-        self.report.store.map(|store| store.mark)
+        self.furthest.mark
+    }
+
+    /// Whether this voter has heard the node serve since the log last recorded its mark, and so can check its drive.
+    pub(super) fn remembers(&self, peer: Peer, state: &State) -> bool {
+        let (Peer::Node(node), Some(mark)) = (peer, self.serving_mark) else { return false };
+        state.member(node).is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.mark))
     }
 }
 
@@ -52,8 +62,10 @@ impl Roll {
         self.gone.iter().copied().filter(move |_| now - self.taken < self.recent)
     }
 
-    pub(crate) fn mark(&self, peer: Peer) -> Option<Mark> {
-        self.records.get(&peer).and_then(|record| record.mark().max(record.earlier_mark))
+    /// The last mark of a node that is gone. `None` if this voter did not hear it serve.
+    pub(crate) fn mark(&self, peer: Peer, state: &State) -> Option<Mark> {
+        let record = self.records.get(&peer).filter(|record| record.remembers(peer, state))?;
+        record.mark().max(record.earlier_mark).max(record.serving_mark)
     }
 
     pub(crate) fn fitness(&self, node: NodeId) -> Fitness {

@@ -84,8 +84,10 @@ impl Change<'_> {
         for (slot, holders) in self.state.slots.release(&disk.slots()) {
             for node in holders {
                 self.state.distrusted.remove(&(node, slot));
+                self.state.forget_verifiers(node, slot);
             }
             self.state.loss_accepted.remove(&slot);
+            self.state.accepted_losses.remove(&slot);
             self.state.crowded.remove(&slot);
         }
         Ok(())

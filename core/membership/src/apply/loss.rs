@@ -1,4 +1,4 @@
-//! Distrust (R10), and the operator's last resort when too little is trusted (R12).
+//! Distrust and unverified copies (R10), and the operator's last resort when too little is trusted (R12).
 
 use paddock_types::{Epoch, Losses, NodeId, SlotId};
 
@@ -15,16 +15,47 @@ impl Change<'_> {
             Losses::All => self.state.slots_of(node).collect(),
         };
         for slot in slots {
-            if self.state.distrusted.insert((node, slot)).is_none() {
+            if self.state.trusts(node, slot) {
+                self.distrust_copy(node, slot);
                 // The operator accepted the earlier loss, not this one.
                 self.state.loss_accepted.remove(&slot);
             }
         }
     }
 
+    fn distrust_copy(&mut self, node: NodeId, slot: SlotId) {
+        self.state.distrusted.insert((node, slot), self.state.known(node).return_epoch);
+        // A rebuild merges from both other replicas, which includes any verifier.
+        self.state.forget_verifiers(node, slot);
+    }
+
+    /// The node's drive cannot be checked. Where one replica missed writes, the node must merge from the other.
+    pub(super) fn require_verification(&mut self, node: NodeId) {
+        let state = &*self.state;
+        let mut unverified = Vec::new();
+        for (slot, holders) in state.slots().filter(|(_, holders)| holders.contains(&node)) {
+            // A slot that came into use in this very entry has had no writes, and the node will not catch up on it.
+            let is_new = state.slot(slot).and_then(|slot| slot.tenure(node)) == Some(self.epoch);
+            if is_new || !state.trusts(node, slot) {
+                continue;
+            }
+            let others = || holders.into_iter().filter(|&other| other != node);
+            for (verifier, third) in others().zip(others().rev()) {
+                if state.has_missed_writes_of(third, [node, verifier]) {
+                    unverified.push((node, slot, verifier));
+                }
+            }
+        }
+        self.state.unverified.extend(unverified);
+    }
+
     pub(super) fn rebuilt(&mut self, node: NodeId, return_epoch: Epoch, slots: &[SlotId]) -> Outcome {
         self.current(node, return_epoch)?;
         any(slots, |&slot| {
+            if self.state.forget_verifiers(node, slot) {
+                self.causes.count("slot", "verified");
+                return Ok(());
+            }
             require(self.state.distrusted.remove(&(node, slot)).is_some())?;
             let holders = self.state.slots.nodes(slot).expect("only holders are distrusted");
             if two_of(holders, |node| !self.state.is_out(node) && self.state.trusts(node, slot)) {
@@ -41,13 +72,21 @@ impl Change<'_> {
             return Err(Refusal::NothingLost);
         }
         for &slot in &lost {
+            self.causes.count("slot", "accepted as lost");
+            self.state.accepted_losses.insert(slot, self.epoch);
+            for node in self.state.slots.nodes(slot).into_iter().flatten() {
+                self.state.forget_verifiers(node, slot);
+            }
+            // With its unverified copies taken as they are, the slot may recover as after any failure.
+            if !self.state.is_lost(slot) {
+                continue;
+            }
             self.call_off(slot);
             while let Some(Step { leaver, newcomer, .. }) = self.replacement(slot) {
                 self.replace(slot, leaver, Holder { node: newcomer, tenure: self.epoch });
-                self.state.distrusted.insert((newcomer, slot));
+                self.distrust_copy(newcomer, slot);
             }
             self.state.loss_accepted.insert(slot);
-            self.causes.count("slot", "accepted as lost");
         }
         // Guests must not carry on as if their writes were still there, and the copies that are left
         // may disagree, as after any attachment that did not drain (R8).

@@ -5,7 +5,9 @@ use std::time::Duration;
 use paddock_types::{Epoch, GatewayId, Losses, Mark, NodeId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Absence, Arrival, BlockId, Departure, Format, Intent, Member, MemberState, Refusal, Used};
+use crate::{
+    Absence, Arrival, BlockId, Continuity, Departure, Format, Intent, Member, MemberState, Refusal, Used,
+};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
@@ -25,10 +27,17 @@ impl Change<'_> {
             }
             return self.join(node, arrival);
         }
-        // A process that never let go of its store cannot have had it rolled back.
-        let intact = arrival.session == member.session || is_intact(arrival, member);
-        let lost = if intact { &arrival.lost } else { &Losses::All };
-        self.come_back(node, arrival, lost);
+        // Even the same process is checked, because its host may have been reverted together with its memory.
+        let lost = if is_intact(arrival, member) { &arrival.lost } else { &Losses::All };
+        let is_checked =
+            arrival.session == member.session || arrival.is_remembered || member.continuity.has_final_mark;
+        // Both look at the member as it was before this return.
+        self.distrust(node, lost);
+        if !is_checked {
+            self.require_verification(node);
+        }
+        self.come_back(node, arrival, is_checked);
+        self.cause(node, if *lost == Losses::None { "returned" } else { "returned with data missing" });
         Ok(())
     }
 
@@ -49,6 +58,7 @@ impl Change<'_> {
             intent: Intent::Serve,
             absence: None,
             reservation: None,
+            continuity: Continuity::default(),
         };
         self.state.members.insert(node, member);
         self.set_live(&arrival.name, arrival.session);
@@ -56,7 +66,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn come_back(&mut self, node: NodeId, arrival: &Arrival, lost: &Losses) {
+    fn come_back(&mut self, node: NodeId, arrival: &Arrival, is_checked: bool) {
         self.state.members.update(node, |member| {
             member.state = MemberState::CatchingUp;
             member.return_epoch = self.epoch;
@@ -64,11 +74,14 @@ impl Change<'_> {
             member.session = arrival.session;
             // Even if it is lower: what the store once had is now accounted for by distrust.
             member.mark = arrival.found;
+            member.continuity.record_return(self.epoch, arrival.found);
+            // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
+            if is_checked {
+                member.continuity.behind_since.get_or_insert(self.epoch);
+            }
         });
-        self.distrust(node, lost);
         self.call_off_moves_into(node);
         self.set_live(&arrival.name, arrival.session);
-        self.cause(node, if *lost == Losses::None { "returned" } else { "returned with data missing" });
     }
 
     pub(super) fn leave(
@@ -80,9 +93,12 @@ impl Change<'_> {
     ) -> Outcome {
         require(self.current(node, return_epoch)?.state.is_present())?;
         self.state.members.update(node, |member| {
+            member.continuity.left_at = self.epoch;
+            member.continuity.behind_since.get_or_insert(self.epoch);
             member.state = MemberState::Away;
             member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
             member.mark = mark.filter(|&mark| member.is_news(mark)).unwrap_or(member.mark);
+            member.continuity.has_final_mark = mark == Some(member.mark);
         });
         self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
         Ok(())
@@ -93,6 +109,7 @@ impl Change<'_> {
         let raises_mark = self.state.format() >= Format::ACCESS;
         self.state.members.update(node, |member| {
             (member.state, member.absence) = (MemberState::Up, None);
+            member.continuity.behind_since = None;
             // A store records its return before it merges. So once a node is seen to be up, not even a cold
             // start can take a copy from before its restart for the store itself.
             if raises_mark {

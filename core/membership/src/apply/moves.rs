@@ -63,6 +63,13 @@ impl Change<'_> {
     pub(super) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {
         self.state.slots.replace(slot, leaver, newcomer);
         self.state.distrusted.remove(&(leaver, slot));
+        self.state.forget_verifiers(leaver, slot);
+        // The newcomer was filled from two verified copies, so it has every write that the leaver acknowledged.
+        for node in self.state.slots.nodes(slot).into_iter().flatten() {
+            if self.state.unverified.remove(&(node, slot, leaver)).is_some() {
+                self.state.unverified.insert((node, slot, newcomer.node));
+            }
+        }
         if self.state.crowded.contains(&slot) && !self.state.is_crowded(slot) {
             self.state.crowded.remove(&slot);
         }

@@ -1,8 +1,9 @@
 //! Everything that is out of the ordinary, one line for each kind however large the cluster.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
-use paddock_types::NodeId;
+use paddock_types::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::{Findings, Health, Level, running};
@@ -53,6 +54,8 @@ macro_rules! codes {
 codes! {
     DataLost = "DATA_LOST", Stalled, "start the nodes that are out; if they are gone for good, paddock accept-loss";
     DisksStalled = "DISKS_STALLED", Stalled, "start the absent nodes; the disks resume by themselves";
+    DrivesUnverified = "DRIVES_UNVERIFIED", Degraded, "start the nodes that they wait for; if those are gone for good, remove them and run paddock accept-loss";
+    RollbackSeen = "ROLLBACK_SEEN", Degraded, "start the absent nodes; if they are gone for good, stop the guests that wait and restart their gateway";
     NodesOut = "NODES_OUT", Degraded, "start them if you can; otherwise paddock wait, while their copies are made anew";
     NodesAway = "NODES_AWAY", Degraded, "start them before their grace ends, and nothing is copied";
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
@@ -85,6 +88,7 @@ pub(super) fn find(
 ) -> Vec<Exception> {
     let mut found = Found { state, list: Vec::new() };
     found.in_slots(health, findings);
+    found.in_drives(reports);
     found.in_blocks();
     found.in_guests(reports, health);
     found.in_members();
@@ -119,6 +123,37 @@ impl Found<'_> {
             "recovery is paused".into()
         });
         self.note(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
+    }
+
+    /// Names the drives that may be old, and the replicas that reads wait for because of that (R10).
+    fn in_drives(&mut self, reports: &Reports) {
+        let state = self.state;
+        let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
+        for (node, slot, verifier) in state.unverified_copies() {
+            // A copy whose verifier is running is only catching up.
+            if state.is_present(node) && !state.is_source(verifier, slot) {
+                unverified.insert(node);
+                awaited.insert(verifier);
+            }
+        }
+        let awaited = list(&Vec::from_iter(awaited.into_iter().map(|node| state.name_of(node))));
+        let lead =
+            format!("after a blackout only {awaited} can show that no write was lost from the drives of");
+        self.nodes(Code::DrivesUnverified, &lead, |node, _| unverified.contains(&node));
+
+        let (mut gateways, mut rolled_back) = (Vec::new(), BTreeSet::new());
+        for peer in running(state) {
+            let Some(node) = reports.get(&peer).and_then(|heard| heard.report.gateway.rolled_back) else {
+                continue;
+            };
+            rolled_back.insert(node);
+            gateways.extend(match peer {
+                Peer::Node(host) => Some(state.name_of(host)),
+                Peer::Gateway(gateway) => state.gateway(gateway).map(|gateway| gateway.name.clone()),
+            });
+        }
+        let lead = format!("reads on {} need both other replicas, after a rollback of", list(&gateways));
+        self.nodes(Code::RollbackSeen, &lead, |node, _| rolled_back.contains(&node));
     }
 
     fn in_blocks(&mut self) {

@@ -138,7 +138,8 @@ impl Health {
         let mut stalled = Vec::new();
         for (slot, holders) in state.slots() {
             self.slots.in_use += 1;
-            if holders.iter().any(|&node| not_up.contains(&node) || !state.trusts(node, slot)) {
+            let is_whole = |node| state.trusts(node, slot) && state.is_verified(node, slot);
+            if holders.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
                 self.slots.degraded += 1;
                 stalled.extend(state.is_stalled(slot).then_some(slot));
             }

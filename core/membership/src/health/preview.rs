@@ -39,6 +39,7 @@ impl Preview {
             found: Mark::default(),
             heard: None,
             lost: Losses::None,
+            is_remembered: false,
         };
         Ok(Self::between(state, &state.supposing_join(&arrival)?, reports))
     }

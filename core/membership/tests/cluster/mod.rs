@@ -111,6 +111,7 @@ impl Cluster {
             found: self.store(name).mark,
             heard: None,
             lost: Losses::None,
+            is_remembered: true,
         }
     }
 

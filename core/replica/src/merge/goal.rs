@@ -68,7 +68,10 @@ impl Goal {
         let eligible = |node: NodeId| match self.aim {
             Aim::Patrol(peer) => node == peer && cx.view.is_source(node, id),
             Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),
-            _ => cx.view.is_source(node, id),
+            // A copy that only ours could have verified may lack the same write that ours has lost.
+            Aim::Rebuild => cx.view.is_source(node, id) && cx.view.verifiers(node, id).all(|it| it != cx.me),
+            Aim::Fill => cx.view.is_verified_source(node, id),
+            Aim::Read | Aim::CatchUp | Aim::Repair => cx.view.is_source(node, id),
         };
         let others = slot.old_holders().into_iter().filter(|&node| node != cx.me);
         let (merged, unmerged): (SmallVec<[_; 3]>, SmallVec<[_; 3]>) =
@@ -81,6 +84,8 @@ impl Goal {
             Aim::Repair if !self.damaged.is_empty() => {
                 !self.merged.is_empty() && candidates().next().is_none()
             }
+            // This node's drive could not be checked, and only a verifier has the writes that it may have lost.
+            Aim::Read | Aim::CatchUp if cx.view.verifiers(cx.me, id).any(|it| !merged.contains(&it)) => false,
             // The second source is for slack: it covers a disk that was rolled back too little to notice.
             Aim::Read | Aim::CatchUp | Aim::Repair => !self.merged.is_empty() && none_prompt,
             // A peer that is merely slow is waited for, or a slow network would never be patrolled at all.

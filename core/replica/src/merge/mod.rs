@@ -120,6 +120,27 @@ impl Merge {
         self.work.repair(cx, slot);
     }
 
+    /// Those of the slots that this node has merged from `source`, beginning in `since` or later. It repairs the rest.
+    pub(crate) fn merged_from(
+        &mut self,
+        cx: &Context,
+        source: NodeId,
+        since: Epoch,
+        slots: &[SlotId],
+    ) -> Vec<SlotId> {
+        let mut merged = Vec::new();
+        for &slot in slots {
+            if self.work.has_merged(cx, slot, source, since) {
+                merged.push(slot);
+            } else if cx.view.is_source(source, slot)
+                && cx.view.slot(slot).is_some_and(|slot| slot.is_old_holder(source))
+            {
+                self.repair(cx, slot);
+            }
+        }
+        merged
+    }
+
     /// Looks for a good copy of any of these blocks that is damaged, and says how many are.
     pub(crate) fn mend(&mut self, cx: &mut Context, slot: SlotId, blocks: &Blocks) -> u64 {
         let damaged = blocks.spans.iter().filter(|span| span.version.content == Content::Damaged);
@@ -180,6 +201,9 @@ impl Merge {
             (Scope::Object(_), _) => return false,
             (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
             (_, Aim::Rebuild) if reached => self.notices.rebuilt(cx, slot),
+            (_, Aim::CatchUp) if reached && !cx.view.is_verified(cx.me, slot) => {
+                self.notices.rebuilt(cx, slot)
+            }
             _ => {}
         }
         // A goal ends unreached only when its tenure does, and then nothing is left to be behind on.

@@ -54,7 +54,7 @@ impl Notices {
 
     /// Drops what the view shows, or has overtaken.
     pub(super) fn review(&mut self, cx: &Context) {
-        self.rebuilt.retain(|&slot| !cx.view.trusts(cx.me, slot));
+        self.rebuilt.retain(|&slot| !(cx.view.trusts(cx.me, slot) && cx.view.is_verified(cx.me, slot)));
         self.filled.retain(|&slot, &mut epoch| {
             cx.view
                 .slot(slot)

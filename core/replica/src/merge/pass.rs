@@ -20,6 +20,7 @@ pub(super) struct Pass {
     pub scope: Scope,
     pub aim: Aim,
     pub source: NodeId,
+    pub began: Epoch,
     /// A source that has returned since may have lost what it showed us, so the pass is void.
     source_return: Option<Epoch>,
     tenure: Epoch,
@@ -57,6 +58,7 @@ impl Pass {
             scope,
             aim,
             source,
+            began: cx.view.epoch(),
             source_return,
             tenure,
             queries,

@@ -38,6 +38,8 @@ pub(super) struct Work {
     /// Replies from sources that are ahead of this node. Their stamps may be of generations it has not installed (R4).
     early: Vec<(Asked, Reply)>,
     ended: VecDeque<Ended>,
+    /// For each slot and source, the epoch in which the latest complete pass over the whole slot began.
+    completed: BTreeMap<(SlotId, NodeId), Epoch>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +88,13 @@ impl Work {
             Some(goal) => goal.patrol_after = Some(peer),
             None => self.set(cx, Scope::Slot(slot), Aim::Patrol(peer)),
         }
+    }
+
+    pub(super) fn has_merged(&self, cx: &Context, slot: SlotId, source: NodeId, since: Epoch) -> bool {
+        let (Some(&began), Some(tenure)) = (self.completed.get(&(slot, source)), cx.tenure(slot)) else {
+            return false;
+        };
+        began >= since.max(tenure)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -195,6 +204,9 @@ impl Work {
             goal.damaged.push(pass.source);
             // Only a look at both other holders can tell what to do about it.
             goal.repair_after |= matches!(goal.aim, Aim::Patrol(_));
+        }
+        if let (Ok(()), Scope::Slot(slot)) = (result, pass.scope) {
+            self.completed.insert((slot, pass.source), pass.began);
         }
         match result {
             Ok(()) => goal.merged.push(pass.source),

@@ -4,7 +4,7 @@ use paddock_membership::Slot;
 use paddock_placement::slot_of;
 use paddock_store::Op;
 use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Version};
-use paddock_wire::{Ask, Fence, Query, Refusal, Request, Target, WriteKind};
+use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
@@ -44,6 +44,11 @@ pub(super) fn admit(
         Ask::Missed { slots } => {
             slots.iter().for_each(|&slot| merge.repair(cx, slot));
             reply(cx, to, request.epoch, cx.done());
+            return Ok(());
+        }
+        &Ask::MergedFrom { source, since, ref slots } => {
+            let merged = merge.merged_from(cx, source, since, slots);
+            reply(cx, to, request.epoch, Answer::Merged(merged));
             return Ok(());
         }
         &Ask::Write { fence, index, ref blocks, kind } => {

@@ -139,7 +139,7 @@ impl Address {
 }
 
 fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: Answer) {
-    let reply = Reply { id: to.id, epoch, position: cx.view.position(), answer };
+    let reply = Reply { id: to.id, epoch, position: cx.view.position(), answer, mark: cx.store.mark() };
     cx.out.push_back(Output::Reply { link: to.link, reply });
 }
 
@@ -149,7 +149,7 @@ fn weight(request: &Request) -> usize {
         Ask::Write { blocks, .. } | Ask::Room { versions: blocks, .. } => {
             blocks.data.len() + size_of_val(blocks.spans.as_slice())
         }
-        Ask::Missed { slots } => size_of_val(slots.as_slice()),
+        Ask::Missed { slots } | Ask::MergedFrom { slots, .. } => size_of_val(slots.as_slice()),
         _ => 0,
     }
 }

@@ -80,6 +80,7 @@ impl Reports {
             hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
             operations: self.gateways.iter().map(|report| report.operations).sum(),
             traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
+            rolled_back: self.gateways.iter().find_map(|report| report.rolled_back),
         };
         Report { store: self.store, gateway, format, ..Report::default() }
     }

@@ -64,7 +64,9 @@ impl World {
                     self.is_hurt(*host)
                         || values.as_ref().map_or_else(|| self.may_stay_damaged(disk, sector, tag), has_it)
                 };
-                if copies.iter().filter(keeps).count() < 2 {
+                // A rollback that nobody noticed takes a copy that a move may then fail to replace.
+                let needed = if self.is_exposed(disk, sector / in_a_block) { 1 } else { 2 };
+                if copies.iter().filter(keeps).count() < needed {
                     let holders = copies.each_ref().map(|(host, values)| match values {
                         Some(values) => format!("{} with {:?}", self.host(*host).name, values[within]),
                         None => format!("{} with a damaged copy", self.host(*host).name),

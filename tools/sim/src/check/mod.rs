@@ -45,9 +45,9 @@ pub enum Violation {
     NeedlessMove { slot: SlotId },
     #[error("promise 7: {host} came back with an old disk, and was trusted")]
     OldDiskTrusted { host: String },
-    /// No broken promise, but the end of the run: nothing is promised after it.
-    #[error("a disk went back to a point after its last recorded mark, which is a stated limit")]
-    LateRollback,
+    /// No broken promise, but the end of the run, which then counts as cut short.
+    #[error("{0}; that follows a rollback that nobody could notice, which is a stated limit")]
+    LateRollback(Box<Violation>),
     #[error("R10: {host} came back with all that it had, and was not trusted")]
     IntactDiskDistrusted { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]

@@ -18,7 +18,7 @@ use crate::setup::Tunings;
 
 pub(crate) struct Process {
     host: HostId,
-    life: usize,
+    pub(crate) life: usize,
     attachment: Attachment,
     tunings: Tunings,
     pub(crate) clock: Clock,
@@ -43,6 +43,8 @@ pub(crate) struct Process {
     marks_sent: VecDeque<(Time, Time, Mark)>,
     /// The latest of those that a majority of seats have heard, as a lease proves.
     pub(crate) heard: Option<(Time, Mark)>,
+    /// The highest mark in each node's answers to the gateway, of those under the gateway's own epoch.
+    pub(crate) marks_seen: BTreeMap<NodeId, Mark>,
     /// The device finishes nothing before this true time.
     pub(crate) disk_hung_until: Time,
     /// It has been asked to stop, and has yet to.
@@ -91,6 +93,7 @@ impl Process {
             unleased_at: now,
             marks_sent: VecDeque::new(),
             heard: None,
+            marks_seen: BTreeMap::new(),
             disk_hung_until: Time::ZERO,
             is_leaving: false,
             linked: BTreeSet::new(),
@@ -317,7 +320,13 @@ impl Process {
             ToGateway::Open(client, name) => gateway.open(now, client, &name),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
             ToGateway::Close(client) => gateway.close(now, client),
-            ToGateway::Reply(from, reply) => gateway.reply(now, from, reply),
+            ToGateway::Reply(from, reply) => {
+                if reply.epoch == view.epoch() && !reply.answer.is_refusal() {
+                    let seen = self.marks_seen.entry(from).or_default();
+                    *seen = reply.mark.max(*seen);
+                }
+                gateway.reply(now, from, reply)
+            }
             ToGateway::Disconnected(node) => gateway.disconnected(now, node),
         }
     }

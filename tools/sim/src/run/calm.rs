@@ -183,6 +183,11 @@ impl Run {
                 }
             }
             if let Some(waiting) = finish(self)? {
+                if self.awaits_verification_by(silent) {
+                    self.world.totals.did(Work::StallsForVerification, 1);
+                    self.world.hold(silent, Thread::ALL, self.world.now());
+                    return Ok(());
+                }
                 let host = self.world.host(silent).name.clone();
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
@@ -190,6 +195,12 @@ impl Run {
         self.world.totals.did(Work::HungHolderTrials, 1);
         self.world.hold(silent, Thread::ALL, self.world.now());
         Ok(())
+    }
+
+    /// After a blackout, a drive that cannot be checked waits for the one replica that shares all its writes (R10).
+    fn awaits_verification_by(&self, silent: HostId) -> bool {
+        let node = self.world.host(silent).node();
+        self.world.head().unverified_copies().any(|(.., verifier)| Some(verifier) == node)
     }
 
     pub(super) fn read_everything(&mut self) -> Result<(), Violation> {
@@ -292,7 +303,7 @@ impl Run {
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;
-        } else if world.totals.has(Fault::SecondLoss)
+        } else if (world.totals.has(Fault::SecondLoss) || has_lost_a_verifier(world))
             && is_complete(world)
             && !world.head().lost_slots().is_empty()
             && world.has_unaccepted_loss
@@ -300,6 +311,9 @@ impl Run {
             world.has_unaccepted_loss = false;
             world.totals.did(Work::StallsForLoss, 1);
             world.command(through, Command::AcceptLoss { slots: world.head().lost_slots() });
+        } else if let Some(host) = stranded_gateway(world) {
+            world.totals.did(Work::StallsForGatewayRestart, 1);
+            world.stop(host, Ending::Kill);
         } else {
             return Ok(false);
         }
@@ -458,4 +472,18 @@ fn is_complete(world: &World) -> bool {
         }
         None => false,
     })
+}
+
+/// Whether slots are lost only because an unverified copy waits for a replica whose drive was lost (R10).
+fn has_lost_a_verifier(world: &World) -> bool {
+    let has_lost_it = |slot| {
+        let mut copies = world.head().unverified_copies();
+        copies.any(|(_, of, verifier)| of == slot && world.is_hurt(world.host_of(verifier)))
+    };
+    world.head().lost_slots().into_iter().all(has_lost_it)
+}
+
+/// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good.
+fn stranded_gateway(world: &World) -> Option<HostId> {
+    world.wary_gateways().next().filter(|_| is_complete(world) && world.has_moved_since_a_rollback())
 }

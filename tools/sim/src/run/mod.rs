@@ -44,9 +44,15 @@ pub struct Failure {
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
         let mut run = Run::new(seed, trace)?;
-        match run.storm().and_then(|()| run.calm()) {
-            Err(Violation::LateRollback) => run.world.totals.did(Work::LateRollbacks, 1),
-            other => other?,
+        let outcome = run.storm().and_then(|()| run.calm());
+        match outcome.map_err(|violation| run.world.allow_for_rollbacks(violation)) {
+            Ok(()) => run.world.totals.passed = 1,
+            Err(limit @ Violation::LateRollback(_)) => {
+                trace!(run.world, Events, "the run is cut short: {limit}");
+                run.world.totals.cut_short_seeds.push(seed);
+                run.world.totals.features.clear();
+            }
+            Err(violation) => return Err(violation),
         }
         let hosts = run.world.hosts.iter().filter_map(|host| host.process.as_ref()?.gateway.as_ref());
         let gave_way: u64 = hosts.map(Gateway::gave_way).sum();

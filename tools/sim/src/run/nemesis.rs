@@ -44,6 +44,7 @@ const FAULTS: &[(Fault, u32)] = &[
     (Fault::Removal, 1),
     (Fault::Reshaping, 6),
     (Fault::DiskRemoval, 1),
+    (Fault::LateRollback, 3),
 ];
 
 /// A duel is a run about one block, its writers and its moves, in which little else happens.
@@ -86,6 +87,12 @@ pub(super) enum Cue {
         host: HostId,
         to: Box<Media>,
         tries: u32,
+    },
+    /// The second half of [`Fault::LateRollback`]. Only `partner` shares the latest writes of `host`.
+    RollBackLate {
+        host: HostId,
+        to: Box<Media>,
+        partner: HostId,
     },
     Clear(u64),
     Start(HostId),
@@ -170,6 +177,7 @@ impl Nemesis {
                 }
             }
             Some(Cue::RollBack { host, to, tries }) => self.roll_back(world, host, to, tries),
+            Some(Cue::RollBackLate { host, to, partner }) => self.roll_back_late(world, host, *to, partner),
             Some(Cue::Clear(obstacle)) => {
                 trace!(world, Events, "obstacle {obstacle} is cleared");
                 world.network.clear(obstacle);

@@ -39,6 +39,7 @@ impl Nemesis {
             Fault::GatewayCrash | Fault::Takeover | Fault::StrandedWrite | Fault::DiskRemoval => {
                 self.strike_guest(fault, world, workload)
             }
+            Fault::LateRollback => self.prepare_late_rollback(world, workload),
             Fault::HeldTraffic => self.hold_traffic(world, workload),
             Fault::JoinStorm | Fault::Removal | Fault::Reshaping => self.strike_membership(fault, world),
             _ => unreachable!("{fault:?} comes about by itself"),
@@ -232,6 +233,41 @@ impl Nemesis {
         } else if let Some(tries) = tries.checked_sub(1) {
             self.cues.at(world.now() + world.lease() / 2, Cue::RollBack { host, to, tries });
         }
+    }
+
+    /// Copies one replica's drive, and then begins a write that another replica misses.
+    fn prepare_late_rollback(&mut self, world: &mut World, workload: &mut Workload) -> Option<()> {
+        let client = workload.client(world, self.dice.below(workload.disks.len()))?;
+        let (gateway, disk) = (world.guests.clients[&client].host, world.guests.clients[&client].disk);
+        let sectors = workload.issue(world, client, Kind::Write)?;
+        let mut holders = holders(world, disk, sectors.start)?;
+        let [host, partner, third] = [(); 3].map(|()| holders.swap_remove(self.dice.below(holders.len())));
+        if self.dice.one_in(2) {
+            world.stop(third, Ending::Goodbye);
+        }
+        let until = self.later(world);
+        self.obstruct(world, [vec![gateway, host, partner], vec![third]], DATA_LANES, false, until);
+        let to = Box::new(world.host(host).media.after_power_loss());
+        let at = world.now() + self.dice.up_to(world.lease() / 4);
+        self.cues.at(at, Cue::RollBackLate { host, to, partner });
+        // It is counted when it happens.
+        None
+    }
+
+    pub(super) fn roll_back_late(&mut self, world: &mut World, host: HostId, to: Media, partner: HostId) {
+        let Some(may_take_log) = self.may_lose(world, host) else { return };
+        if !world.replace_media(host, to, may_take_log && self.dice.one_in(2)) {
+            return;
+        }
+        world.totals.suffered(Fault::LateRollback);
+        let victims = match self.dice.below(3) {
+            0 => Vec::new(),
+            1 => world.nodes().map(|(node, _)| node).collect(),
+            _ => world.all().collect(),
+        };
+        victims.into_iter().for_each(|victim| world.stop(victim, Ending::PowerLoss));
+        let until = self.later(world) + self.dice.up_to(world.lease() * 4);
+        self.obstruct(world, [vec![partner], world.all().collect()], DATA_LANES, false, until);
     }
 
     /// Whether the node may lose its store now, and if so whether it may lose its file as well.

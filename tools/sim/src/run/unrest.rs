@@ -34,6 +34,12 @@ fn members(world: &World) -> Option<String> {
             return Some(format!("{name} is not trusted with slot {slot}"));
         }
     }
+    if let Some((node, slot, _)) = head.unverified_copies().next() {
+        return Some(format!("{} is not verified in slot {slot}", head.name_of(node)));
+    }
+    if let Some(host) = world.wary_gateways().next() {
+        return Some(format!("the gateway of {} still minds a rollback", world.host(host).name));
+    }
     (head.seats().len() < 3).then(|| format!("there are {} seats", head.seats().len()))
 }
 

@@ -15,6 +15,14 @@ pub struct Hold(u64);
 #[derive(Clone, Debug)]
 pub struct Backup(Media);
 
+impl Backup {
+    /// The same folder with another's store. The log of events stays.
+    #[must_use]
+    pub fn with_store_of(self, other: Self) -> Self {
+        Self(Media { device: other.0.device, ..self.0 })
+    }
+}
+
 impl Cluster {
     /// Holds back what these hosts send to those, from now until it is released or lost.
     pub fn hold(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Hold {
@@ -108,10 +116,13 @@ impl Cluster {
     /// Cuts the node's power, and puts an older data folder in place of its own.
     #[track_caller]
     pub fn restore(&mut self, node: HostId, backup: Backup) {
-        assert!(
-            self.world.replace_media(node, backup.0, true),
-            "no mark that the seats know is later than that"
-        );
+        assert!(self.world.replace_media(node, backup.0, true), "the node has not joined");
+    }
+
+    /// Puts the node back, with its memory, to how it is in `earlier`: a cluster that has been told the same story
+    /// up to that moment.
+    pub fn revert(&mut self, node: HostId, earlier: Cluster) {
+        self.world.revert(node, earlier.world);
     }
 
     /// Garbles the node's copy of the block, and restarts it so that no cache hides that.

@@ -26,7 +26,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_group::Census;
-use paddock_membership::{Command, Member, Slot, State};
+use paddock_membership::{Command, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
 use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
 
@@ -235,6 +235,13 @@ impl Cluster {
         self.world.census.as_deref().expect("it has come").clone()
     }
 
+    /// What `paddock status` would report, asked of a running node.
+    pub fn health(&mut self, through: HostId) -> Health {
+        let heard = self.census(through).heard;
+        let reports = heard.into_iter().map(|it| (it.peer, Heard { age: Duration::ZERO, report: it.report }));
+        Health::of(self.state(), &reports.collect())
+    }
+
     pub fn vouch(&mut self, through: HostId) {
         self.world.hand(through, Input::Control(ToControl::Vouch));
     }
@@ -274,7 +281,7 @@ impl Cluster {
             match self.world.step(limit) {
                 Ok(true) => self.take_sightings(),
                 Ok(false) => return false,
-                Err(violation) => panic!("{violation}"),
+                Err(violation) => panic!("{}", self.world.allow_for_rollbacks(violation)),
             }
         }
         true

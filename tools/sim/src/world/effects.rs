@@ -212,6 +212,7 @@ impl World {
         let member = self.host(host).node().and_then(|node| self.head().member(node));
         match exit {
             Exit::Goodbye => {}
+            Exit::Reverted if self.was_reverted(host) => {}
             Exit::Refused(Refusal::Removed { .. })
                 if member.is_some_and(|member| member.intent == Intent::Remove) =>
             {

@@ -10,9 +10,11 @@ use paddock_membership::{BlockId, Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
 use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
 
+use super::rollbacks::{Versions, versions_on};
 use super::{Ending, World};
 use crate::check::Violation;
-use crate::host::{HostId, Media};
+use crate::clock::Clock;
+use crate::host::{Host, HostId, Media, Thread};
 use crate::totals::Fault;
 use crate::trace::trace;
 
@@ -35,6 +37,10 @@ pub(super) struct Loss {
     /// What the node can have held by then: these slots, and writes with a lower tag.
     slots: Vec<SlotId>,
     next_tag: u64,
+    /// For an old or empty drive: what the node's own drive held, unless rot hides that.
+    had: Option<Versions>,
+    /// The node came back with that drive, and is still trusted.
+    is_unnoticed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,6 +49,10 @@ enum Harm {
     Erasure,
     /// The store is behind a mark that a majority of seats had heard by then, but not logged.
     ErasureAfter(Time),
+    /// The store has gone back, but not behind any mark that a majority of seats have heard.
+    LateErasure,
+    /// The whole host has gone back, with the running process.
+    Reversion,
     Rot,
     /// Only the group layer's file is old or damaged.
     OldLog,
@@ -93,7 +103,7 @@ impl World {
     }
 
     /// Replaces a node's store with an empty or older one, and its file too if `whole`.
-    /// Does nothing, and says so, if no mark that others know would show the difference: that is a stated limit.
+    /// Does nothing, and says so, if the host is no member yet.
     pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
         let found =
             self.inspect_device(host, &older.device).map(|copy| copy.store.mark()).unwrap_or_default();
@@ -105,6 +115,7 @@ impl World {
             self.host(host).name
         );
         self.stop(host, Ending::PowerLoss);
+        let had = versions_on(&self.host(host).media);
         let media = &mut self.hosts[host.0].media;
         media.device = older.device;
         if whole {
@@ -115,7 +126,32 @@ impl World {
             loss.made_good &= !loss.is_on(&media.device);
         }
         self.record(host, harm, whole);
+        self.losses.last_mut().expect("it was just recorded").had = had;
         true
+    }
+
+    /// Puts a node back to an earlier moment together with its memory, as reverting a virtual machine does.
+    /// A process cannot be copied, so it comes from a world that has had the same history up to that moment.
+    pub(crate) fn revert(&mut self, id: HostId, mut earlier: World) {
+        trace!(self, Events, "{} is reverted with its memory", self.host(id).name);
+        let mut process = earlier.hosts[id.0].process.take().expect("the node ran then");
+        assert!(earlier.host(id).media.writing.is_none(), "the node was writing to its log");
+        process.clock = Clock::new(self.now(), process.clock.read(earlier.now()));
+        let had = versions_on(&self.host(id).media);
+        self.record(id, Harm::Reversion, true);
+        self.losses.last_mut().expect("it was just recorded").had = had;
+        let (host, was) = (&mut self.hosts[id.0], &earlier.hosts[id.0]);
+        if host.life() != was.life() {
+            host.sessions.extend(was.sessions.last());
+        }
+        process.life = host.life();
+        (host.process, host.media, host.powered) = (Some(process), was.media.clone(), true);
+        self.positions.remove(&id);
+        self.hold(id, Thread::ALL, self.now());
+    }
+
+    pub(super) fn was_reverted(&self, host: HostId) -> bool {
+        self.open_losses().any(|loss| loss.host == host && loss.harm == Harm::Reversion)
     }
 
     pub(crate) fn rot_anywhere(&mut self, host: HostId) -> bool {
@@ -138,7 +174,7 @@ impl World {
         iter::once(host).chain(others.iter().copied()).filter(rots).count()
     }
 
-    /// Garbles a byte, a sector or all of a page. Does nothing if that would pass for a crash: the same limit again.
+    /// Garbles a byte, a sector or all of a page. Does nothing if that would pass for a crash.
     fn rot(&mut self, host: HostId, page: u64) -> bool {
         let mut device = self.host(host).media.device.clone();
         let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
@@ -184,8 +220,13 @@ impl World {
         self.record(host, Harm::Destruction, true);
     }
 
-    /// Looks for rot that has been repaired since. This reads whole stores, so it is done only on demand.
+    /// Looks for rot and unnoticed rollbacks that have been repaired since. This reads whole stores, so it is done only on demand.
     pub(crate) fn review_rot(&mut self) {
+        if self.open_losses().any(|loss| loss.is_unnoticed) && self.has_healed_exposures() {
+            for loss in self.losses.iter_mut().filter(|loss| loss.is_unnoticed) {
+                loss.made_good |= is_whole(self.order.head(), &self.hosts[loss.host.0]);
+            }
+        }
         for at in 0..self.losses.len() {
             let Loss { host, made_good: false, harm: Harm::Rot, .. } = self.losses[at] else { continue };
             // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
@@ -208,6 +249,7 @@ impl World {
             let is_gone = head.slots_of(node).next().is_none() && !head.is_seat(node);
             loss.made_good = match loss.harm {
                 Harm::Rot => false,
+                _ if loss.is_unnoticed => false,
                 Harm::Destruction => is_gone && head.member(node).is_some_and(|member| !member.is_target()),
                 _ => {
                     loss.returned && head.distrusted_slots(node).next().is_none()
@@ -233,7 +275,7 @@ impl World {
         let doubted = head
             .distrusted_slots(node)
             .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
-        self.has_unaccepted_loss |= doubted;
+        self.has_unaccepted_loss |= doubted || head.unverified_copies().any(|copy| copy.0 == node);
         let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
@@ -241,7 +283,7 @@ impl World {
         // A return is judged by the last old disk that its process was given. If another has been put in since,
         // that process never stored anything, so nothing more was lost.
         let is_answered = |loss: &Loss| {
-            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_));
+            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_) | Harm::LateErasure);
             loss.host == id && loss.life < life && !loss.returned && is_erasure
         };
         if let Some(last) = self.losses.iter().rposition(is_answered) {
@@ -249,29 +291,34 @@ impl World {
                 loss.judged |= loss.host == id && at != last;
             }
         }
+        let mut unnoticed = Vec::new();
         for loss in
             self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.returned)
         {
             loss.returned = true;
-            let trusted = trusted && !std::mem::replace(&mut loss.judged, true);
-            let forgot = |since| self.seats_forgot_at >= since;
-            match loss.harm {
-                Harm::ErasureAfter(heard) if trusted && forgot(heard) => return Err(Violation::LateRollback),
-                Harm::Erasure | Harm::ErasureAfter(_) if trusted => {
-                    return Err(Violation::OldDiskTrusted { host: host.name.clone() });
-                }
-                _ => {}
+            let must_be_noticed = match loss.harm {
+                Harm::Erasure => true,
+                Harm::ErasureAfter(heard) => self.seats_forgot_at < heard,
+                Harm::LateErasure | Harm::Reversion => false,
+                Harm::Rot | Harm::OldLog | Harm::Destruction => continue,
+            };
+            if trusted && must_be_noticed && !loss.judged {
+                return Err(Violation::OldDiskTrusted { host: host.name.clone() });
             }
+            loss.is_unnoticed = trusted;
+            unnoticed.extend(trusted.then(|| loss.had.take()));
+        }
+        for had in unnoticed {
+            self.expose(id, had, head);
         }
         Ok(())
     }
 
     fn forgive_accepted_losses(&mut self, earlier: &State, head: &State) {
-        let accepted = |state: &State, slot| state.slot(slot).is_some_and(|slot| slot.loss_accepted);
         let slots: BTreeSet<SlotId> = head
             .slots()
             .map(|(slot, _)| slot)
-            .filter(|&slot| accepted(head, slot) && !accepted(earlier, slot))
+            .filter(|&slot| head.loss_accepted_at(slot) > earlier.loss_accepted_at(slot))
             .collect();
         if slots.is_empty() {
             return;
@@ -312,6 +359,8 @@ impl World {
             rotten,
             slots,
             next_tag: self.guests.next_tag,
+            had: None,
+            is_unnoticed: false,
         });
         self.note_compounding();
     }
@@ -326,7 +375,7 @@ impl World {
         self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);
     }
 
-    /// How it will show that the node's store has gone back to `found`, if it will.
+    /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.
     fn erasure(&self, host: HostId, found: Mark) -> Option<Harm> {
         let &Member { mark: logged, return_epoch, .. } = self.head().member(self.host(host).node()?)?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
@@ -337,7 +386,7 @@ impl World {
             {
                 Some(Harm::ErasureAfter(at))
             }
-            _ => None,
+            _ => Some(Harm::LateErasure),
         }
     }
 
@@ -368,4 +417,10 @@ impl World {
             && copy.store.lost() == Losses::None
             && copy.store.mark().covers(replica.report().mark)
     }
+}
+
+/// Whether none of the node's copies is distrusted or unverified.
+fn is_whole(state: &State, host: &Host) -> bool {
+    let node = host.node().expect("only nodes lose data");
+    state.distrusted_slots(node).next().is_none() && state.unverified_copies().all(|copy| copy.0 != node)
 }

@@ -8,6 +8,7 @@ mod effects;
 mod losses;
 mod post;
 mod power;
+mod rollbacks;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -24,6 +25,7 @@ pub(crate) use self::dams::Dam;
 pub use self::dams::Traffic;
 use self::losses::Loss;
 pub use self::power::Ending;
+use self::rollbacks::Exposure;
 use crate::agenda::Agenda;
 use crate::check::{Fences, Order, Progress, Violation};
 use crate::dice::Dice;
@@ -62,6 +64,7 @@ pub(crate) struct World {
     by_peer: BTreeMap<Peer, HostId>,
     fences: Fences,
     losses: Vec<Loss>,
+    exposures: Vec<Exposure>,
     /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
     seats_forgot_at: Time,
     /// What each running process has installed.
@@ -119,6 +122,7 @@ impl World {
             by_peer: BTreeMap::new(),
             fences: Fences::default(),
             losses: Vec::new(),
+            exposures: Vec::new(),
             seats_forgot_at: Time::ZERO,
             positions: BTreeMap::new(),
             last_due: BTreeMap::new(),

@@ -6,6 +6,7 @@ mod group;
 mod layers;
 mod merging;
 mod moving;
+mod old_drives;
 mod reading;
 mod rebooting;
 mod returning;

@@ -1,0 +1,150 @@
+//! What a gateway has itself seen of drives that were rolled back (R10).
+//!
+//! Every reply carries its node's mark, so a gateway knows the mark of each write that it has counted. The voters know
+//! only the mark of the last heartbeat, or after a blackout the last one logged. If a node comes back behind a mark
+//! that the gateway has seen, a write may be left on just one of the other two replicas. The gateway then reads its
+//! disks' slots from both of those, until another replica has merged from each.
+//!
+//! A gateway may lie, so the cluster takes no action on this evidence. It changes only this gateway's own reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{DiskId, Epoch, Mark, NodeId, SlotId, Time};
+use paddock_wire::{Ask, Reply, RequestId};
+
+use crate::context::Context;
+
+const SLOTS_PER_QUESTION: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(crate) struct Rollbacks {
+    seen: BTreeMap<NodeId, Seen>,
+    /// The replicas that a read of the slot must hear, because each may have the only copy of a write.
+    required: BTreeMap<(SlotId, NodeId), Rollback>,
+    ask_at: Time,
+}
+
+/// The highest mark in a node's replies since its latest return.
+#[derive(Clone, Copy, Debug)]
+struct Seen {
+    mark: Mark,
+    /// Requests from this one on were sent after the mark was seen, so their replies cannot have a lower one.
+    next_request: RequestId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rollback {
+    /// A merge that begins in this epoch or later is known to begin after the rollback.
+    since: Epoch,
+    node: NodeId,
+}
+
+/// Asks a replica whether it has merged some slots from `source`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Inquiry {
+    source: NodeId,
+    since: Epoch,
+}
+
+impl Rollbacks {
+    /// Notes the reply's mark. A mark that falls within one process shows a host that was reverted with its memory.
+    pub(crate) fn hear(
+        cx: &mut Context,
+        node: NodeId,
+        reply: &Reply,
+        next_request: RequestId,
+    ) -> Option<Rollback> {
+        let latest = Seen { mark: reply.mark, next_request };
+        let Some(seen) = cx.rollbacks.seen.get_mut(&node) else {
+            // An answer under any other return of the node is never counted, so nothing depends on it.
+            if cx.view.member(node).is_some_and(|member| member.return_epoch == reply.mark.boot) {
+                cx.rollbacks.seen.insert(node, latest);
+            }
+            return None;
+        };
+        if reply.mark.boot != seen.mark.boot || reply.answer.is_refusal() {
+            return None;
+        }
+        if reply.mark > seen.mark {
+            *seen = latest;
+        } else if reply.mark < seen.mark && reply.id >= seen.next_request {
+            *seen = latest;
+            return Some(Rollback { since: cx.view.epoch().next(), node });
+        }
+        None
+    }
+
+    /// Compares the marks that nodes have returned with to those that were seen. Call this in each new epoch.
+    pub(crate) fn install(cx: &mut Context) -> Vec<Rollback> {
+        let (view, mut found) = (&cx.view, Vec::new());
+        cx.rollbacks.seen.retain(|&node, seen| {
+            let Some(member) = view.member(node) else { return false };
+            found.extend(member.continuity.rollback_behind(seen.mark).map(|since| Rollback { since, node }));
+            seen.mark.boot >= member.return_epoch
+        });
+        cx.rollbacks.required.retain(|&(slot, _), rollback| {
+            view.slot(slot).is_some() && view.loss_accepted_at(slot).is_none_or(|at| at < rollback.since)
+        });
+        found
+    }
+
+    /// Protects the slots of these disks from the rollback.
+    pub(crate) fn protect(cx: &mut Context, rollback: Rollback, disks: impl Iterator<Item = DiskId>) {
+        let Rollback { since, node } = rollback;
+        for id in disks.filter_map(|disk| cx.view.disk(disk)).flat_map(|disk| disk.slots()) {
+            let Some(slot) = cx.view.slot(id) else { continue };
+            let was_holder = slot.holders.iter().any(|holder| holder.node == node && holder.tenure < since);
+            // A copy that the cluster does not trust is rebuilt from both other replicas before it answers.
+            let is_handled =
+                !cx.view.trusts(node, id) || cx.view.loss_accepted_at(id).is_some_and(|at| at >= since);
+            if was_holder && !is_handled {
+                for other in slot.old_holders().into_iter().filter(|&other| other != node) {
+                    cx.rollbacks.required.insert((id, other), rollback);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn required(&self, slot: SlotId) -> impl Iterator<Item = NodeId> {
+        self.required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).map(|(&(_, node), _)| node)
+    }
+
+    /// One of the nodes whose rollback still constrains reads.
+    pub(crate) fn rolled_back(&self) -> Option<NodeId> {
+        self.required.values().next().map(|rollback| rollback.node)
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        if self.required.is_empty() { Time::NEVER } else { self.ask_at }
+    }
+
+    /// The questions that are due, each with the replica to put it to.
+    pub(crate) fn inquire(cx: &mut Context) -> Vec<(NodeId, Inquiry, Ask)> {
+        if cx.now < cx.rollbacks.deadline() {
+            return Vec::new();
+        }
+        cx.rollbacks.ask_at = cx.now + cx.tuning.resend;
+        let mut wanted: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for (&(slot, source), &Rollback { since, .. }) in &cx.rollbacks.required {
+            for node in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_holders()) {
+                if node != source && cx.view.is_source(node, slot) {
+                    wanted.entry((node, Inquiry { source, since })).or_default().insert(slot);
+                }
+            }
+        }
+        let question = |((node, inquiry), slots): ((NodeId, Inquiry), BTreeSet<SlotId>)| {
+            let slots = slots.into_iter().take(SLOTS_PER_QUESTION).collect();
+            (node, inquiry, Ask::MergedFrom { source: inquiry.source, since: inquiry.since, slots })
+        };
+        wanted.into_iter().map(question).collect()
+    }
+
+    /// What the source had of these slots is on a second replica now, so any quorum finds it.
+    pub(crate) fn merged(&mut self, Inquiry { source, since }: Inquiry, slots: &[SlotId]) {
+        for &slot in slots {
+            if self.required.get(&(slot, source)).is_some_and(|rollback| rollback.since <= since) {
+                self.required.remove(&(slot, source));
+            }
+        }
+    }
+}

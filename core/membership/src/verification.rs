@@ -1,0 +1,89 @@
+//! Drives that cannot be checked (R10).
+//!
+//! The voters hear each node's mark with every heartbeat, but log it only every few seconds. After a blackout no
+//! voter remembers the latest marks, so a drive that has lost its last writes looks like one that has not. That
+//! matters for a write that the third replica missed, because only one copy of it would be left. So if the cluster
+//! knows that a replica missed writes, the unchecked copy is *unverified*: it answers no read until it has merged
+//! from the replica that acknowledged those writes with it.
+//!
+//! An unverified copy is still a source for the other replicas' catch-up. Otherwise two of them would wait for each
+//! other after every blackout.
+
+use paddock_types::{Epoch, Mark, NodeId, SlotId};
+use serde::{Deserialize, Serialize};
+
+use crate::State;
+
+/// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback.
+const REMEMBERED_RETURNS: usize = 4;
+
+/// What a node's departures and returns show about the writes that its drive should have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Continuity {
+    /// The epoch from which the node is known to have missed writes, until it has caught up.
+    pub(crate) behind_since: Option<Epoch>,
+    /// The epoch of its latest departure.
+    pub(crate) left_at: Epoch,
+    /// That departure logged the last mark that was heard from the node, so the log alone can check its drive.
+    pub(crate) has_final_mark: bool,
+    /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive.
+    returns: Vec<(Epoch, Mark)>,
+}
+
+impl Continuity {
+    /// The first return at which the node's drive lacked something that it had at `seen`.
+    pub fn rollback_behind(&self, seen: Mark) -> Option<Epoch> {
+        let is_rollback = |&&(epoch, found): &&(Epoch, Mark)| {
+            epoch > seen.boot && found.store == seen.store && found < seen
+        };
+        self.returns.iter().find(is_rollback).map(|&(epoch, _)| epoch)
+    }
+
+    pub(crate) fn record_return(&mut self, epoch: Epoch, found: Mark) {
+        if self.returns.len() == REMEMBERED_RETURNS {
+            self.returns.remove(0);
+        }
+        self.returns.push((epoch, found));
+        self.has_final_mark = false;
+    }
+}
+
+impl State {
+    /// The replicas from which the node must merge the slot before its copy counts. There are none if it is verified.
+    pub fn verifiers(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
+        let entries = self.unverified.range((node, slot, NodeId(0))..=(node, slot, NodeId(u32::MAX)));
+        entries.map(|&(.., verifier)| verifier)
+    }
+
+    pub fn is_verified(&self, node: NodeId, slot: SlotId) -> bool {
+        // Every read asks this, and nearly always the set is empty.
+        self.unverified.is_empty() || self.verifiers(node, slot).next().is_none()
+    }
+
+    /// Each unverified copy, as its node and slot, with a replica that it waits for.
+    pub fn unverified_copies(&self) -> impl Iterator<Item = (NodeId, SlotId, NodeId)> {
+        self.unverified.iter().copied()
+    }
+
+    /// The epoch in which an operator last accepted a loss in the slot (R12).
+    pub fn loss_accepted_at(&self, slot: SlotId) -> Option<Epoch> {
+        self.accepted_losses.get(&slot).copied()
+    }
+
+    /// Whether a write may have been acknowledged by the `pair` while the cluster knew that `third` was missing it.
+    ///
+    /// Nodes that die in one blackout are reported gone in one epoch, so none of them counts as having missed writes.
+    pub(crate) fn has_missed_writes_of(&self, third: NodeId, pair: [NodeId; 2]) -> bool {
+        let Some(since) = self.known(third).continuity.behind_since else { return false };
+        pair.into_iter().all(|node| self.is_present(node) || self.known(node).continuity.left_at > since)
+    }
+
+    /// Returns whether the copy was unverified.
+    pub(crate) fn forget_verifiers(&mut self, node: NodeId, slot: SlotId) -> bool {
+        let verifiers = Vec::from_iter(self.verifiers(node, slot));
+        for &verifier in &verifiers {
+            self.unverified.remove(&(node, slot, verifier));
+        }
+        !verifiers.is_empty()
+    }
+}

@@ -1,0 +1,157 @@
+//! Rollbacks that the cluster does not notice, and exactly which wrong answers the limits of promise 7 allow after one.
+//!
+//! A run goes on after such a rollback, under every check. It is cut short only if a check then fails on a block that
+//! the rollback left on fewer replicas, and that neither an unverified copy nor a gateway's own evidence protects.
+
+use std::collections::BTreeMap;
+
+use paddock_membership::{Disk, State};
+use paddock_types::{DiskId, Generation, NodeId, ObjectId, SlotId, Version};
+
+use super::World;
+use crate::check::{Anomaly, Violation};
+use crate::host::{HostId, Media, locate};
+use crate::totals::{Fault, Work};
+use crate::trace::trace;
+
+/// The version of every block on a drive.
+pub(super) type Versions = BTreeMap<(ObjectId, u16), Version>;
+
+/// What one unnoticed rollback has put at risk.
+#[derive(Debug)]
+pub(super) struct Exposure {
+    /// The versions that the drive lost, and that some other replica lacked. `None` if rot hides which they are.
+    blocks: Option<Versions>,
+    /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
+    guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
+    /// How many slots had been handed over by then.
+    handovers: u64,
+}
+
+pub(super) fn versions_on(media: &Media) -> Option<Versions> {
+    Some(media.blocks()?.into_iter().map(|(object, it)| ((object, it.block), it.version)).collect())
+}
+
+impl World {
+    /// The node has returned with an old drive, and is still trusted. Before the rollback it `had` these versions.
+    pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, head: &State) {
+        let node = self.host(host).node().expect("only nodes have drives");
+        let found = self.inspect(host).map(|copy| copy.store.mark()).unwrap_or_default();
+        let mut guarded = BTreeMap::new();
+        for gateway in self.running() {
+            let process = self.host(gateway).process.as_ref().expect("it runs");
+            if process.marks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
+                for disk in head.disks().filter(|disk| !disk.caretaken) {
+                    let generation = process.generations.get(&disk.id).copied();
+                    guarded
+                        .extend(process.holds(disk, generation).then_some((disk.id, (gateway, generation))));
+                }
+            }
+        }
+        let blocks = had.and_then(|had| self.unprotected(node, had, head));
+        trace!(
+            self,
+            Events,
+            "the rollback of {} is not noticed: {blocks:?}, {guarded:?}",
+            self.host(host).name
+        );
+        self.totals.did(Work::UnnoticedRollbacks, 1);
+        self.exposures.push(Exposure { blocks, guarded, handovers: self.totals.count(Work::Handovers) });
+    }
+
+    fn unprotected(&self, node: NodeId, mut had: Versions, head: &State) -> Option<Versions> {
+        let drives = self.drives()?;
+        had.retain(|key @ &(ObjectId { slot: id, .. }, _), version| {
+            let has_it = |holder: NodeId| drives[&holder].get(key).is_some_and(|copy| copy >= version);
+            let Some(slot) = head.slot(id).filter(|slot| slot.is_old_holder(node)) else { return false };
+            let is_harmless =
+                has_it(node) || slot.all_holders().all(|holder| holder == node || has_it(holder));
+            !is_harmless && head.trusts(node, id) && !head.verifiers(node, id).any(has_it)
+        });
+        Some(had)
+    }
+
+    fn drives(&self) -> Option<BTreeMap<NodeId, Versions>> {
+        self.nodes().map(|(host, node)| Some((node, versions_on(&self.host(host).media)?))).collect()
+    }
+
+    /// Whether the replicas have made up for every unnoticed rollback, as far as they ever can, and the gateways know.
+    pub(super) fn has_healed_exposures(&self) -> bool {
+        let (Some(drives), None) = (self.drives(), self.wary_gateways().next()) else { return false };
+        let is_alone = |(key @ (object, _), version): (&(ObjectId, u16), &Version)| {
+            let holders = self.head().slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
+            let copies = holders.filter(|node| drives[node].get(key).is_some_and(|copy| copy >= version));
+            self.head().layer(object.layer).is_some() && copies.count() == 1
+        };
+        !self.exposures.iter().filter_map(|exposure| exposure.blocks.as_ref()).flatten().any(is_alone)
+    }
+
+    /// The hosts whose gateway reports that its reads are held up by a rollback.
+    pub(crate) fn wary_gateways(&self) -> impl Iterator<Item = HostId> {
+        self.running().filter(|&host| {
+            let gateway = self.host(host).process.as_ref().and_then(|process| process.gateway.as_ref());
+            gateway.is_some_and(|gateway| gateway.report().rolled_back.is_some())
+        })
+    }
+
+    /// Whether any slot has changed replicas since a rollback went unnoticed.
+    pub(crate) fn has_moved_since_a_rollback(&self) -> bool {
+        self.exposures.iter().any(|exposure| exposure.handovers < self.totals.count(Work::Handovers))
+    }
+
+    /// Whether an unnoticed rollback has taken a copy of some version of the block.
+    pub(crate) fn is_exposed(&self, disk: &Disk, block: u64) -> bool {
+        self.exposures.iter().any(|exposure| exposure.includes(disk, block))
+    }
+
+    /// Turns a violation into [`Violation::LateRollback`] if the limits of promise 7 allow it.
+    pub(crate) fn allow_for_rollbacks(&self, violation: Violation) -> Violation {
+        let of_sector =
+            |disk, sector: u64| Some((self.head().disk(disk)?, sector / self.guests.sectors.in_a_block()));
+        let is_allowed = match violation {
+            Violation::History { anomaly: Anomaly::Garbage, .. } => false,
+            Violation::History { disk, sector, .. } => {
+                of_sector(disk, sector).is_some_and(|(disk, block)| {
+                    self.exposures.iter().any(|it| it.includes(disk, block) && !self.is_guarded(it, disk))
+                })
+            }
+            Violation::TooFewCopies { disk, sector, .. } => {
+                of_sector(disk, sector).is_some_and(|(disk, block)| self.is_exposed(disk, block))
+            }
+            // The blocks of a snapshot or clone may come from any disk's layers, but none from the guests' own.
+            Violation::WrongHistory { found: Some(_), .. } => self.exposures.iter().any(|exposure| {
+                exposure
+                    .blocks
+                    .as_ref()
+                    .is_none_or(|blocks| blocks.keys().any(|it| !self.is_a_guest_s(it.0.slot)))
+            }),
+            _ => false,
+        };
+        if is_allowed { Violation::LateRollback(Box::new(violation)) } else { violation }
+    }
+
+    /// A gateway's evidence cannot help once the replica with the last copy has lost it too, nor against a fold,
+    /// which the nodes carry out.
+    fn is_guarded(&self, exposure: &Exposure, disk: &Disk) -> bool {
+        let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
+        let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
+        let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
+        let was_folded = lost.any(|(object, _)| self.head().layer(object.layer).is_none());
+        keeps_disk && !was_folded && disk.migration.is_none() && !self.totals.has(Fault::SecondLoss)
+    }
+
+    fn is_a_guest_s(&self, slot: SlotId) -> bool {
+        let mut users = self.head().disks().filter(|disk| disk.slots().contains(&slot)).peekable();
+        users.peek().is_some() && users.all(|disk| self.guests.histories.keys().any(|key| key.0 == disk.id))
+    }
+}
+
+impl Exposure {
+    fn includes(&self, disk: &Disk, block: u64) -> bool {
+        let (object, range) = locate(disk, block);
+        let is_it = |&(lost, within): &(ObjectId, u16)| {
+            (lost.slot, lost.index, within) == (object.slot, object.index, range.start)
+        };
+        self.blocks.as_ref().is_none_or(|blocks| blocks.keys().any(is_it))
+    }
+}

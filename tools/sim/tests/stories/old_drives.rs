@@ -1,0 +1,349 @@
+//! A drive that has gone back in time gives no stale read, and an ordinary blackout needs no operator (R10, promise 7).
+
+use paddock_gateway::IoError;
+use paddock_membership::{Code, Command, Intent, MemberState};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
+
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes, strand_tuesday};
+
+/// A write of "tuesday" that `old` and `partner` have just acknowledged, and that `behind` has missed.
+struct Scene {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    old: HostId,
+    partner: HostId,
+    behind: HostId,
+    /// The drive of `old` just before the write.
+    backup: Backup,
+}
+
+impl Scene {
+    /// The cluster knows that `behind` is away.
+    fn during_a_reboot() -> Self {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [old, partner, behind] = cluster.holders(block);
+        cluster.stop(behind, Ending::Goodbye);
+        cluster.run_for(cluster.lease() * 2);
+        let backup = cluster.back_up(old);
+        cluster.write(guest, block, "tuesday");
+        Self { cluster, guest, block, old, partner, behind, backup }
+    }
+
+    /// Only the gateway knows that `behind` lacks the write.
+    fn with_a_lost_message() -> Self {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [old, partner, behind] = cluster.holders(block);
+        cluster.run_for(cluster.lease() * 2);
+        let backup = cluster.back_up(old);
+        cluster.write_to(&[old, partner], guest, block, "tuesday");
+        Self { cluster, guest, block, old, partner, behind, backup }
+    }
+
+    /// These hosts lose power, the drive of `old` loses the write, and all but `partner` start again.
+    fn black_out(&mut self, hosts: &[HostId]) {
+        self.cluster.stop_all(hosts, Ending::PowerLoss);
+        self.cluster.restore(self.old, self.backup.clone());
+        start_all_but(&mut self.cluster, self.partner);
+    }
+
+    fn black_out_everything(&mut self) {
+        self.black_out(&self.cluster.everyone());
+        self.guest = self.cluster.open(self.cluster.gateway(1), self.block);
+    }
+
+    fn reports(&mut self, code: Code) -> Option<String> {
+        let exceptions = self.cluster.health(self.behind).exceptions;
+        exceptions.into_iter().find(|it| it.code == code).map(|it| it.message)
+    }
+}
+
+fn start_all_but(cluster: &mut Cluster, absent: HostId) {
+    cluster.everyone().into_iter().filter(|&host| host != absent).for_each(|host| cluster.launch(host));
+    let others = cluster.nodes_but(&[absent]);
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    cluster.wait_until(|cluster| !cluster.member(absent).state.is_present());
+}
+
+fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
+    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
+}
+
+#[test]
+fn a_drive_that_cannot_be_checked_waits_for_the_replica_that_shares_its_writes() {
+    let mut scene = Scene::during_a_reboot();
+    scene.black_out_everything();
+    let read = scene.cluster.begin_read(scene.guest, scene.block);
+    assert!(scene.cluster.stalls(read));
+    let status = scene.reports(Code::DrivesUnverified).unwrap();
+    let Scene { mut cluster, old, partner, .. } = scene;
+    assert!([old, partner].iter().all(|&node| status.contains(&cluster.member(node).name)), "{status}");
+
+    // Voters hear the node's next restart, which must not make its drive count as checked.
+    cluster.stop(old, Ending::Kill);
+    cluster.start(old);
+    assert!(cluster.stalls(read));
+
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    cluster.settle();
+}
+
+#[test]
+fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
+    let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    let others = cluster.nodes_but(&[old, partner]);
+    others.iter().for_each(|&node| cluster.launch(node));
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    let arrival = cluster.hold(Traffic::Events, &[old], &cluster.everyone());
+    cluster.launch(old);
+    cluster.run_for(cluster.lease() / 2);
+    assert!(!cluster.takes_requests(old));
+    cluster.stop(old, Ending::Kill);
+    cluster.lose(arrival);
+
+    start_all_but(&mut cluster, partner);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+}
+
+#[test]
+fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on_its_verifier() {
+    let mut scene = Scene::during_a_reboot();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    set_intent(&mut cluster, partner, Intent::Remove);
+    cluster.run_for(minutes(1));
+    assert!(cluster.holders(block).contains(&partner) && !cluster.has_ended(read));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+}
+
+#[test]
+fn a_verifier_that_has_lost_its_drive_is_not_rebuilt_from_the_unverified_copy() {
+    let mut scene = Scene::during_a_reboot();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    cluster.wipe(partner);
+    cluster.start(partner);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_return() {
+    for late in [[0, 1], [1, 0], [0, 0], [1, 1]] {
+        let (mut cluster, guest, block) = monday(Sim::new().nodes(12));
+        cluster.write(guest, block, "tuesday");
+        let [first, second, dead] = cluster.holders(block);
+        cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+
+        // The late ones are reported gone before they return.
+        let mut absent = Vec::from_iter(late.map(|at| [first, second][at]));
+        absent.push(dead);
+        for host in cluster.everyone().into_iter().filter(|host| !absent.contains(host)) {
+            cluster.launch(host);
+        }
+        cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
+        late.into_iter().for_each(|at| cluster.start([first, second][at]));
+
+        let guest = cluster.open(cluster.gateway(1), block);
+        assert_eq!(cluster.read(guest, block), "tuesday");
+    }
+}
+
+#[test]
+fn after_a_blackout_during_a_reboot_the_two_replicas_that_ran_verify_each_other() {
+    let Scene { mut cluster, block, behind, .. } = Scene::during_a_reboot();
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    start_all_but(&mut cluster, behind);
+    let guest = cluster.open(cluster.gateway(1), block);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+    cluster.wait_until(|cluster| cluster.state().unverified_copies().next().is_none());
+}
+
+#[test]
+fn a_drive_whose_mark_the_voters_remember_serves_beside_a_replica_that_missed_writes() {
+    let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
+    cluster.stop_all(&[old, partner], Ending::PowerLoss);
+    start_all_but(&mut cluster, partner);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let read = scene.cluster.begin_read(scene.guest, scene.block);
+    assert!(scene.cluster.stalls(read));
+    let status = scene.reports(Code::RollbackSeen).unwrap();
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
+    assert!(status.contains("g1") && status.contains(&cluster.member(old).name), "{status}");
+    // The cluster does not act on a gateway's word.
+    assert!(is_trusted(&cluster, old, block) && !cluster.state().is_stalled(cluster.slot_id(block)));
+
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+
+    // Once the replicas have merged, any two of them are enough again.
+    cluster.settle();
+    cluster.stop(behind, Ending::PowerLoss);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_gateway_is_not_satisfied_by_a_newcomer_that_was_filled_from_the_old_drive() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    set_intent(&mut cluster, partner, Intent::Remove);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+}
+
+#[test]
+fn accepting_a_loss_also_ends_the_wait_of_a_gateway_that_saw_the_rollback() {
+    let mut scene = Scene::during_a_reboot();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    set_intent(&mut cluster, partner, Intent::Remove);
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    assert!(cluster.health(scene.behind).exceptions.iter().all(|it| it.code != Code::RollbackSeen));
+}
+
+/// Nobody is left who knew of the write, or that a replica missed it. Waiting here would mean waiting after every blackout.
+#[test]
+#[should_panic(expected = "which is a stated limit")]
+fn what_remains_is_a_rollback_that_neither_the_cluster_nor_a_gateway_can_know_of() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out_everything();
+    scene.cluster.read(scene.guest, scene.block);
+}
+
+#[test]
+fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
+    let (mut cluster, dead, block) = monday(Sim::new().grace(minutes(1)));
+    let [holder, absent, _] = cluster.holders(block);
+    strand_tuesday(&mut cluster, dead, block, &[holder]);
+    let first_drive = cluster.back_up(holder);
+    cluster.wipe(holder);
+    cluster.start(holder);
+    cluster.settle();
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    assert_eq!(cluster.read(guest, block), "monday");
+
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.wait_until(|cluster| cluster.member(absent).state == MemberState::Out);
+    let only_store = cluster.back_up(holder).with_store_of(first_drive);
+    cluster.restore(holder, only_store);
+    cluster.start(holder);
+    cluster.start(absent);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [holder, dead, behind] = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[holder, dead], guest, block, "tuesday");
+    cluster.stop(dead, Ending::PowerLoss);
+    let first_drive = cluster.back_up(holder);
+    cluster.wipe(holder);
+    cluster.start(holder);
+    cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
+    set_intent(&mut cluster, dead, Intent::Remove);
+
+    cluster.restore(holder, first_drive);
+    cluster.start(holder);
+    cluster.lose(merges);
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    cluster.wait_for_copy(behind, block, "tuesday");
+}
+
+/// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
+fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, Guest, Block, [HostId; 2]) {
+    let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        cluster.run_for(cluster.lease() * 2);
+        (cluster, guest, block)
+    });
+    let [reverted, partner, behind] = cluster.holders(block);
+    cluster.hold(Traffic::Merges, &[behind], &cluster.everyone());
+    cluster.write_to(&[reverted, partner], guest, block, "tuesday");
+    meanwhile(&mut cluster, reverted);
+    cluster.pause(partner, &[Thread::Data]);
+    cluster.revert(reverted, earlier);
+    (cluster, guest, block, [reverted, partner])
+}
+
+#[test]
+fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again() {
+    let (mut cluster, guest, block, [reverted, _]) =
+        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 2));
+    // These carry its store past the mark that it had before the revert.
+    cluster.pause(reverted, &[Thread::Pulse]);
+    for _ in 0..3 {
+        cluster.write(guest, block.plus(1), "later");
+    }
+    cluster.resume(reverted);
+    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+    cluster.start(reverted);
+    assert!(!is_trusted(&cluster, reverted, block));
+}
+
+#[test]
+fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
+    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
+    cluster.pause(reverted, &[Thread::Pulse]);
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
+    cluster.resume(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_voter_that_is_reverted_to_before_a_restart_stops_rather_than_vote_with_what_it_has_forgotten() {
+    let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
+        cluster.run_for(cluster.lease() / 2);
+        cluster.stop(node, Ending::Kill);
+        cluster.start(node);
+    });
+    assert!(cluster.seats().contains(&reverted));
+    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
+}
+
+#[test]
+fn answers_from_before_the_old_drive_merged_do_not_end_a_read_afterwards() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    cluster.hold(Traffic::Io, &[guest.gateway], &[partner]);
+    let merges = cluster.hold(Traffic::Merges, &[partner], &cluster.everyone());
+    cluster.hold_all(Traffic::Notices);
+    cluster.start(partner);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.release(merges);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
