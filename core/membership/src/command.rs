@@ -26,7 +26,7 @@ pub enum Command {
     TakeOver {
         disk: DiskId,
     },
-    /// Drains a node, removes it, or puts it back in service. Removing an absent node ends its grace.
+    /// Drains a node, removes it, or puts it back in service. A node that is being removed has no grace.
     SetIntent {
         node: NodeId,
         intent: Intent,

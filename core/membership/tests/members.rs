@@ -195,6 +195,18 @@ fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
 }
 
 #[test]
+fn a_node_that_is_removed_before_it_is_reported_gone_gets_no_grace() {
+    let mut cluster = Cluster::new(6, 3).with_disks(8);
+    cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
+
+    cluster.stop("n1");
+
+    assert_eq!(cluster.member("n1").state, MemberState::Out);
+    cluster.settle();
+    assert_eq!(cluster.state.held_by(id("n1")), 0);
+}
+
+#[test]
 fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let settled = |cluster: &Cluster| cluster.health().is_settled(seconds(2));

@@ -100,7 +100,12 @@ impl Change<'_> {
             member.mark = mark.filter(|&mark| member.is_news(mark)).unwrap_or(member.mark);
             member.continuity.has_final_mark = mark == Some(member.mark);
         });
-        self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
+        // Removing a node that has only just died must end its grace, as removing it a lease later would.
+        if self.member(node)?.intent == Intent::Remove {
+            self.put_out(node, "left for good");
+        } else {
+            self.depart(node, if cause == Departure::Goodbye { "said goodbye" } else { "fell silent" });
+        }
         Ok(())
     }
 

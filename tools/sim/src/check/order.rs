@@ -165,8 +165,10 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
         return false;
     }
     let removes = |event: &Event| {
+        let departs =
+            matches!(*event, Event::Retire { node: it } | Event::Leave { node: it, .. } if it == node);
         *event == Event::Command(Command::SetIntent { node, intent: Intent::Remove })
-            || *event == Event::Retire { node } && was.intent == Intent::Remove
+            || departs && was.intent == Intent::Remove
     };
     match &later.entries_after(earlier.position())[..] {
         // The head has come from a snapshot.
