@@ -12,6 +12,12 @@ pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
     if is_workable { Ok(lease) } else { Err("give a time from 100ms to 1h".to_owned()) }
 }
 
+/// A test cluster may have less grace than its lease, so that a test need not wait, but it must have some.
+pub(crate) fn parse_grace(text: &str) -> Result<Duration, String> {
+    let grace = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if grace.is_zero() { Err("give a time above zero".to_owned()) } else { Ok(grace) }
+}
+
 pub(crate) fn parse_name(text: &str) -> Result<String, &'static str> {
     let advice = "use 1 to 128 letters, digits, '.', '_' or '-', starting with a letter or digit";
     paddock_types::is_plain_name(text).then(|| text.to_owned()).ok_or(advice)

@@ -4,7 +4,6 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use humantime::parse_duration;
 use paddock_api::types::Kind;
 use paddock_dev::{Cluster, Error, Lifetime, Options};
 use serde_json::json;
@@ -12,7 +11,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::context::{Context, Outcome, failed, spinner};
-use crate::words::{count, list, parse_lease, parse_size};
+use crate::words::{count, list, parse_grace, parse_lease, parse_size};
 
 const DEMO_DISK: &str = "demo";
 const DEMO_BYTES: u64 = 1 << 30;
@@ -84,7 +83,7 @@ pub(crate) struct Up {
     #[arg(long, default_value_t = Options::default().gateways, value_name = "N")]
     gateways: usize,
     /// How long a node may be away before its data is copied elsewhere
-    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_grace)]
     grace: Duration,
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]

@@ -32,7 +32,7 @@ pub(crate) enum Command {
     },
     /// Set how long a node may be away before its data is copied elsewhere
     Grace {
-        /// Such as 10m or 2h
+        /// Such as 10m or 2h, and no less than the lease
         #[arg(value_parser = humantime::parse_duration)]
         time: Duration,
         /// Only show how much would move, because absent nodes have used that much already

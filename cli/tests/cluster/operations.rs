@@ -221,10 +221,12 @@ fn a_shorter_grace_says_what_it_will_move_and_can_be_followed_until_it_has() {
 
     let copies =
         |grace| rig.json::<serde_json::Value>(&format!("recovery grace {grace} --preview"))["copies"].clone();
-    assert_eq!((copies("1h"), copies("0s")), (0.into(), held));
+    assert!(!rig.attempt("recovery grace 0s").status.success());
+    until("n4 has been away for the shortest grace", || copies("3s") == held);
+    assert_eq!(copies("1h"), 0);
     assert_eq!(rig.status().nodes.away, 1);
 
-    rig.run("recovery grace 0s --wait");
+    rig.run("recovery grace 3s --wait");
     let status = rig.status();
     assert_eq!((status.nodes.out, status.slots.moving), (1, 0));
 }

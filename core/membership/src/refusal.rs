@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -68,6 +70,12 @@ pub enum Refusal {
          next:  paddock disk detach {name}, or for a running VM, paddock disk migrate {name}"
     )]
     AttachedElsewhere { name: String, gateway: String },
+    #[error(
+        "the grace cannot be shorter than the lease, which is {least:?}\n  \
+         cause: every restart of a node would then have its data copied elsewhere\n  \
+         next:  to give up on an absent node at once, paddock node remove"
+    )]
+    GraceTooShort { least: Duration },
 }
 
 /// Why nodes may not stop now.

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::tables::{Disks, Layers, Members, Outcomes, Slots};
 use crate::{
-    BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Slot,
+    BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Refusal,
+    Slot,
 };
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
@@ -54,6 +55,13 @@ pub struct Settings {
     pub grace: Duration,
     pub recovery: Recovery,
     pub format: Format,
+}
+
+impl Settings {
+    /// With less grace than a lease, even a restart of a node's process would have its data copied elsewhere.
+    pub fn check_grace(grace: Duration, lease: Duration) -> Outcome {
+        if grace < lease { Err(Refusal::GraceTooShort { least: lease }) } else { Ok(()) }
+    }
 }
 
 impl Default for Settings {

@@ -44,7 +44,9 @@ struct History {
 impl History {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let mut cluster = Cluster::new(rng.usize(3..=6), 3).with_disks(2);
+        // The lease only has to allow the shortest grace.
+        let settings = Settings { lease: seconds(1), ..Settings::default() };
+        let mut cluster = Cluster::founded_with(settings, rng.usize(3..=6), 3).with_disks(2);
         cluster.command(Command::SetGrace(seconds(rng.u64(1..20)))).unwrap();
         Self { follower: cluster.state.clone(), cluster, pending: Vec::new(), rezones: rng.bool(), rng }
     }

@@ -207,6 +207,16 @@ fn a_node_that_is_removed_before_it_is_reported_gone_gets_no_grace() {
 }
 
 #[test]
+fn the_grace_cannot_be_shorter_than_the_lease() {
+    let mut cluster = Cluster::new(3, 3);
+    let least = cluster.state.settings().lease;
+    for grace in [Duration::ZERO, least / 2] {
+        assert_eq!(cluster.command(Command::SetGrace(grace)), Err(Refusal::GraceTooShort { least }));
+    }
+    cluster.command(Command::SetGrace(least)).unwrap();
+}
+
+#[test]
 fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let settled = |cluster: &Cluster| cluster.health().is_settled(seconds(2));

@@ -123,6 +123,7 @@ pub(crate) struct NodeArgs {
 impl Init {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let Self { host, node, grace, lease } = self;
+        Settings::check_grace(grace, lease)?;
         let Home { name, dir } = &host.home;
         let file = host.home.unused_file("node.toml")?;
         // These may be all that an operator has of another cluster.

@@ -4,7 +4,7 @@ use paddock_group::Tuning;
 use paddock_membership::{Command, Event};
 
 use crate::cluster::{Cluster, creation};
-use crate::{millis, seconds};
+use crate::{LEASE, millis, seconds};
 
 #[test]
 fn a_join_storm_makes_ten_epochs_a_second_at_most_and_no_joiner_waits_long() {
@@ -180,7 +180,7 @@ fn a_proposer_that_loads_a_snapshot_takes_its_outcomes_from_that() {
 #[test]
 fn a_node_that_is_out_is_found_although_every_node_that_it_knew_is_gone() {
     let mut cluster = Cluster::of(4, 4);
-    let grace = Command::SetGrace(seconds(1));
+    let grace = Command::SetGrace(LEASE);
     cluster.order(0, Event::Command(grace), seconds(1)).unwrap();
     cluster.kill([3]);
     let successors = Vec::from_iter((0..7).map(|zone| cluster.add_node(4 + zone)));

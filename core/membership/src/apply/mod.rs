@@ -17,7 +17,9 @@ use std::sync::Arc;
 use paddock_types::{Epoch, is_plain_name};
 
 use crate::epoch::Causes;
-use crate::{Absence, Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, State, Used};
+use crate::{
+    Absence, Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, Settings, State, Used,
+};
 
 pub(crate) use moves::MAX_MOVES_INTO_NODE;
 
@@ -148,7 +150,10 @@ impl Change<'_> {
             Command::SetIntent { node, intent } => self.set_intent(node, intent)?,
             Command::SetWeight { node, weight } => self.set_weight(node, weight)?,
             Command::SetZone { node, ref zone } => self.set_zone(node, zone)?,
-            Command::SetGrace(grace) => self.state.settings.grace = grace,
+            Command::SetGrace(grace) => {
+                Settings::check_grace(grace, self.state.settings.lease)?;
+                self.state.settings.grace = grace;
+            }
             Command::PauseRecovery(paused) => self.state.settings.recovery.paused = paused,
             Command::CapRecovery(cap) => self.state.settings.recovery.cap_bytes_per_second = cap,
             Command::AcceptLoss { ref slots } => self.accept_loss(slots)?,

@@ -33,8 +33,12 @@ pub struct Cluster {
 impl Cluster {
     /// Nodes n1, n2, ... in zones z1, z2, ..., which are consecutive groups of them.
     pub fn new(nodes: usize, zones: usize) -> Self {
+        Self::founded_with(Settings::default(), nodes, zones)
+    }
+
+    pub fn founded_with(settings: Settings, nodes: usize, zones: usize) -> Self {
         let mut cluster = Self {
-            state: State::genesis(Settings::default()),
+            state: State::genesis(settings),
             steward: Steward::new(Tuning::default()),
             now: Time::ZERO,
             reports: Reports::new(),

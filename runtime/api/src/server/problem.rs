@@ -31,6 +31,7 @@ impl From<Refusal> for Problem {
             Refusal::NoSuchDisk => (Kind::NotFound, "no_such_disk"),
             Refusal::BadName { .. } => (Kind::Invalid, "bad_name"),
             Refusal::BadSize { .. } => (Kind::Invalid, "bad_size"),
+            Refusal::GraceTooShort { .. } => (Kind::Invalid, "grace_too_short"),
             Refusal::BadWeight => (Kind::Invalid, "bad_weight"),
             Refusal::Shrinks { .. } => (Kind::Invalid, "shrinks"),
             Refusal::NameCollides { .. } => (Kind::Conflict, "name_collides"),

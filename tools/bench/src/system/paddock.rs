@@ -117,7 +117,7 @@ impl Paddock {
     /// Kills a node, and returns once the cluster has given it up.
     pub(crate) fn lose(&self, node: &Member) -> Result<(), Error> {
         let out = self.status()?.nodes.out;
-        self.run("recovery grace 1s")?;
+        self.run(&format!("recovery grace {}ms", Options::default().lease.as_millis()))?;
         self.cluster.kill(&[&node.name])?;
         interrupt::until("the lost node is Out", || Ok(self.status()?.nodes.out > out))?;
         self.run(&format!("recovery grace {}s", Options::default().grace.as_secs()))
