@@ -27,6 +27,9 @@ const COPY_LOSS: u64 = 32;
 pub(super) struct Pace {
     copies: Rate,
     moves: Rate,
+    /// The operator's cap when moves were last charged. A query is charged in advance, for hours under a
+    /// cap that was mistyped, so what is owed lapses when the cap changes.
+    cap: Option<u64>,
     /// The quickest answer of each source, and of this node's store: what distance and device cost with no queue.
     quickest: BTreeMap<NodeId, Duration>,
 }
@@ -45,6 +48,7 @@ impl Pace {
             Urgency::Read => Time::ZERO,
             Urgency::Copy => self.copies.free_at,
             Urgency::Move if cx.view.settings().recovery.paused => Time::NEVER,
+            Urgency::Move if self.cap != cap(cx) => self.copies.free_at,
             Urgency::Move => self.moves.free_at.max(self.copies.free_at),
         }
     }
@@ -66,7 +70,10 @@ impl Pace {
     }
 
     pub(super) fn charge(&mut self, cx: &Context, urgency: Urgency, query: Query) {
-        let cap = cx.view.settings().recovery.cap_bytes_per_second.unwrap_or(u64::MAX);
+        if self.cap != cap(cx) {
+            (self.cap, self.moves.free_at) = (cap(cx), Time::ZERO);
+        }
+        let cap = self.cap.unwrap_or(u64::MAX);
         let (bytes_per_second, rate) = match urgency {
             Urgency::Read => return,
             Urgency::Copy => (self.copies.within(copy_range(cx)), &mut self.copies),
@@ -95,6 +102,10 @@ impl Rate {
     fn within(&self, range: RangeInclusive<u64>) -> u64 {
         self.bytes_per_second.max(*range.start()).min(*range.end())
     }
+}
+
+fn cap(cx: &Context) -> Option<u64> {
+    cx.view.settings().recovery.cap_bytes_per_second
 }
 
 /// Twice that of moves, at both ends.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::Intent;
+use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 
 use crate::{MOMENT, begin_move, minutes, monday, set_intent, seven_nodes, strand_tuesday};
@@ -132,4 +132,18 @@ fn a_newcomer_whose_notices_are_slow_to_be_ordered_does_not_name_each_move_again
     cluster.settle();
     let bytes_per_move = (cluster.log_bytes(leaver) - before) / moves;
     assert!(bytes_per_move < 100, "the log grew by {bytes_per_move} bytes a move");
+}
+
+#[test]
+fn moves_go_on_at_once_when_a_cap_that_was_far_too_low_is_raised() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [leaver, ..] = cluster.holders(block);
+    cluster.command(Command::CapRecovery(Some(1)));
+    set_intent(&mut cluster, leaver, Intent::Drain);
+    let has_moved = |cluster: &Cluster| !cluster.holders(block).contains(&leaver);
+    assert!(!cluster.comes_within(minutes(1), has_moved));
+
+    cluster.command(Command::CapRecovery(Some(1 << 30)));
+
+    assert!(cluster.comes_within(Duration::from_secs(10), has_moved));
 }
