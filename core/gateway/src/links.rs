@@ -62,6 +62,8 @@ struct Link {
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
     hinted_at: Time,
+    /// The epoch in which the latest of the hints was added.
+    hinted_under: Epoch,
     hints_in_flight: usize,
 }
 
@@ -202,6 +204,10 @@ impl Links {
         for (&node, link) in &mut self.links {
             let return_epoch = view.member(node).map(|member| member.return_epoch).unwrap_or_default();
             link.plenty_under.take_if(|epoch| *epoch < return_epoch);
+            // It may have restarted too quickly to be reported gone.
+            if link.hinted_under < return_epoch {
+                link.hints.clear();
+            }
             if !view.is_present(node) {
                 link.hints.clear();
                 link.waiting.clear();
@@ -360,6 +366,7 @@ impl Links {
             if link.hints.is_empty() {
                 link.hinted_at = cx.now;
             }
+            link.hinted_under = cx.view.epoch();
             link.hints.extend(slots);
             self.add_chore(cx, node);
         }

@@ -122,3 +122,21 @@ fn a_cap_on_recovery_outlasts_a_restart_of_every_node() {
     cluster.wait_until(|cluster| cluster.counters(moving.newcomer).merge_received_bytes.moves >= 3 << 20);
     assert!(cluster.age() - began > 2500 * MILLISECOND);
 }
+
+#[test]
+fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up_covers() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sleeper, ..] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Kill);
+    cluster.write(guest, block, "tuesday");
+    let hints = cluster.hold(Traffic::Io, &[guest.gateway], &[sleeper]);
+
+    cluster.start(sleeper);
+    cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
+    let repaired = |cluster: &Cluster| cluster.counters(sleeper).merge_received_bytes.repair;
+    let before = repaired(&cluster);
+    cluster.release(hints);
+    cluster.run_for(cluster.lease() / 2);
+
+    assert_eq!((cluster.copy_on(sleeper, block), repaired(&cluster)), (Some("tuesday"), before));
+}
