@@ -61,7 +61,7 @@ pub(crate) struct Table<'a> {
 
 impl Chair {
     pub(crate) fn new(me: NodeId, tuning: Tuning) -> Self {
-        let queue = ProposalQueue::new(tuning);
+        let queue = ProposalQueue::new(tuning.gateway_events);
         Self { me, tuning, queue, last_batch_at: None, office: None, wake_at: Time::NEVER }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use paddock_membership::Session;
-use paddock_types::{GatewayId, NodeId, Peer};
+use paddock_types::{GatewayId, NodeId, Peer, RateLimit};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -51,9 +51,8 @@ pub struct Tuning {
     pub batch_bytes: usize,
     /// How many slots applying an entry may visit, unless one event alone visits more.
     pub entry_work: usize,
-    /// A gateway may have so many events ordered at once, and after that one in each `gateway_gap`.
-    pub gateway_burst: u32,
-    pub gateway_gap: Duration,
+    /// How fast one gateway may have events ordered.
+    pub gateway_events: RateLimit,
     /// How many epochs a node's record lists.
     pub history_epochs: usize,
     /// The least time between two epochs, since each restarts the I/O in flight.
@@ -73,8 +72,7 @@ impl Default for Tuning {
             log_bytes: 2 << 20,
             batch_bytes: 256 << 10,
             entry_work: 1 << 17,
-            gateway_burst: 8192,
-            gateway_gap: Duration::from_millis(1),
+            gateway_events: RateLimit { burst: 8192, gap: Duration::from_millis(1) },
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
             join_gap: Duration::from_millis(100),

@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_membership::{Event, Proposal, ProposalId};
-use paddock_types::{GatewayId, Time};
+use paddock_types::{GatewayId, RateLimit, RateLimiter, Time};
 
-use crate::Tuning;
 use crate::proposer::WINDOW;
 
 /// How many proposals of the nodes may wait. The gateways divide as many again among themselves.
@@ -29,20 +28,20 @@ pub(crate) struct Waiting {
 }
 
 pub(crate) struct ProposalQueue {
-    tuning: Tuning,
+    limit: RateLimit,
     waiting: Vec<Waiting>,
     counts: BTreeMap<Origin, usize>,
     /// Those that wait or are in the entry in flight. Ids are easy to guess, so without the origin a gateway
     /// could have another's proposal dropped as a repeat of its own.
     known: BTreeSet<(ProposalId, Origin)>,
-    /// The rate limit: when each gateway will have its whole burst again.
-    refilled_at: BTreeMap<GatewayId, Time>,
+    /// Every process stores and applies every entry, so a gateway must not make them as fast as the seats can.
+    limiter: RateLimiter,
 }
 
 impl ProposalQueue {
-    pub(crate) fn new(tuning: Tuning) -> Self {
-        let (waiting, counts, known, refilled_at) = Default::default();
-        Self { tuning, waiting, counts, known, refilled_at }
+    pub(crate) fn new(limit: RateLimit) -> Self {
+        let (waiting, counts, known, limiter) = Default::default();
+        Self { limit, waiting, counts, known, limiter }
     }
 
     /// Drops a repeat, and whatever exceeds its origin's quota. A proposer sends again what is not ordered.
@@ -51,7 +50,7 @@ impl ProposalQueue {
             return;
         }
         if let Origin::Gateway(gateway) = origin
-            && !self.charge(now, gateway)
+            && !self.limiter.try_take(now, self.limit, gateway, 1)
         {
             return;
         }
@@ -131,19 +130,5 @@ impl ProposalQueue {
             Origin::Gateway(_) => (MOST_WAITING / self.counts.len().max(1)).clamp(1, WINDOW),
         };
         self.counts.get(&origin).is_none_or(|&count| count < quota)
-    }
-
-    /// Every process stores and applies every entry, so a gateway must not make them as fast as the seats can.
-    fn charge(&mut self, now: Time, gateway: GatewayId) -> bool {
-        let Tuning { gateway_burst, gateway_gap, .. } = self.tuning;
-        if !self.refilled_at.contains_key(&gateway) {
-            self.refilled_at.retain(|_, at| *at > now);
-        }
-        let refilled_at = self.refilled_at.entry(gateway).or_insert(now);
-        let is_allowed = *refilled_at < now + gateway_gap * gateway_burst;
-        if is_allowed {
-            *refilled_at = now.max(*refilled_at) + gateway_gap;
-        }
-        is_allowed
     }
 }

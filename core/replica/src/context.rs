@@ -5,13 +5,15 @@ use std::time::Duration;
 use paddock_membership::{Event, Format, View};
 use paddock_store::{Done, Op, OpError, Store};
 use paddock_types::{
-    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Position, SlotId, Time, whole_layer,
+    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, RateLimiter,
+    SlotId, Time, whole_layer,
 };
 use paddock_wire::{Answer, RequestId};
 use slab::Slab;
 use smallvec::smallvec;
 
 use crate::job::Job;
+use crate::shares::Shares;
 use crate::{Counters, Output, Tuning};
 
 /// Roughly what a job takes beside its data.
@@ -37,7 +39,9 @@ pub(crate) struct Context {
     /// Objects in which a damaged block may have been read or stored since the last review.
     pub suspects: BTreeSet<ObjectId>,
     jobs: Slab<Submitted>,
-    jobs_bytes: usize,
+    /// What the jobs take. This node's own count as one peer's.
+    jobs_bytes: Shares,
+    hints: RateLimiter,
     heard_of: Position,
     requests: u64,
 }
@@ -66,7 +70,8 @@ impl Context {
             guest_seen: None,
             suspects,
             jobs,
-            jobs_bytes: 0,
+            jobs_bytes: Shares::default(),
+            hints: RateLimiter::default(),
             heard_of: Position(0),
             requests: 0,
         }
@@ -88,7 +93,7 @@ impl Context {
                 Op::Read { range, with_data: true, .. } => range.bytes(),
                 _ => 0,
             };
-        self.jobs_bytes += bytes;
+        self.jobs_bytes.add(self.owner_of(&job), bytes);
         let reads = match op {
             Op::Read { slot, ref layers, index, .. } => {
                 layers.first().map(|&layer| ObjectId { slot, layer, index })
@@ -103,8 +108,18 @@ impl Context {
     }
 
     /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
-    pub(crate) fn is_overloaded(&self) -> bool {
-        self.jobs_bytes > self.tuning.store_bytes
+    pub(crate) fn is_overloaded_by(&self, peer: Peer) -> bool {
+        !self.jobs_bytes.has_room_for(peer, self.tuning.store_bytes)
+    }
+
+    fn owner_of(&self, job: &Job) -> Peer {
+        if let Job::Answer(admitted) = job { admitted.to.peer } else { Peer::Node(self.me) }
+    }
+
+    /// Returns whether the peer may name this many slots now. A gateway that may not keeps them for later.
+    pub(crate) fn accept_hints(&mut self, peer: Peer, slots: usize) -> bool {
+        let Peer::Gateway(gateway) = peer else { return true };
+        self.hints.try_take(self.now, self.tuning.hints, gateway, slots)
     }
 
     /// Whether every peer understands what a full holder has to say.
@@ -122,7 +137,7 @@ impl Context {
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
         let (token, result) = self.store.poll_done()?;
         let Submitted { job, bytes, reads } = self.jobs.remove(token.try_into().expect("tokens are our own"));
-        self.jobs_bytes -= bytes;
+        self.jobs_bytes.remove(self.owner_of(&job), bytes);
         if let (Some(object), Ok(Done::Blocks(blocks))) = (reads, &result)
             && blocks.has_damage()
             && !matches!(job, Job::Review(_))

@@ -1,6 +1,6 @@
 //! What the replica remembers of each operation that its store is working on, in order to go on afterwards.
 
-use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Position, SlotId, Time};
+use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Peer, Position, SlotId, Time};
 use paddock_wire::{Fence, Query, RUNS, RequestId};
 
 /// Who waits for one of the store's operations.
@@ -28,6 +28,7 @@ pub(crate) struct Admitted {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Address {
     pub link: u64,
+    pub peer: Peer,
     pub id: RequestId,
     /// How far a gateway has come. A node learns from the group layer, and has no use for a refusal's entries.
     pub position: Option<Position>,

@@ -17,6 +17,7 @@ mod reclaim;
 mod replica;
 mod scrub;
 mod service;
+mod shares;
 mod standing;
 mod tuning;
 

@@ -1,13 +1,18 @@
 use std::time::Duration;
 
+use paddock_types::RateLimit;
+
 /// The replica's bounds and timers. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// A request that cannot be answered yet is held this long, if fewer than this many bytes are.
     pub hold: Duration,
     pub hold_bytes: usize,
-    /// While the store has this much to read and write, further requests are refused.
+    /// While the store has this much to read and write, the peers that have most of it are refused more.
     pub store_bytes: usize,
+    /// How fast one gateway may name slots in which this node has missed a write. Each costs a comparison with
+    /// both other holders, which goes before moves.
+    pub hints: RateLimit,
     /// A store with less room than this tells gateways to ask before they write.
     pub plenty_bytes: u64,
     /// How long room is kept for a write that does not come.
@@ -51,6 +56,7 @@ impl Default for Tuning {
             hold: Duration::from_secs(1),
             hold_bytes: 64 << 20,
             store_bytes: 96 << 20,
+            hints: RateLimit { burst: 16_384, gap: Duration::from_millis(1) },
             plenty_bytes: 256 << 20,
             promise: Duration::from_secs(10),
             survey_objects: 256,

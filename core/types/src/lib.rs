@@ -7,6 +7,7 @@ mod geometry;
 mod ids;
 mod losses;
 mod names;
+mod rate;
 mod time;
 
 pub use allowance::Allowance;
@@ -20,4 +21,5 @@ pub use ids::{
 };
 pub use losses::Losses;
 pub use names::is_plain_name;
+pub use rate::{RateLimit, RateLimiter};
 pub use time::Time;

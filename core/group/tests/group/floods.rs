@@ -63,7 +63,7 @@ fn a_gateway_has_events_ordered_no_faster_than_its_rate_however_many_seats_it_as
         cluster.run_for(millis(10));
     }
 
-    let burst = Tuning::default().gateway_burst as usize;
+    let burst = Tuning::default().gateway_events.burst as usize;
     let ordered = cluster.events_ordered() - before;
     assert!((burst..burst + 1100).contains(&ordered), "{ordered} events in a second");
 }

@@ -27,7 +27,7 @@ pub(super) fn admit(
     if !standing.has_lease(cx) {
         return Err(Halt::Refuse(Refusal::NotServing));
     }
-    if cx.is_overloaded() {
+    if cx.is_overloaded_by(caller.peer) {
         return Err(NOT_READY);
     }
     let to = Address::of(caller, request);
@@ -42,6 +42,9 @@ pub(super) fn admit(
             return Ok(());
         }
         Ask::Missed { slots } => {
+            if !cx.accept_hints(caller.peer, slots.len()) {
+                return Err(NOT_READY);
+            }
             slots.iter().for_each(|&slot| merge.repair(cx, slot));
             reply(cx, to, request.epoch, cx.done());
             return Ok(());
@@ -154,7 +157,12 @@ fn plan_read(
         Target::Sealed(layer) | Target::Layer(layer) | Target::Base { layer, .. } => (layer, None),
     };
     let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
-    let slot = slot_of(cx.view.layer(top).ok_or(unknown)?.lineage, index);
+    let lineage = cx.view.layer(top).ok_or(unknown)?.lineage;
+    // A node that is catching up merges whatever object a read names, and remembers that it has.
+    if cx.view.disk_of(lineage).is_none_or(|disk| index.offset() >= disk.size) {
+        return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
+    }
+    let slot = slot_of(lineage, index);
     if !may_vouch(cx, slot)? {
         return Err(NOT_READY);
     }

@@ -21,6 +21,7 @@ use crate::context::{Context, StoreResult};
 use crate::fence::Halt;
 use crate::job::{Address, Admitted};
 use crate::merge::Merge;
+use crate::shares::Shares;
 use crate::standing::Standing;
 
 /// The most that a refusal brings. A gateway that is behind is refused by hundreds of nodes at once, so it
@@ -38,7 +39,7 @@ pub struct Caller {
 pub(crate) struct Service {
     /// Requests that wait for an event or a merge, oldest first.
     held: VecDeque<Held>,
-    held_bytes: usize,
+    held_bytes: Shares,
     /// The position up to which each link has been sent entries, so that many refusals bring them once.
     informed: BTreeMap<u64, Position>,
 }
@@ -66,7 +67,7 @@ impl Service {
 
     /// Tries every held request again, after something that it may have waited for.
     pub(crate) fn release(&mut self, parts: &mut Parts) {
-        self.held_bytes = 0;
+        self.held_bytes = Shares::default();
         for held in mem::take(&mut self.held) {
             self.try_request(parts, held);
         }
@@ -78,7 +79,7 @@ impl Service {
 
     pub(crate) fn expire(&mut self, cx: &mut Context) {
         while let Some(Held { caller, request, .. }) = self.held.pop_front_if(|held| held.until <= cx.now) {
-            self.held_bytes -= weight(&request);
+            self.held_bytes.remove(caller.peer, weight(&request));
             self.refuse(cx, Address::of(caller, &request), Halt::Wait);
         }
     }
@@ -99,8 +100,10 @@ impl Service {
         if let Halt::Behind = halt {
             parts.cx.fall_behind(held.request.position);
         }
-        if matches!(halt, Halt::Behind | Halt::Wait) && self.held_bytes < parts.cx.tuning.hold_bytes {
-            self.held_bytes += weight(&held.request);
+        if matches!(halt, Halt::Behind | Halt::Wait)
+            && self.held_bytes.has_room_for(held.caller.peer, parts.cx.tuning.hold_bytes)
+        {
+            self.held_bytes.add(held.caller.peer, weight(&held.request));
             self.held.push_back(held);
         } else {
             parts.cx.counters.stale_epoch_refusals += u64::from(held.request.epoch < parts.cx.view.epoch());
@@ -134,7 +137,7 @@ impl Service {
 impl Address {
     fn of(caller: Caller, request: &Request) -> Self {
         let position = (!matches!(request.ask, Ask::Merge(_))).then_some(request.position);
-        Self { link: caller.link, id: request.id, position }
+        Self { link: caller.link, peer: caller.peer, id: request.id, position }
     }
 }
 

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use paddock_membership::Event;
-use paddock_types::{Blocks, Content, GatewayId, LayerId, Peer, Stamp, Version};
+use paddock_types::{Blocks, Content, Epoch, GatewayId, LayerId, Peer, Stamp, Version};
 use paddock_wire::{Answer, Ask, Fence, Request, RequestId, Target, WriteKind};
 
 use super::{Block, Cluster, HostId};
 use crate::host::{Input, Link, ToControl, locate};
 use crate::network::Lane;
+
+/// No host is started this often, so replies to this life of it are dropped.
+const NO_PROCESS: usize = 1 << 20;
 
 /// A write of one block that no honest gateway would send.
 #[derive(Clone, Copy, Debug)]
@@ -69,10 +72,32 @@ impl Cluster {
     #[track_caller]
     pub fn ask_as(&mut self, host: HostId, node: HostId, ask: Ask) -> Answer {
         let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
-        let request = Request { id: RequestId(0), epoch: state.epoch(), position: state.position(), ask };
-        self.world.probe(node, Link { host, life: 0, lane: Lane::Guest }, request);
+        self.begin_ask(host, node, state.epoch(), ask);
+        self.answer()
+    }
+
+    /// Sends any request under any epoch, so that [`Cluster::answer`] will have the reply.
+    pub fn begin_ask(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: Ask) {
+        self.send_over(Link { host, life: 0, lane: Lane::Guest }, node, epoch, ask);
+    }
+
+    #[track_caller]
+    pub fn answer(&mut self) -> Answer {
         self.wait_until(|cluster| cluster.world.probed.is_some());
         self.world.probed.take().expect("it has come").answer
+    }
+
+    /// Sends a request a hundred times at once, over a link whose replies nobody reads.
+    pub fn flood(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: &Ask) {
+        for _ in 0..100 {
+            self.send_over(Link { host, life: NO_PROCESS, lane: Lane::Guest }, node, epoch, ask.clone());
+        }
+    }
+
+    fn send_over(&mut self, link: Link, node: HostId, epoch: Epoch, ask: Ask) {
+        let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
+        let request = Request { id: RequestId(0), epoch, position: state.position(), ask };
+        self.world.probe(node, link, request);
     }
 
     /// Proposes any event in the name of `gateway`, and does not wait for it. The group layer of an honest

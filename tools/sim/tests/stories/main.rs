@@ -2,6 +2,7 @@
 
 mod damage;
 mod filling;
+mod flooding;
 mod group;
 mod layers;
 mod merging;

@@ -1,0 +1,68 @@
+//! A gateway that floods a node does not have other gateways refused, nor keep the node from its other work.
+
+use paddock_membership::Command;
+use paddock_sim::story::Sim;
+use paddock_types::{BlockRange, ObjectIndex};
+use paddock_wire::{Answer, Ask, Fence, Refusal, Target};
+
+use crate::{MOMENT, monday};
+
+#[test]
+fn a_gateway_that_fills_a_store_s_queue_leaves_room_for_another() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.store_bytes = 64 << 10));
+    let ([node, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
+    let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
+    // A ping is answered only after the writes before it, so each now stays in the queue.
+    cluster.hang_disk(node);
+    cluster.write(guest, block, "tuesday");
+    cluster.flood(hostile, node, epoch, &Ask::Ping);
+    assert_eq!(cluster.ask_as(hostile, node, Ask::Ping), Answer::Refused(Refusal::NotReady));
+
+    cluster.begin_ask(honest, node, epoch, Ask::Ping);
+    cluster.run_for(MOMENT / 10);
+    cluster.resume(node);
+
+    assert!(cluster.answer().is_done());
+}
+
+#[test]
+fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_room_for_another_s_to_wait() {
+    let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hold_bytes = 64 << 10));
+    let ([node, ..], next) = (cluster.holders(block), cluster.state().epoch().next());
+    let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
+    cluster.flood(hostile, node, next.next(), &Ask::Ping);
+
+    cluster.begin_ask(honest, node, next, Ask::Ping);
+    cluster.command(Command::SetWeight { node: cluster.id(node), weight: 7 });
+
+    assert!(cluster.answer().is_done());
+}
+
+#[test]
+fn a_gateway_cannot_have_a_node_compare_slots_without_end() {
+    let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hints.burst = 1000));
+    let ([node, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
+    let hints = Ask::Missed { slots: vec![cluster.slot_id(block); 900] };
+
+    let is_accepted = [2, 2, 1].map(|gateway| {
+        cluster.begin_ask(cluster.gateway(gateway), node, epoch, hints.clone());
+        cluster.answer().is_done()
+    });
+
+    assert_eq!(is_accepted, [true, false, true]);
+}
+
+#[test]
+fn a_read_beyond_the_end_of_a_disk_is_refused() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [node, ..] = cluster.holders(block);
+    let disk = cluster.state().disk(block.disk).unwrap();
+    let is_beyond = |index: &ObjectIndex| index.offset() >= disk.size;
+    let in_same_slot = |index: &ObjectIndex| disk.slot_of(*index) == cluster.slot_id(block);
+    let index = (0..).map(ObjectIndex).filter(is_beyond).find(in_same_slot).unwrap();
+
+    let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
+    let read = Ask::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
+
+    assert_eq!(cluster.ask_as(guest.gateway, node, read), Answer::Refused(Refusal::Invalid));
+}
