@@ -101,7 +101,8 @@ impl Presence {
         }
         let name = || self.config.name.clone();
         let Role::Node { zone, weight, address } = &self.config.role else {
-            let is_due = !self.said_hello || Stay::of(self.config.peer(), state).is_none();
+            let me = self.config.peer();
+            let is_due = !self.said_hello || Stay::of(me, state).is_none() || state.poses_as_node(me);
             return is_due.then(|| Event::GatewayHello { name: name(), session: self.config.session });
         };
         let returning = self.returning.as_ref().filter(|_| grant.has_all_marks)?;

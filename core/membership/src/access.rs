@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use paddock_types::{DiskId, GatewayId, LayerId};
+use paddock_types::{DiskId, GatewayId, LayerId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, State};
@@ -48,6 +48,13 @@ impl Disk {
 }
 
 impl State {
+    /// Whether the peer has a gateway's credential under a node's name, as it can if it enrolled before that node
+    /// joined. Its id is then that of the node's own gateway, whose rights it must not get, so it gets none.
+    pub fn poses_as_node(&self, peer: Peer) -> bool {
+        let Peer::Gateway(gateway) = peer else { return false };
+        self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())
+    }
+
     /// Whether the gateway may read the disk's layers. A node's own always may: nodes have the blocks
     /// anyway, do the upkeep, and are where a backup of any disk can be taken.
     pub fn may_read(&self, gateway: GatewayId, disk: &Disk) -> bool {

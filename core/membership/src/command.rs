@@ -105,4 +105,8 @@ pub enum Command {
         from: u64,
         through: u64,
     },
+    /// Takes the name for a gateway that is being given its credential. Refused if any host has the name.
+    EnrolGateway {
+        name: String,
+    },
 }

@@ -121,6 +121,7 @@ impl Command {
             | Self::CapRecovery(_)
             | Self::AcceptLoss { .. }
             | Self::Revoke { .. }
+            | Self::EnrolGateway { .. }
             | Self::BeginMaintenance { .. }
             | Self::EndMaintenance { .. } => Format::FIRST,
             Self::Snapshot { .. }

@@ -76,6 +76,8 @@ pub enum Refusal {
          next:  to give up on an absent node at once, paddock node remove"
     )]
     GraceTooShort { least: Duration },
+    #[error("the name {name} is another host's\n  next:  join again under another name")]
+    NameTaken { name: String },
 }
 
 /// Why nodes may not stop now.

@@ -18,6 +18,11 @@ pub(crate) enum Halt {
     Refuse(Refusal),
 }
 
+/// Every other check knows a node's own gateway by its name, so no gateway's credential may have that name.
+pub(crate) fn check_sender(view: &View, peer: Peer) -> Result<(), Halt> {
+    if view.poses_as_node(peer) { Err(Halt::Refuse(Refusal::Invalid)) } else { Ok(()) }
+}
+
 pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Halt> {
     match epoch.cmp(&view.epoch()) {
         Ordering::Less => Err(Halt::Stale),

@@ -4,19 +4,23 @@ use std::collections::BTreeMap;
 use std::iter;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use paddock_credentials::{Authority, Identity, Invitation, Token};
-use paddock_membership::View;
-use paddock_net::enrolment::{Enrolled, Proof, Refusal, Request};
+use paddock_credentials::{Authority, Identity, Invitation, Role, Token};
+use paddock_membership::{Command, Event, ProposalId, View};
+use paddock_net::enrolment::{Enrolled, Enrolling, Proof, Refusal, Request};
 use paddock_net::{Accepted, AdminStream, Directory, Doors, Lane};
 use paddock_types::{GatewayId, NodeId};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tracing::info;
 
+use crate::Handle;
 use crate::shared::{DataPath, Shared, ToControl, ToData, ToPulse};
 
 const ADMIN_BACKLOG: usize = 256;
+/// Less than the listener allows a whole enrolment.
+const ORDER_LIMIT: Duration = Duration::from_secs(3);
 const CONTACTS: usize = 7;
 
 pub(crate) struct NodeDoors {
@@ -62,23 +66,42 @@ impl Doors for NodeDoors {
         }
     }
 
-    fn enrol(&self, Request { proof, public_key }: Request) -> Result<Enrolled, Refusal> {
-        let authority = self.shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
-        let view = self.shared.views.latest().ok_or(Refusal::NotReady)?;
-        let (role, name, serial) = match proof {
-            Proof::Token { token, name } => {
-                let invitation = check_token(authority, &view, &token, &name)?;
-                (invitation.role, name, invitation.serial)
-            }
-            Proof::Credential(identity) => (identity.role, identity.name, identity.serial),
-        };
-        let grant = authority.grant(role, &name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
-        info!(serial = serial.0, "issued a credential to {role} {name}");
-        Ok(Enrolled { grant, contacts: self.contacts(&view) })
+    fn enrol(&self, request: Request) -> Enrolling<'_> {
+        Box::pin(self.issue(request))
     }
 }
 
 impl NodeDoors {
+    async fn issue(&self, Request { proof, public_key }: Request) -> Result<Enrolled, Refusal> {
+        let authority = self.shared.authority.as_ref().ok_or(Refusal::NotAnIssuer)?;
+        let view = self.shared.views.latest().ok_or(Refusal::NotReady)?;
+        let (role, name, serial) = match &proof {
+            Proof::Token { token, name } => {
+                let invitation = check_token(authority, &view, token, name)?;
+                (invitation.role, name, invitation.serial)
+            }
+            Proof::Credential(identity) => (identity.role, &identity.name, identity.serial),
+        };
+        let grant = authority.grant(role, name, serial, &public_key).map_err(|_| Refusal::Invalid)?;
+        if let (Proof::Token { token, .. }, Role::Gateway) = (&proof, role) {
+            self.record_gateway(name, &token.invitation).await?;
+        }
+        info!(serial = serial.0, "issued a credential to {role} {name}");
+        Ok(Enrolled { grant, contacts: self.contacts(&view) })
+    }
+
+    /// Makes the name known to the cluster, so that no token without a name admits a second host under it.
+    async fn record_gateway(&self, name: &str, invitation: &Invitation) -> Result<(), Refusal> {
+        let handle = Handle(self.shared.clone());
+        let event = Event::Command(Command::EnrolGateway { name: name.to_owned() });
+        match timeout(ORDER_LIMIT, handle.order(ProposalId(rand::random()), event)).await {
+            // An admin who made a token for this very name has allowed it to be in use.
+            _ if invitation.name.is_some() => Ok(()),
+            Ok(Ok((_, outcome))) => outcome.map_err(|_| Refusal::NameTaken(name.to_owned())),
+            Ok(Err(_)) | Err(_) => Err(Refusal::NoQuorum(name.to_owned())),
+        }
+    }
+
     /// This node, then other running ones from as many zones as there are.
     fn contacts(&self, view: &View) -> Vec<SocketAddr> {
         let mut seen_in_zone = BTreeMap::<&str, usize>::new();
@@ -109,6 +132,9 @@ fn check_token<'a>(
         _ if view.is_token_withdrawn(invitation.serial.0) => Err(Refusal::Withdrawn),
         Some(invited) if invited != name => Err(Refusal::OtherName(invited.clone())),
         None if taken => Err(Refusal::NameTaken(name.to_owned())),
+        _ if invitation.role == Role::Gateway && view.member_named(name).is_some() => {
+            Err(Refusal::NameOfNode(name.to_owned()))
+        }
         _ if view.is_revoked(&invitation.role.holder(name), invitation.serial.0) => Err(Refusal::Revoked),
         _ => Ok(invitation),
     }

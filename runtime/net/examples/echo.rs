@@ -12,7 +12,7 @@ use std::{env, iter, thread};
 use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
 use paddock_credentials::{Authority, Identity, Role};
-use paddock_net::enrolment::{Enrolled, Refusal, Request};
+use paddock_net::enrolment::{Enrolling, Refusal, Request};
 use paddock_net::{Accepted, AdminStream, Directory, Doors, Endpoint, Lane, LinkEvent, Links, Listener};
 use paddock_types::NodeId;
 
@@ -125,7 +125,7 @@ impl Doors for OneDoor {
 
     fn admin(&self, _: AdminStream, _: Identity) {}
 
-    fn enrol(&self, _: Request) -> std::result::Result<Enrolled, Refusal> {
-        Err(Refusal::NotAnIssuer)
+    fn enrol(&self, _: Request) -> Enrolling<'_> {
+        Box::pin(async { Err(Refusal::NotAnIssuer) })
     }
 }

@@ -4,6 +4,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,9 @@ pub enum Proof {
     Credential(Identity),
 }
 
+/// The answer to a request, which may have to wait for an event to be ordered.
+pub type Enrolling<'a> = Pin<Box<dyn Future<Output = Result<Enrolled, Refusal>> + Send + 'a>>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Enrolled {
     pub grant: Grant,
@@ -70,6 +74,13 @@ pub enum Refusal {
     Invalid,
     #[error("the token was withdrawn\n  next:  paddock token create")]
     Withdrawn,
+    #[error("{0} is the name of a node, which is a gateway already\n  next:  pick another")]
+    NameOfNode(String),
+    #[error(
+        "the cluster has no quorum, so it cannot record the name {0}\n  \
+         next:  paddock status; once it has one, use `paddock token create --role gateway --name {0}`"
+    )]
+    NoQuorum(String),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -141,7 +152,7 @@ pub(crate) async fn answer(mut stream: AdminStream, doors: &dyn Doors) -> Result
         Some((token, name)) => Proof::Token { token, name },
         None => Proof::Credential(identity_of(stream.get_ref().1)?),
     };
-    let answer = doors.enrol(Request { proof, public_key });
+    let answer = doors.enrol(Request { proof, public_key }).await;
     stream.write_all(&postcard::to_stdvec(&answer).expect("an answer can be encoded")).await?;
     Ok(stream.shutdown().await?)
 }

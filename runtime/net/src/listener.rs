@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::StartHandshake;
 use tracing::{debug, warn};
 
-use crate::enrolment::{self, Enrolled, Refusal, Request};
+use crate::enrolment::{self, Enrolling, Request};
 use crate::frames::Inbox;
 use crate::link::Link;
 use crate::session::{MAX_UNFINISHED_BYTES, Session, identity_of};
@@ -42,7 +42,7 @@ pub trait Doors: Send + Sync + 'static {
     /// For the [`Links`](crate::Links) of that lane.
     fn link(&self, lane: Lane, accepted: Accepted);
     fn admin(&self, stream: AdminStream, admin: Identity);
-    fn enrol(&self, request: Request) -> Result<Enrolled, Refusal>;
+    fn enrol(&self, request: Request) -> Enrolling<'_>;
 }
 
 /// An admin's connection, ready for HTTP/1.1.

@@ -122,6 +122,27 @@ fn a_gateway_cannot_read_or_take_a_disk_that_is_attached_to_another() {
 }
 
 #[test]
+fn a_gateway_s_credential_under_a_node_s_name_has_none_of_that_node_s_rights() {
+    let site = Site::with_nodes(3);
+    site.run("disk create web-1 1G");
+    site.run("disk attach web-1 --to n2");
+    let mut guest = site.client("n2", "web-1");
+    guest.write(0, b"private").unwrap();
+    site.run("wait --timeout 120s");
+    let view = Rogue::new(&site, Role::Gateway, Lane::Control).propose(|_| Event::Barrier);
+    let disk = view.disk_named("web-1").unwrap();
+    let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
+    let ask = Ask::Read { target, index: ObjectIndex(0), range: BlockRange::new(0, 1), with_data: true };
+    let read = Request { id: RequestId(1), epoch: view.epoch(), position: Position(0), ask };
+
+    assert!(matches!(Rogue::named(&site, Role::Node, "n3", Lane::Data).ask(&read), Answer::Blocks(_)));
+    for name in ["n2", "n3"] {
+        let answer = Rogue::named(&site, Role::Gateway, name, Lane::Data).ask(&read);
+        assert_eq!(answer, Answer::Refused(Refusal::Invalid), "{name}");
+    }
+}
+
+#[test]
 fn a_flood_of_large_reads_on_one_link_takes_bounded_memory() {
     let site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
@@ -203,8 +224,11 @@ impl Directory for Ignorant {
 
 impl Rogue {
     fn new(site: &Site, role: Role, lane: Lane) -> Self {
-        let credential =
-            Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, "rogue").unwrap();
+        Self::named(site, role, "rogue", lane)
+    }
+
+    fn named(site: &Site, role: Role, name: &str, lane: Lane) -> Self {
+        let credential = Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, name).unwrap();
         let poll = Poll::new().unwrap();
         let links =
             Links::new(Endpoint::new(&credential, None, Arc::new(Ignorant)), lane, poll.registry()).unwrap();

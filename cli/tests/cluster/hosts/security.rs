@@ -56,6 +56,23 @@ fn a_token_allows_only_what_it_was_made_for() {
 }
 
 #[test]
+fn a_token_admits_no_second_host_under_the_name_of_a_gateway_that_has_never_run_nor_of_a_node() {
+    let site = Site::with_nodes(1);
+    let any_gateway = site.run("token create --role gateway");
+    site.run_with(&any_gateway, &join_gateway("g1"));
+    site.run_with(&site.run("token create --role gateway --name g2"), &join_gateway("g2"));
+    let thief = |name| format!("join gateway --name {name} --dir thief --socket thief/nbd.sock");
+
+    for name in ["g1", "g2"] {
+        assert!(site.refusal(&any_gateway, &thief(name)).contains("is taken"), "{name}");
+    }
+    let join_node = format!("join node {}", node_arguments("g1", free_address()));
+    assert!(site.refusal(&site.run("token create"), &join_node).contains("is taken"));
+    let only_n1 = site.run("token create --role gateway --name n1");
+    assert!(site.refusal(&only_n1, &thief("n1")).contains("the name of a node"));
+}
+
+#[test]
 fn a_withdrawn_token_admits_nobody_more_and_those_that_it_admitted_stay() {
     let mut site = Site::with_nodes(1);
     let create = || serde_json::from_str::<Token>(&site.run("token create --role gateway --json")).unwrap();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use paddock_membership::{Entry, Proposal};
+use paddock_membership::{Entry, Event, Proposal};
 use paddock_types::{NodeId, Peer, Time};
 
 use super::Control;
@@ -109,7 +109,10 @@ impl Control {
             Peer::Node(_) => (Origin::Nodes, fits_an_entry(event)),
             Peer::Gateway(gateway) => (Origin::Gateway(gateway), size_of(event) <= GATEWAY_EVENT_BYTES),
         };
+        // The refusal of its hello tells an honest gateway why it must stop.
+        let is_void = state.poses_as_node(from) && !matches!(event, Event::GatewayHello { .. });
         if fits
+            && !is_void
             && event.is_allowed_from(from)
             && !event.speaks_for_another(from, state)
             && state.admits(event).is_ok()

@@ -11,9 +11,13 @@ use crate::{millis, seconds};
 
 /// Hands a node a frame of barriers, as from a gateway that does not run in the simulated world.
 fn forge(cluster: &mut Cluster, from: &str, to: usize, ids: Range<u128>) {
-    let barriers = Vec::from_iter(ids.map(|id| Proposal { id: ProposalId(id), event: Event::Barrier }));
+    let barriers = ids.map(|id| Proposal { id: ProposalId(id), event: Event::Barrier });
+    propose_as(cluster, from, to, barriers.collect());
+}
+
+fn propose_as(cluster: &mut Cluster, from: &str, to: usize, proposals: Vec<Proposal>) {
     // The version, a request, and then the kind of request.
-    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], barriers)).unwrap()).unwrap();
+    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], proposals)).unwrap()).unwrap();
     let from = Peer::Gateway(GatewayId::of(from));
     cluster.tell(to, |process, now| process.control.receive(now, from, message));
 }
@@ -78,6 +82,21 @@ fn a_gateway_cannot_suppress_a_node_s_proposal_by_guessing_its_id() {
 
     let revoke = Command::Revoke { holder: "gateway/thief".into(), through: 1 };
     cluster.order(leader, Event::Command(revoke), millis(50)).unwrap();
+}
+
+#[test]
+fn a_gateway_s_credential_under_a_node_s_name_cannot_speak_for_that_node_s_own_gateway() {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = GatewayId::of("n1");
+    let before = cluster.newest.gateway(gateway).unwrap().clone();
+    let gone = Event::GatewayGone { gateway, since: before.since };
+    let hello = Event::GatewayHello { name: "n1".into(), session: Session(1) };
+
+    for (id, event) in [(1, gone), (2, hello)] {
+        propose_as(&mut cluster, "n1", 0, vec![Proposal { id: ProposalId(id), event }]);
+        cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+        assert_eq!(cluster.newest.gateway(gateway), Some(&before));
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod loss;
 mod maintenance;
 mod members;
 mod moves;
+mod names;
 
 use std::sync::Arc;
 
@@ -103,7 +104,10 @@ impl Change<'_> {
             Event::Rebuilt { node, return_epoch, ref slots } => self.rebuilt(node, return_epoch, slots),
             Event::Filled { node, return_epoch, ref moves } => self.filled(node, return_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),
-            Event::GatewayHello { ref name, session } => self.hello(name, session),
+            Event::GatewayHello { ref name, session } => {
+                self.check_gateway_name(name)?;
+                self.hello(name, session)
+            }
             Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
             Event::Detach { disk, generation } => self.detach(disk, generation),
@@ -165,6 +169,7 @@ impl Change<'_> {
                 let last = self.state.withdrawn.entry(from).or_default();
                 *last = through.max(*last);
             }
+            Command::EnrolGateway { ref name } => self.enrol_gateway(name)?,
             Command::BeginMaintenance { ref nodes, lasts, grace } => self.reserve(nodes, lasts, grace)?,
             Command::EndMaintenance { ref nodes } => self.release(nodes)?,
         }

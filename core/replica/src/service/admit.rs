@@ -9,9 +9,12 @@ use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
 use crate::context::{Context, read_one_layer};
-use crate::fence::{Halt, check_epoch, check_generation, check_reader, check_transfer, check_writer};
+use crate::fence::{
+    Halt, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
+};
 use crate::job::{Address, Admitted, Job, Shape};
 use crate::merge::{Merge, Readiness};
+use crate::standing::Standing;
 
 const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
 const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
@@ -22,14 +25,10 @@ pub(super) fn admit(
     caller: Caller,
     request: &Request,
 ) -> Result<(), Halt> {
+    check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
     let merge = merge.as_deref_mut().ok_or(Halt::Wait)?;
-    if !standing.has_lease(cx) {
-        return Err(Halt::Refuse(Refusal::NotServing));
-    }
-    if cx.is_overloaded_by(caller.peer) {
-        return Err(NOT_READY);
-    }
+    check_capacity(cx, standing, caller.peer)?;
     let to = Address::of(caller, request);
     let Plan { slot, fence, shape, op } = match &request.ask {
         Ask::Ping => {
@@ -107,6 +106,14 @@ pub(super) fn admit(
         u64::from(matches!(request.ask, Ask::Read { target: Target::Sealed(_), .. }));
     cx.submit(Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape }), op);
     Ok(())
+}
+
+/// Whether this node can take one more request from the peer now.
+fn check_capacity(cx: &Context, standing: &Standing, peer: Peer) -> Result<(), Halt> {
+    if !standing.has_lease(cx) {
+        return Err(Halt::Refuse(Refusal::NotServing));
+    }
+    if cx.is_overloaded_by(peer) { Err(NOT_READY) } else { Ok(()) }
 }
 
 struct Plan {

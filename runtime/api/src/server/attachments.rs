@@ -29,7 +29,7 @@ pub(super) struct Release {
     to_anyone: bool,
 }
 
-/// List every gateway that has ever run, in order of name
+/// List every gateway that has enrolled or run, in order of name
 #[utoipa::path(get, path = "/gateways", operation_id = "list_gateways", responses((status = OK, body = [Gateway])))]
 pub(super) async fn gateways(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>> {
     let view = cluster.view().await?;

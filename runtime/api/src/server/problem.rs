@@ -35,6 +35,7 @@ impl From<Refusal> for Problem {
             Refusal::BadWeight => (Kind::Invalid, "bad_weight"),
             Refusal::Shrinks { .. } => (Kind::Invalid, "shrinks"),
             Refusal::NameCollides { .. } => (Kind::Conflict, "name_collides"),
+            Refusal::NameTaken { .. } => (Kind::Conflict, "name_taken"),
             Refusal::Removed { .. } => (Kind::Conflict, "removed"),
             Refusal::DiskExists { .. } => (Kind::Conflict, "disk_exists"),
             Refusal::InUse { .. } => (Kind::Conflict, "in_use"),

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll};
 use paddock_credentials::{Authority, Credential, Identity, NODE_HOST_NAME, Role};
-use paddock_net::enrolment::{Enrolled, Refusal, Request};
+use paddock_net::enrolment::{Enrolling, Refusal, Request};
 use paddock_net::{Accepted, AdminStream, Directory, Doors, Endpoint, Lane, LinkEvent, Links, Listener};
 use paddock_types::NodeId;
 use rustls::{ClientConnection, StreamOwned};
@@ -164,8 +164,8 @@ impl Doors for Seen {
         self.admins.fetch_add(1, Ordering::SeqCst);
     }
 
-    fn enrol(&self, _: Request) -> Result<Enrolled, Refusal> {
-        Err(Refusal::NotAnIssuer)
+    fn enrol(&self, _: Request) -> Enrolling<'_> {
+        Box::pin(async { Err(Refusal::NotAnIssuer) })
     }
 }
 

@@ -1,0 +1,36 @@
+//! A name belongs to one host. A node's own gateway has the node's name, so the two kinds share one name space.
+
+use paddock_types::{GatewayId, NodeId, Peer};
+
+use super::{Change, Outcome, check_name};
+use crate::{GatewayMember, Refusal, Session};
+
+impl Change<'_> {
+    /// Records a gateway before it first runs. Otherwise whoever has a token could enrol under the name of a
+    /// host that is yet to be set up, stay silent, and later read the disks that are attached to that host.
+    pub(super) fn enrol_gateway(&mut self, name: &str) -> Outcome {
+        check_name(name)?;
+        let id = GatewayId::of(name);
+        if self.state.gateway(id).is_some() || self.state.member(NodeId::of(name)).is_some() {
+            return Err(Refusal::NameTaken { name: name.into() });
+        }
+        let since = self.state.position;
+        self.state
+            .gateways
+            .insert(id, GatewayMember { name: name.into(), live: false, session: Session(0), since });
+        Ok(())
+    }
+
+    /// Whether a gateway that runs alone may go by this name.
+    pub(super) fn check_gateway_name(&self, name: &str) -> Outcome {
+        let id = GatewayId::of(name);
+        match self.state.gateway(id) {
+            // It could otherwise rename itself, and status would not show the name to revoke.
+            Some(known) if known.name != name => {
+                Err(Refusal::NameCollides { name: name.into(), other: known.name.clone() })
+            }
+            _ if self.state.poses_as_node(Peer::Gateway(id)) => Err(Refusal::NameTaken { name: name.into() }),
+            _ => Ok(()),
+        }
+    }
+}
