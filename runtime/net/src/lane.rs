@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+use paddock_types::Peer;
+
+use crate::MAX_FRAME_BYTES;
+use crate::links::Share;
+
+const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +33,36 @@ impl Lane {
         }
     }
 
-    /// A link with more than this waiting to be sent is given up.
+    /// A peer that opens one more link to a thread loses its oldest.
+    pub(crate) fn most_links(self, peer: Peer) -> usize {
+        match (self, peer) {
+            // It has two at most, beside those that an earlier process has left.
+            (Self::Control | Self::Pulse, Peer::Gateway(_)) => 16,
+            // More than a gateway has threads.
+            _ => 128,
+        }
+    }
+
+    /// What a gateway may have of one turn. On the control lane one frame can ask for a whole batch of entries.
+    pub(crate) fn gateway_share(self) -> Share {
+        match self {
+            Self::Control => Share { reads: 1, frames: 8 },
+            Self::Pulse => Share { reads: 1, frames: 16 },
+            Self::Data => Share { reads: 8, frames: 1024 },
+        }
+    }
+
+    /// A gateway that sends a longer frame is cut off, since decoding takes time and many times the memory.
+    pub(crate) fn longest_gateway_frame(self) -> usize {
+        match self {
+            // One batch of proposals.
+            Self::Control => 260 * KIB,
+            Self::Pulse => 4 * KIB,
+            Self::Data => MAX_FRAME_BYTES,
+        }
+    }
+
+    /// A link with more than this waiting to be sent is given up. A gateway's links count together.
     pub(crate) fn max_queued_bytes(self) -> usize {
         match self {
             Self::Control => 64 * MIB,

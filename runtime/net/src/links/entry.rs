@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use mio::net::TcpStream;
 use paddock_credentials::Identity;
 use paddock_types::Peer;
@@ -19,6 +20,8 @@ pub(super) struct Entry {
     pub(super) side: Side,
     pub(super) phase: Phase,
     pub(super) outbox: Outbox,
+    /// A gateway's frames that were read, and wait for its share of a turn.
+    pub(super) waiting: VecDeque<Bytes>,
     pub(super) deadline: Instant,
     /// Zero if a frame has passed since the last review.
     pub(super) idle_for: Duration,
@@ -56,6 +59,7 @@ impl Entry {
             side,
             phase,
             outbox: Outbox::default(),
+            waiting: VecDeque::new(),
             deadline,
             idle_for: Duration::ZERO,
             frames: 0,
@@ -75,10 +79,16 @@ impl Entry {
         }
     }
 
+    pub(super) fn heard(&mut self, frames: usize) {
+        self.idle_for = Duration::ZERO;
+        self.frames += frames;
+    }
+
     pub(super) fn want_read(&mut self, id: LinkId, to_read: &mut VecDeque<LinkId>) {
         // Only one end of a link may hold back, or each could wait for the other.
         let throttled = matches!(self.side, Side::Accepted) && self.outbox.len() > THROTTLE_BYTES;
-        if self.readable && !self.in_to_read && (self.hung_up || !throttled) {
+        let has_more = self.readable || !self.waiting.is_empty();
+        if has_more && !self.in_to_read && (self.hung_up || !throttled) {
             self.in_to_read = true;
             to_read.push_back(id);
         }

@@ -2,12 +2,13 @@
 //!
 //! One turn of the loop is:
 //! 1. wait for events, no longer than [`Links::timeout`], and pass each to [`Links::ready`];
-//! 2. call [`Links::poll`] until it returns `None`, which reads each ready link once;
+//! 2. call [`Links::poll`] until it returns `None`, which reads each ready link once, within each gateway's share;
 //! 3. [`Links::send`] and [`Links::reply`] at will, which only queue;
 //! 4. call [`Links::flush`], which gives each link one write for all its frames.
 
 mod dial;
 mod entry;
+mod share;
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,6 +27,8 @@ use tracing::{debug, warn};
 
 use self::dial::{Route, Target};
 use self::entry::{Entry, Phase, Side};
+pub(crate) use self::share::Share;
+use self::share::Shares;
 pub use self::transfer::Released;
 use crate::link::Buffers;
 use crate::{Endpoint, Lane, LinkError, Loss};
@@ -40,12 +43,17 @@ pub struct Links {
     idle_limit: Duration,
     entries: BTreeMap<LinkId, Box<Entry>>,
     routes: BTreeMap<Target, Route>,
+    /// The links that each peer dialed.
+    by_caller: BTreeSet<(Peer, LinkId)>,
     last_heard_on: BTreeMap<Peer, LinkId>,
     next_id: LinkId,
     deadlines: BTreeSet<(Instant, LinkId)>,
     to_read: VecDeque<LinkId>,
     /// How many of `to_read` are still due in this turn; `None` between turns.
     reads_left: Option<usize>,
+    shares: Shares,
+    /// Links that were due in this turn, but whose gateway had used its share.
+    passed_over: Vec<LinkId>,
     to_write: Vec<LinkId>,
     events: VecDeque<LinkEvent>,
     buffers: Buffers,
@@ -81,11 +89,14 @@ impl Links {
             idle_limit: 2 * REVIEW,
             entries: BTreeMap::new(),
             routes: BTreeMap::new(),
+            by_caller: BTreeSet::new(),
             last_heard_on: BTreeMap::new(),
             next_id: LinkId(0),
             deadlines: BTreeSet::new(),
             to_read: VecDeque::new(),
             reads_left: None,
+            shares: Shares::new(),
+            passed_over: Vec::new(),
             to_write: Vec::new(),
             events: VecDeque::new(),
             buffers: Buffers::new(),
@@ -142,6 +153,11 @@ impl Links {
         self.last_heard_on.len()
     }
 
+    /// How much waits to be sent, on all links together.
+    pub fn queued_bytes(&self) -> usize {
+        self.entries.values().map(|entry| entry.outbox.len()).sum()
+    }
+
     /// Hangs up on the peer that was heard just now, for a frame that made no sense.
     pub fn expel(&mut self, peer: Peer, reason: &dyn fmt::Display) {
         if let Some(&link) = self.last_heard_on.get(&peer) {
@@ -182,6 +198,7 @@ impl Links {
                 }
                 Some(0) => {
                     self.reads_left = None;
+                    self.end_turn();
                     return None;
                 }
                 Some(left) => {
@@ -216,6 +233,9 @@ impl Links {
 
     fn read(&mut self, id: LinkId) -> Result<(), LinkError> {
         let entry = self.entries.get_mut(&id).expect("checked by `attempt`");
+        if let Some(Peer::Gateway(gateway)) = entry.peer() {
+            return self.read_gateway(id, gateway);
+        }
         entry.in_to_read = false;
         let (link, from) = match &mut entry.phase {
             Phase::Waiting | Phase::Connecting(_) => return Ok(()),
@@ -238,8 +258,7 @@ impl Links {
         entry.want_read(id, &mut self.to_read);
         let Some(from) = from else { return self.finish_handshake(id) };
         if self.events.len() > earlier {
-            entry.idle_for = Duration::ZERO;
-            entry.frames += self.events.len() - earlier;
+            entry.heard(self.events.len() - earlier);
             self.last_heard_on.insert(from, id);
         }
         Ok(())
@@ -270,6 +289,7 @@ impl Links {
             Phase::Open { link, .. } => {
                 link.session.shrink();
                 entry.outbox.shrink();
+                entry.waiting.shrink_to_fit();
                 entry.idle_for += REVIEW;
                 self.set_deadline(id, REVIEW);
             }
@@ -340,8 +360,11 @@ impl Links {
         if let Side::Dialed(target) = entry.side {
             self.routes.entry(target).and_modify(|route| route.link = None);
         }
-        if let Some(peer) = entry.peer().filter(|peer| self.last_heard_on.get(peer) == Some(&id)) {
-            self.last_heard_on.remove(&peer);
+        if let Some(peer) = entry.peer() {
+            self.by_caller.remove(&(peer, id));
+            if self.last_heard_on.get(&peer) == Some(&id) {
+                self.last_heard_on.remove(&peer);
+            }
         }
         Some(entry)
     }

@@ -6,11 +6,10 @@ use std::cmp::Reverse;
 use std::mem;
 use std::time::Instant;
 
+use paddock_types::Peer;
+
 use super::{Entry, LinkEvent, LinkId, Links, Phase, REVIEW, Side};
 use crate::{Accepted, LinkError};
-
-/// More than a gateway has threads.
-const MAX_LINKS_PER_PEER: usize = 128;
 
 /// A link on its way from one thread to another.
 pub struct Released {
@@ -20,11 +19,14 @@ pub struct Released {
 
 impl Links {
     /// Takes over a connection from the [`Listener`](crate::Listener).
-    pub fn adopt(&mut self, Accepted { link, identity, peer: from, early }: Accepted) {
+    pub fn adopt(&mut self, Accepted { link, identity, peer: from, mut early }: Accepted) {
         let id = self.next_id;
         self.next_id.0 += 1;
-        let entry =
+        let mut entry =
             Entry::new(Side::Accepted, Phase::Open { link, identity, peer: from }, Instant::now() + REVIEW);
+        if let Peer::Gateway(_) = from {
+            entry.waiting.extend(early.drain(..));
+        }
         self.take_over(Released { id, entry: Box::new(entry) });
         if self.has(id) {
             self.events.extend(early.into_iter().map(|frame| LinkEvent::Request { link: id, from, frame }));
@@ -41,12 +43,15 @@ impl Links {
             return;
         }
         let peer = *peer;
-        let mut others = self.accepted().filter(|id| self.entries[id].peer() == Some(peer));
-        if let Some(oldest) = others.next().filter(move |_| others.count() + 1 >= MAX_LINKS_PER_PEER) {
+        let oldest = self.accepted_from(peer).next();
+        if let Some(oldest) =
+            oldest.filter(|_| self.accepted_from(peer).count() >= self.lane.most_links(peer))
+        {
             self.fail(oldest, &LinkError::Crowded);
         }
         (entry.in_to_read, entry.in_to_write) = (false, false);
         entry.want_write(id, &mut self.to_write);
+        self.by_caller.insert((peer, id));
         self.deadlines.insert((entry.deadline, id));
         self.last_heard_on.insert(peer, id);
         self.entries.insert(id, entry);
@@ -65,6 +70,10 @@ impl Links {
     /// The links that peers dialed, oldest first.
     pub fn accepted(&self) -> impl Iterator<Item = LinkId> {
         self.entries.iter().filter(|(_, entry)| matches!(entry.side, Side::Accepted)).map(|(&id, _)| id)
+    }
+
+    pub(super) fn accepted_from(&self, peer: Peer) -> impl Iterator<Item = LinkId> {
+        self.by_caller.range((peer, LinkId(0))..=(peer, LinkId(u64::MAX))).map(|&(_, id)| id)
     }
 
     pub fn has(&self, id: LinkId) -> bool {

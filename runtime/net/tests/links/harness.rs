@@ -97,7 +97,9 @@ impl Client {
     }
 
     fn echo(&mut self, seen: &Seen) {
-        for event in self.turn() {
+        let events = self.turn();
+        seen.longest_turn.fetch_max(events.len(), Ordering::SeqCst);
+        for event in events {
             if let LinkEvent::Request { link, frame, .. } = event {
                 seen.frames.fetch_add(1, Ordering::SeqCst);
                 self.links.reply(link, |_| frame);
@@ -146,8 +148,11 @@ pub(crate) struct Echo {
 #[derive(Default)]
 pub(crate) struct Seen {
     pub(crate) links: AtomicUsize,
+    pub(crate) most_queued_bytes: AtomicUsize,
     pub(crate) admins: AtomicUsize,
     pub(crate) frames: AtomicUsize,
+    /// The most events that one turn has brought.
+    pub(crate) longest_turn: AtomicUsize,
     /// Makes the node move every link to another loop at each turn, with its replies still unsent.
     pub(crate) restless: AtomicBool,
     accepted: Mutex<Vec<Accepted>>,
@@ -204,6 +209,7 @@ fn echo(mut node: Client, seen: &Seen) {
     while !seen.stopped.load(Ordering::SeqCst) {
         seen.accepted.lock().unwrap().drain(..).for_each(|accepted| node.links.adopt(accepted));
         node.echo(seen);
+        seen.most_queued_bytes.fetch_max(node.links.queued_bytes(), Ordering::SeqCst);
         if seen.restless.load(Ordering::SeqCst) {
             node.pass_links_to(&mut other);
             other.echo(seen);

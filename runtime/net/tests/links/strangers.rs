@@ -3,6 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 use std::sync::atomic::Ordering;
+use std::thread;
 use std::time::Duration;
 
 use paddock_credentials::Role;
@@ -157,5 +158,40 @@ fn a_peer_that_never_reads_its_replies_cannot_fill_the_node_s_memory() {
         (0..200).take_while(|_| stream.write_all(&mebibyte).and_then(|()| stream.flush()).is_ok()).count();
 
     assert!(sent < 200 && node.seen.frames.load(Ordering::SeqCst) < 64, "the node took {sent} MiB");
+    assert!(cluster.gateway("g2").reaches(node.id));
+}
+
+#[test]
+fn a_gateway_has_a_bounded_share_of_each_turn_however_many_links_it_floods_and_loses_no_frame() {
+    let cluster = Cluster::new();
+    let (node, credential) = (cluster.node("n1"), cluster.issue(Role::Gateway, "g1"));
+    let mut streams = Vec::from_iter((0..20).map(|_| node.connect(&credential, Lane::Data.protocol())));
+    let empty_frames = [0; 4 * 10_000];
+
+    for stream in &mut streams {
+        stream.write_all(&empty_frames).and_then(|()| stream.flush()).unwrap();
+    }
+
+    wait_until("all have come", || node.seen.frames.load(Ordering::SeqCst) == 20 * 10_000);
+    assert!(node.seen.longest_turn.load(Ordering::SeqCst) <= 1024);
+}
+
+#[test]
+fn a_gateway_that_reads_no_reply_cannot_fill_the_node_s_memory_by_opening_more_links() {
+    let cluster = Cluster::new();
+    let (node, credential) = (cluster.node("n1"), cluster.issue(Role::Gateway, "g1"));
+    let mebibyte = [(1u32 << 20).to_le_bytes().to_vec(), vec![0; 1 << 20]].concat();
+
+    let fill = || {
+        let mut stream = node.connect(&credential, Lane::Data.protocol());
+        stream.sock.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        while stream.write_all(&mebibyte).and_then(|()| stream.flush()).is_ok() {}
+    };
+
+    // Each link is held back only once 8 MiB wait on it.
+    thread::scope(|scope| (0..32).for_each(|_| _ = scope.spawn(fill)));
+
+    let most_mib = node.seen.most_queued_bytes.load(Ordering::SeqCst) >> 20;
+    assert!(most_mib < 150, "{most_mib} MiB waited");
     assert!(cluster.gateway("g2").reaches(node.id));
 }
