@@ -1,10 +1,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{Mark, NodeId, Peer};
+use paddock_types::{DiskId, GatewayId, Mark, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, Traffic};
+use crate::{Format, State, Traffic};
 
 /// The latest that the seats have heard from each process.
 pub type Reports = BTreeMap<Peer, Heard>;
@@ -29,6 +29,30 @@ pub struct Report {
     pub rates: Rates,
     /// The latest that it understands, or is allowed to admit to.
     pub format: Format,
+}
+
+impl Report {
+    /// What may be believed of this report, from a gateway that runs alone. It has no store and merges nothing,
+    /// and knows only of the disks that it may read.
+    #[must_use]
+    pub fn credible_from(self, gateway: GatewayId, state: &State) -> Self {
+        let may_know = |&(disk, _): &(DiskId, u32)| {
+            state.disk(disk).is_some_and(|disk| state.may_read(gateway, disk))
+                && !state.poses_as_node(Peer::Gateway(gateway))
+        };
+        let traffic = self.gateway.traffic.map(|traffic| Traffic {
+            busiest: traffic.busiest.iter().filter(may_know).collect(),
+            waiting: traffic.waiting.iter().filter(may_know).collect(),
+            ..traffic
+        });
+        Self {
+            store: None,
+            gateway: GatewayReport { traffic, ..self.gateway },
+            rates: Rates { operations_per_second: self.rates.operations_per_second, ..Rates::default() },
+            // Status would otherwise say that every node is waiting to be upgraded to it.
+            format: self.format.min(Format::NEWEST),
+        }
+    }
 }
 
 /// Over the last few seconds. They are only shown; nothing is decided by them.

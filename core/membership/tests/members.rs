@@ -234,6 +234,17 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
 }
 
 #[test]
+fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_name_with_hints() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    assert!(cluster.health().is_settled(2 * cluster.state.settings().lease));
+
+    let heard = cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
+    heard.report.gateway.hints_owed = 1;
+    assert!(cluster.health().exceptions[0].message.ends_with("reported by g1"));
+}
+
+#[test]
 fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
     let cluster = Cluster::new(100, 3);
     let mut view = View::new(State::genesis(Settings::default()));

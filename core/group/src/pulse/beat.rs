@@ -40,6 +40,15 @@ pub(super) struct Heartbeat {
     pub(super) number: u64,
 }
 
+impl Heartbeat {
+    /// Takes out of a gateway's heartbeat all that only a node can know.
+    pub(super) fn credible_from(self, from: Peer, state: &State) -> Self {
+        let Peer::Gateway(gateway) = from else { return self };
+        let standing = Standing { mark: None, ..self.standing };
+        Self { standing, report: self.report.credible_from(gateway, state), silent: Vec::new(), ..self }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Answer {
     pub(super) session: Session,

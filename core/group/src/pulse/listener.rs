@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use paddock_membership::{Report, Session, State};
-use paddock_types::{NodeId, Peer, Time};
+use paddock_types::{NodeId, Peer, RateLimit, RateLimiter, Time};
 
 use super::beat::{Answer, Heartbeat, Progress, Stay};
 use super::grantors::Grantors;
@@ -17,6 +17,9 @@ use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
 const REMEMBERED_SESSIONS: usize = 16;
+
+/// Enough for a gateway to start and to stop.
+const GATEWAY_NEWS_BURST: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct Listener {
@@ -29,6 +32,7 @@ pub(super) struct Listener {
     /// Each seat's latest word on who is silent.
     verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
     grantors: Grantors,
+    gateway_news: RateLimiter,
 }
 
 impl Listener {
@@ -39,7 +43,8 @@ impl Listener {
 
     /// Returns whether control should hear of it soon.
     pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State) -> bool {
-        let Heartbeat { session, sent, standing, report, silent, number } = heartbeat;
+        let Heartbeat { session, sent, standing, report, silent, number } =
+            heartbeat.credible_from(from, state);
         let mut furthest = Progress::of(number, &report);
         if let Some(last) = self.records.get_mut(&from).filter(|last| last.session == session) {
             furthest = furthest.join(last.furthest);
@@ -89,7 +94,14 @@ impl Listener {
         }
         let is_behind = |report: Report| report.store.is_some_and(|store| store.slots_behind > 0);
         let caught_up = last.is_some_and(|last| is_behind(last.report)) && !is_behind(report);
-        accuses || restarted || caught_up || last.is_none_or(|last| last.standing.differs_from(standing))
+        let is_news =
+            accuses || restarted || caught_up || last.is_none_or(|last| last.standing.differs_from(standing));
+        // Each piece of news has the leader copy the roll and plan again.
+        let limit = RateLimit { burst: GATEWAY_NEWS_BURST, gap: beat_gap(state) };
+        match from {
+            Peer::Node(_) => is_news,
+            Peer::Gateway(gateway) => is_news && self.gateway_news.try_take(now, limit, gateway, 1),
+        }
     }
 
     /// Remembers how far the peer's last process came, and returns the same for `session` if it was heard before.
@@ -105,7 +117,7 @@ impl Listener {
     /// The peer's process has ended. Returns whether control should hear of it soon.
     pub(super) fn closed(&mut self, now: Time, peer: Peer) -> bool {
         let open = self.records.get_mut(&peer).filter(|record| record.closed_at.is_none());
-        open.map(|record| record.closed_at = Some(now)).is_some()
+        open.map(|record| record.closed_at = Some(now)).is_some() && matches!(peer, Peer::Node(_))
     }
 
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {

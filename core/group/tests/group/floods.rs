@@ -3,11 +3,14 @@
 use std::ops::Range;
 
 use paddock_group::{Message, Tuning};
-use paddock_membership::{Command, Disk, Event, Proposal, ProposalId, Session};
+use paddock_membership::{
+    Access, Command, Disk, Event, Format, GatewayReport, Proposal, ProposalId, Rates, Report, Session,
+    StoreReport, Traffic,
+};
 use paddock_types::{GatewayId, Peer};
 
 use crate::cluster::Cluster;
-use crate::{millis, seconds};
+use crate::{LEASE, millis, seconds};
 
 /// Hands a node a frame of barriers, as from a gateway that does not run in the simulated world.
 fn forge(cluster: &mut Cluster, from: &str, to: usize, ids: Range<u128>) {
@@ -97,6 +100,31 @@ fn a_gateway_s_credential_under_a_node_s_name_cannot_speak_for_that_node_s_own_g
         cluster.order(0, Event::Barrier, seconds(1)).unwrap();
         assert_eq!(cluster.newest.gateway(gateway), Some(&before));
     }
+}
+
+#[test]
+fn the_seats_believe_a_gateway_about_no_store_no_merge_and_no_other_host_s_disk() {
+    let (mut cluster, liar) = with_a_gateway();
+    cluster.create_disk(0, "own");
+    cluster.create_disk(0, "private");
+    let [own, private] = ["own", "private"].map(|name| cluster.newest.disk_named(name).unwrap().id);
+    let detach = Command::SetAccess { disk: private, access: Access::Nobody };
+    cluster.order(0, Event::Command(detach), seconds(1)).unwrap();
+    let traffic = Traffic { waiting: [(own, 5), (private, 9)].into_iter().collect(), ..Traffic::default() };
+    let lies = Report {
+        store: Some(StoreReport { used_bytes: u64::MAX, slots_behind: 32, ..StoreReport::default() }),
+        gateway: GatewayReport { traffic: Some(traffic), ..GatewayReport::default() },
+        rates: Rates { merged_bytes_per_second: u64::MAX, ..Rates::default() },
+        format: Format(u16::MAX),
+    };
+
+    cluster.tell(liar, |process, _| process.pulse.set_report(lies));
+    cluster.run_for(LEASE);
+
+    let (census, peer) = (cluster.census(0), cluster.process(liar).peer);
+    let report = census.heard.iter().find(|heard| heard.peer == peer).unwrap().report;
+    assert_eq!((report.store, report.rates, report.format), (None, Rates::default(), Format::NEWEST));
+    assert_eq!(Vec::from_iter(report.gateway.traffic.unwrap().waiting.iter()), [(own, 5)]);
 }
 
 #[test]

@@ -87,7 +87,7 @@ pub(super) fn find(
     findings: &Findings,
 ) -> Vec<Exception> {
     let mut found = Found { state, list: Vec::new() };
-    found.in_slots(health, findings);
+    found.in_slots(reports, health, findings);
     found.in_drives(reports);
     found.in_blocks();
     found.in_guests(reports, health);
@@ -104,7 +104,7 @@ struct Found<'a> {
 }
 
 impl Found<'_> {
-    fn in_slots(&mut self, health: &Health, findings: &Findings) {
+    fn in_slots(&mut self, reports: &Reports, health: &Health, findings: &Findings) {
         let (slots, zones) = (health.slots, self.state.placement().zones());
         let some = |number| count(number, "slot");
         self.note(Code::DataLost, slots.lost > 0, || {
@@ -113,8 +113,13 @@ impl Found<'_> {
         self.note(Code::DisksStalled, slots.stalled > 0, || {
             format!("stalled: {}", list(&health.stalled_disks))
         });
+        // Only a gateway knows that a holder missed its write, so it is believed, and named in case it lies.
+        let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
+        let owing = self.state.lone_gateways().filter(|&(id, _)| owes(id));
+        let owing = Vec::from_iter(owing.map(|(_, gateway)| gateway.name.clone()));
         self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
-            format!("a running holder is behind in up to {}", some(findings.behind))
+            let message = format!("a running holder is behind in up to {}", some(findings.behind));
+            if owing.is_empty() { message } else { format!("{message}; reported by {}", list(&owing)) }
         });
         self.note(Code::TooFewZones, zones < 3, || {
             format!("3 copies need 3 zones, and nodes serve in {zones}")

@@ -34,7 +34,7 @@ pub struct Health {
     pub bytes_to_move: u64,
     /// The gravest first, and at most one for each code.
     pub exceptions: Vec<Exception>,
-    /// The longest that a running process has gone unheard. `None` if one was never heard.
+    /// The longest that a running process has gone unheard. `None` if a node was never heard.
     pub longest_silence: Option<Duration>,
     /// Summed over the running processes.
     pub rates: Rates,
@@ -160,9 +160,14 @@ impl Health {
 
     fn add_reports(&mut self, state: &State, reports: &Reports, findings: &mut Findings) {
         self.longest_silence = Some(Duration::ZERO);
-        for heard in running(state).map(|peer| reports.get(&peer)) {
-            self.longest_silence =
-                self.longest_silence.zip(heard).map(|(longest, heard)| longest.max(heard.age));
+        for (peer, heard) in running(state).map(|peer| (peer, reports.get(&peer))) {
+            let mut silence = heard.map(|heard| heard.age);
+            if let Peer::Gateway(_) = peer {
+                // One that is silent for this long is reported gone, unless it keeps saying hello to hold up `wait`.
+                let longest = 2 * state.settings().lease;
+                silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
+            }
+            self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
             let Some(&Heard { report, .. }) = heard else { continue };
             let store = report.store.unwrap_or_default();
             findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
