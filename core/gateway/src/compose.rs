@@ -3,7 +3,9 @@
 use std::iter;
 
 use bytes::BytesMut;
-use paddock_types::{Allowance, BLOCK_BYTES, Blocks, BlocksBuilder, Content, Generation, Stamp, Version};
+use paddock_types::{
+    Allowance, BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, Stamp, Version,
+};
 
 use crate::tally::{Finding, Remedy};
 use crate::writing::Cause;
@@ -40,6 +42,23 @@ pub(crate) fn sure_zeroes(blocks: &Blocks, remedies: &[Remedy], since: Option<Ge
     };
     let remedies = remedies.iter().copied().chain(iter::repeat(Remedy::None));
     blocks.versions().zip(remedies).map(|(version, remedy)| zero(version) && remedy == Remedy::None).collect()
+}
+
+/// The write that makes a finding's blocks read as zeroes, or `None` if they are sure to already.
+///
+/// A stored zero takes a record and a page of stamps for good, so it is written only where it changes something.
+/// A whole object is the exception: one stamp for all of it takes no table at all.
+pub(crate) fn discard(finding: &Finding, stamp: Stamp) -> Option<Blocks> {
+    let (zero, range) = (Version { stamp, content: Content::Zero }, finding.blocks.range());
+    let is_zero = sure_zeroes(&finding.blocks, &finding.remedies, None);
+    if !is_zero.contains(&false) {
+        return None;
+    }
+    let mut write = BlocksBuilder::new(range.start);
+    for is_zero in is_zero {
+        write.push(if is_zero && range != BlockRange::OBJECT { Version::UNWRITTEN } else { zero }, None);
+    }
+    Some(write.finish())
 }
 
 /// A fresh stamp buries whatever any holder has, so a patch needs no other remedy.

@@ -3,14 +3,13 @@
 //! A write is never abandoned within a generation (R5). It goes on, with the same stamp, through
 //! any number of epochs. A full cluster fails it before it is sent, or else once the next generation has begun.
 
-use bytes::Bytes;
 use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
 use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
 use paddock_wire::{Fence, Reply, Target};
 
 use crate::IoError;
-use crate::compose::{cause, overlay, patch, remedy, sure_zeroes};
+use crate::compose::{cause, discard, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
 use crate::links::Links;
 use crate::listing::Listing;
@@ -113,9 +112,8 @@ impl Operation {
 
     /// Starts the work. The operation must hold its lock.
     pub(crate) fn begin(&mut self, cx: &mut Context) -> Result<(), IoError> {
-        let (content, data) = match &self.piece.purpose {
-            Purpose::Write(data) => (Content::Data, data.clone()),
-            Purpose::Zero => (Content::Zero, Bytes::new()),
+        let data = match &self.piece.purpose {
+            Purpose::Write(data) => data.clone(),
             &Purpose::List { transfer, lineage, slot } => {
                 self.check_transfer(cx)?;
                 let layer = transfer::source(&cx.view, transfer, lineage).ok_or(IoError::Fenced)?;
@@ -130,7 +128,7 @@ impl Operation {
                 return self.read(cx, target, layer, None);
             }
         };
-        let version = Version { stamp: self.draw_stamp(cx), content };
+        let version = Version { stamp: self.draw_stamp(cx), content: Content::Data };
         self.write(cx, Blocks::uniform(self.piece.range, version, data), Cause::Guest, None)
     }
 
@@ -247,6 +245,15 @@ impl Operation {
                 let remedies = if self.caution == Caution::None { &[] } else { remedies };
                 return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
             }
+            Purpose::Zero => match discard(&finding, self.draw_stamp(cx)) {
+                Some(blocks) => (blocks, Cause::Guest, None),
+                None => return Ok(Some(Yield::Done)),
+            },
+            Purpose::Patch { .. }
+                if self.piece.purpose.zeroes() && sure_zeroes(&finding.blocks, remedies, None) == [true] =>
+            {
+                return Ok(Some(Yield::Done));
+            }
             Purpose::Patch { at, ref data } => {
                 (patch(&finding.blocks, at, data, self.draw_stamp(cx)), Cause::Guest, None)
             }
@@ -291,7 +298,10 @@ impl Operation {
     ) -> Result<(), IoError> {
         let Piece { index, range, ref purpose } = self.piece;
         let caution = if above.is_some() { Caution::None } else { self.caution };
-        let with_data = !matches!(purpose, Purpose::Status { .. } | Purpose::Transfer { copy: false, .. });
+        let with_data = !matches!(
+            purpose,
+            Purpose::Status { .. } | Purpose::Zero | Purpose::Transfer { copy: false, .. }
+        );
         // A visitor can meet a write that is on its way. It writes nothing, and so needs no lock to look beneath one.
         let is_visit = matches!(self.subject, Subject::Visit(_));
         let may_bury = (is_visit || self.access() == Some(Access::Exclusive)) && above.is_none();
@@ -365,6 +375,8 @@ fn caution(cx: &Context, subject: Subject, piece: &Piece) -> Caution {
     match (&piece.purpose, subject) {
         (Purpose::Rewrite, _) => Caution::Rewrite,
         (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unswept(fence) => Caution::HearAll,
+        // Zeroes are not written over zeroes, so a dead writer's write on a replica that was not heard would stay (R8).
+        (purpose, Subject::Disk(fence)) if purpose.zeroes() && unswept(fence) => Caution::HearAll,
         _ => Caution::None,
     }
 }

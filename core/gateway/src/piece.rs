@@ -20,6 +20,7 @@ pub(crate) enum Purpose {
         since: Option<Generation>,
     },
     Write(Bytes),
+    /// Reads the versions, and writes zeroes where the blocks may hold anything else.
     Zero,
     /// Changes part of one block: a read, then a write.
     Patch {
@@ -42,6 +43,15 @@ pub(crate) enum Purpose {
 }
 
 impl Purpose {
+    /// Whether it writes nothing but zeroes, and so may find that it has nothing to do.
+    pub(crate) fn zeroes(&self) -> bool {
+        match self {
+            Self::Zero => true,
+            Self::Patch { data, .. } => data.iter().all(|&byte| byte == 0),
+            _ => false,
+        }
+    }
+
     pub(crate) fn writes(&self) -> bool {
         !matches!(self, Self::Read | Self::Status { .. })
     }
