@@ -59,9 +59,9 @@ pub(crate) enum Written {
 
 impl Writing {
     pub(crate) fn new(cx: &Context, round: Round, write: Write) -> Self {
-        let needs_room = write.blocks.spans.iter().any(|span| span.version.has_data());
+        // Zeroes ask for room too, because their stamps may need a new record or page of a table.
         let stage = match write.cause {
-            _ if needs_room && cx.view.format() >= Format::ROOM => Stage::Asking(Allowance::Ordinary),
+            _ if cx.view.format() >= Format::ROOM => Stage::Asking(Allowance::Ordinary),
             Cause::Remedy(_) => Stage::Storing { had_room: round.slot.all_holders().collect() },
             _ => Stage::Storing { had_room: SmallVec::new() },
         };
@@ -116,8 +116,10 @@ impl Writing {
             return Some(Written::PerhapsOnMinority);
         }
         let Write { fence, index, ref blocks, cause } = self.write;
-        // If a holder that had room has fallen silent since, a remedy needs another to take its place.
-        let is_let_down = matches!(cause, Cause::Remedy(_))
+        // If a holder that had room has fallen silent since, a remedy needs another to take its place. So does a
+        // guest's write in a slot that is nearly full, where it would have been refused had that been known.
+        let is_let_down = (matches!(cause, Cause::Remedy(_))
+            || cause == Cause::Guest && self.is_nearly_full(cx, links))
             && !self.round.slot.is_write_quorum(|node| self.had_room(node) && links.may_answer(cx, node));
         let expected: SmallVec<[_; 4]> =
             self.round.slot.all_holders().filter(|&node| is_let_down || self.had_room(node)).collect();
@@ -141,6 +143,11 @@ impl Writing {
         }
     }
 
+    /// Whether no holder of the slot is known to have plenty of room.
+    fn is_nearly_full(&self, cx: &Context, links: &Links) -> bool {
+        cx.view.format() >= Format::ROOM && !self.round.slot.all_holders().any(|node| links.has_plenty(node))
+    }
+
     fn had_room(&self, node: NodeId) -> bool {
         matches!(&self.stage, Stage::Storing { had_room } if had_room.contains(&node))
     }
@@ -152,6 +159,8 @@ impl Writing {
             (Cause::Repair, _) | (Cause::Remedy(_) | Cause::Transfer(_), Stage::Asking(_)) => {
                 links.may_answer(cx, node)
             }
+            // The absent holder is probably full too, and the write would hold up reads of its blocks for nothing.
+            (Cause::Guest, Stage::Asking(_)) if self.is_nearly_full(cx, links) => links.may_answer(cx, node),
             // A holder that may yet return is waited for, because a reboot must cause no error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
