@@ -21,6 +21,8 @@ pub(super) struct Goal {
     pub damaged: SmallVec<[NodeId; 3]>,
     /// Whether to store such stamps, over our good data. See [`Goal::must_copy_damage`].
     pub copies_damage: bool,
+    /// Whether to store stamps without their data. See [`Goal::may_leave_data`].
+    pub leaves_data: bool,
     /// A hint came too late for this goal's passes.
     pub repair_after: bool,
     /// The patrol came by while the slot was busy, as it may on every round.
@@ -46,6 +48,7 @@ impl Goal {
             running,
             damaged,
             copies_damage: false,
+            leaves_data: false,
             repair_after: false,
             patrol_after: None,
         }
@@ -60,6 +63,15 @@ impl Goal {
             Aim::Read | Aim::CatchUp | Aim::Repair | Aim::Patrol(_) => 0,
         };
         !self.copies_damage && !self.damaged.is_empty() && self.damaged.len() + unknown >= 2
+    }
+
+    /// After an accepted loss, no read of the slot is answered until a second holder is rebuilt. If the data does not
+    /// fit, that would take until somebody makes room. So the rebuild stores the stamps alone, as those of damaged
+    /// blocks: a read then knows which version is the newest, and waits for the holder that has its data.
+    pub(super) fn may_leave_data(&self, cx: &Context, id: SlotId) -> bool {
+        !self.leaves_data
+            && self.aim == Aim::Rebuild
+            && cx.view.slot(id).is_some_and(|slot| slot.loss_accepted)
     }
 
     /// Sources are merged one after another, so that each block comes from one of them. Only when one

@@ -31,6 +31,7 @@ pub(super) struct Pass {
     /// The source has a damaged block whose stamp is higher than ours.
     pub saw_damage: bool,
     pub copies_damage: bool,
+    pub leaves_data: bool,
 }
 
 /// Why a pass was given up. What it has stored stays, so the next one is cheaper.
@@ -65,6 +66,7 @@ impl Pass {
             busy: 0,
             saw_damage: false,
             copies_damage: false,
+            leaves_data: false,
         };
         // Our digests mean nothing until what an earlier tenure left is gone.
         cx.take_up(scope.slot(), tenure);
@@ -159,6 +161,9 @@ impl Pass {
             (Step::CompareVersions { object, theirs, epoch }, _) if epoch != cx.view.epoch() => {
                 self.queries.push(Query::Blocks { object, range: theirs.range(), with_data: false });
             }
+            (Step::CompareVersions { object, theirs, .. }, _) if self.leaves_data => {
+                self.store(cx, object, theirs)
+            }
             (Step::CompareVersions { object, theirs, .. }, Done::Blocks(ours)) => {
                 let lacking = compare::lacking(&ours, &theirs, cx.tuning.page_blocks);
                 let fetches = lacking.to_fetch.into_iter().rev();
@@ -219,6 +224,11 @@ impl Pass {
             if !self.copies_damage {
                 span.version = Version::UNWRITTEN;
             }
+        }
+        if self.leaves_data {
+            let with_data = blocks.spans.iter_mut().filter(|span| span.version.has_data());
+            with_data.for_each(|span| span.version.content = Content::Damaged);
+            blocks.data.clear();
         }
         if cx.view.layer(object.layer).is_some() {
             let write = Op::Write { object, blocks, allowance: Allowance::Ordinary };

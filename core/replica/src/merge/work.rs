@@ -215,6 +215,10 @@ impl Work {
                 self.ended.push_back(Ended::of(pass.scope, goal, Outcome::NoRoom));
                 return drop(self.remove(pass.scope));
             }
+            Err(Failure::Store(OpError::Full)) if goal.may_leave_data(cx, pass.scope.slot()) => {
+                // The repair fetches the data once there is room, and until then status shows that it is missing.
+                (goal.leaves_data, goal.repair_after) = (true, true);
+            }
             Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend),
             Err(Failure::Void) => {}
         }
@@ -248,7 +252,7 @@ impl Work {
                     self.patrolled = Some(scope);
                 }
                 let mut pass = Pass::begin(cx, id, scope, goal.aim, source, goal.tenure);
-                pass.copies_damage = goal.copies_damage;
+                (pass.copies_damage, pass.leaves_data) = (goal.copies_damage, goal.leaves_data);
                 self.passes.insert(id, pass);
                 // Nothing else will say so if this source is already late, and another is not.
                 self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
