@@ -61,11 +61,11 @@ groups:
           runbook: operating.md#recovery_held
 
       - alert: PaddockStoreFull
-        expr: paddock_store_used_bytes / paddock_store_capacity_bytes > 0.93
+        expr: paddock_store_fill_percent > 93
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is about to refuse writes."
+          summary: "{{ $labels.instance }} is about to refuse writes: it has nearly reached its limit on {{ $labels.limit }}."
           runbook: operating.md#near_full
 
   - name: paddock-warning
@@ -110,7 +110,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "A node is over 80% full."
+          summary: "A node is over 80% of its capacity, its file system, its objects or its extents."
           runbook: operating.md#near_full
 
       - alert: PaddockTooFewZones

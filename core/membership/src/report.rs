@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, GatewayId, Mark, NodeId, Peer};
+use paddock_types::{DiskId, Fill, GatewayId, Mark, NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
@@ -84,6 +84,7 @@ pub struct StoreReport {
     /// All that merges have received since the process started.
     pub merged_bytes: u64,
     pub catch_up_bytes: u64,
+    pub fill: Fill,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

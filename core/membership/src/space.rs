@@ -44,6 +44,9 @@ impl<'a> Space<'a> {
     /// How many more slots fit on the node. `None` until it has been heard.
     pub(crate) fn room_on(&self, node: NodeId) -> Option<usize> {
         let store = store_of(self.reports, node)?;
+        if store.fill.limits().iter().any(|&(_, percent)| u64::from(percent) > FILL_PERCENT) {
+            return Some(0);
+        }
         let slots = fill_limit(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
         Some(slots.try_into().unwrap_or(usize::MAX))
     }

@@ -163,10 +163,12 @@ fn a_full_node_is_given_nothing_and_a_paused_recovery_opens_nothing() {
     let mut cluster = Cluster::new(3, 3).with_disks(8);
     cluster.join("n4", "z1");
     cluster.store("n4").used_bytes = 901 * GIB;
+    cluster.store("n4").fill.capacity = 91;
     cluster.run_for(seconds(10));
     assert_eq!(cluster.codes(), [Code::RecoveryHeld, Code::NearFull, Code::Rebalancing]);
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.store("n4").used_bytes = 0;
+    cluster.store("n4").fill.capacity = 0;
     cluster.run_for(seconds(10));
     assert_eq!(cluster.moves_opened(), 0);
     cluster.command(Command::PauseRecovery(false)).unwrap();
@@ -223,4 +225,20 @@ fn a_rebuild_shows_the_bytes_to_move_and_when_it_will_end() {
     let health = cluster.health();
     assert_eq!(health.bytes_to_move, 16 * GIB);
     assert_eq!(health.eta(), Some(seconds(32)));
+}
+
+#[test]
+fn a_node_that_nears_a_limit_other_than_its_capacity_is_named_and_given_nothing() {
+    for (limit, fill) in [
+        ("file system", Fill { file_system: 91, ..Fill::default() }),
+        ("objects", Fill { objects: 91, ..Fill::default() }),
+        ("extents", Fill { extents: 91, ..Fill::default() }),
+    ] {
+        let mut cluster = Cluster::new(3, 3).with_disks(8);
+        cluster.join("n4", "z1");
+        cluster.store("n4").fill = fill;
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.moves_opened(), 0);
+        assert_eq!(cluster.health().exceptions[1].message, format!("over 80% full ({limit}): n4"));
+    }
 }

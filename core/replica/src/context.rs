@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::{Event, Format, View};
-use paddock_store::{Done, Op, OpError, Store};
+use paddock_store::{Done, Op, OpError, Store, Writer};
 use paddock_types::{
     Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, RateLimiter,
     SlotId, Time, whole_layer,
@@ -87,6 +87,10 @@ impl Context {
     }
 
     pub(crate) fn submit(&mut self, job: Job, op: Op) {
+        self.submit_for(Writer::Local, job, op);
+    }
+
+    pub(crate) fn submit_for(&mut self, writer: Writer, job: Job, op: Op) {
         let bytes = JOB_BYTES
             + match &op {
                 Op::Write { blocks, .. } => blocks.data.len(),
@@ -104,7 +108,7 @@ impl Context {
             }
             _ => None,
         };
-        self.store.submit(self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
+        self.store.submit_for(writer, self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
     }
 
     /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.

@@ -142,6 +142,7 @@ impl Replica {
             slots_behind: self.slots_behind(),
             merged_bytes: self.cx.counters.merge_received_bytes.total(),
             catch_up_bytes: self.cx.counters.merge_received_bytes.catch_up,
+            fill: self.cx.store.fill(),
         }
     }
 

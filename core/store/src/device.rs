@@ -42,18 +42,22 @@ pub enum Action {
     Sync,
 }
 
-/// How an operation ended. A failed write or sync has no outcome: nobody can know what the device
-/// holds after one, so the driver must give up the store.
+/// How an operation ended. A failed sync has no outcome, nor has a write that failed for any reason but
+/// space: nobody can know what the device holds after one, so the driver must give up the store.
 #[derive(Clone, Debug)]
 pub enum Outcome {
     Done,
     Read(Bytes),
     /// The medium is bad. The store treats this as it does a failed checksum.
     Unreadable,
+    /// The file system had no room for this write, and may have stored a part of it. The store hands it out
+    /// again after the next [`set_room`](crate::Store::set_room).
+    NoSpace(Action),
 }
 
 /// A device that is waited for, as it is while a store is opened or inspected.
 pub trait Device {
+    /// A write that finds no space is an error here, and not an outcome.
     fn perform(&mut self, action: &Action) -> io::Result<Outcome>;
 
     /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
@@ -83,7 +87,7 @@ impl Outcome {
                 bytes
             }
             Self::Unreadable => vec![0xA5; count * PAGE_BYTES].into(),
-            Self::Done => panic!("the driver finished a read without bytes"),
+            Self::Done | Self::NoSpace(_) => panic!("the driver finished a read without bytes"),
         }
     }
 }

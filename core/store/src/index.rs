@@ -19,6 +19,8 @@ pub(crate) struct Index {
     pub(crate) losses: Losses,
     pub(crate) data_blocks: u64,
     pub(crate) data_extents: u64,
+    pub(crate) tables: u64,
+    pub(crate) table_pages: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -117,11 +119,15 @@ impl Index {
             *digest += new.digest;
             self.data_blocks += u64::from(new.data_blocks);
             self.data_extents += u64::from(new.extent.is_some());
+            self.tables += u64::from(new.table.is_some());
+            self.table_pages += u64::from(new.parts.count_ones());
         }
         if let Some(old) = old {
             *digest -= old.digest;
             self.data_blocks -= u64::from(old.data_blocks);
             self.data_extents -= u64::from(old.extent.is_some());
+            self.tables -= u64::from(old.table.is_some());
+            self.table_pages -= u64::from(old.parts.count_ones());
         }
         if *digest == Digest::EMPTY {
             self.slot_digests.remove(&slot);

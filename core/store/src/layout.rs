@@ -27,7 +27,7 @@ pub(crate) const CHECKPOINT_SEALS: [u64; 2] = [9, 24];
 
 pub(crate) const EXTENT_PAGES: u64 = OBJECT_BLOCKS as u64;
 pub(crate) const TABLE_PAGES: u8 = 7;
-const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
+pub(crate) const EXTENT_TABLES: u32 = OBJECT_BLOCKS as u32 / TABLE_PAGES as u32;
 /// So that every table has a number. It comes to 112 TiB.
 pub(crate) const MOST_EXTENTS: u32 = u32::MAX / EXTENT_TABLES;
 

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use paddock_types::Time;
 
 use crate::layout::{PAGE, PAGE_BYTES, SECTOR_BYTES};
-use crate::{Action, Device, Io, Outcome, Store};
+use crate::{Action, Device, Io, Outcome, Room, Store};
 
 static ZEROES: [u8; 1 << 18] = [0; 1 << 18];
 
@@ -28,6 +28,18 @@ pub struct MemoryDevice {
     /// How many writes and discards have left `unsynced`.
     synced: usize,
     in_flight: Vec<InFlight>,
+    /// `None` as long as the file system has never been short of space.
+    file_system: Option<FileSystem>,
+}
+
+/// The file system under a sparse device, and the driver's part in watching it.
+#[derive(Clone, Copy, Debug)]
+struct FileSystem {
+    /// What other programs have left for the store's file and its ballast together.
+    pages: u64,
+    /// How often the store is told of the free space, and when next.
+    period: Duration,
+    next_look: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +63,7 @@ impl MemoryDevice {
             unsynced: VecDeque::new(),
             synced: 0,
             in_flight: Vec::new(),
+            file_system: None,
         }
     }
 
@@ -64,6 +77,20 @@ impl MemoryDevice {
         self.longest_delay = longest;
     }
 
+    /// Another program takes all of the file system but this much. The store hears of it within the period.
+    pub fn fill_file_system(&mut self, now: Time, left: Room, period: Duration) {
+        let pages = self.current.0.len() as u64 + (left.free_bytes + left.ballast_bytes) / PAGE;
+        let next_look = now + period.mul_f64(self.random.f64());
+        self.file_system = Some(FileSystem { pages, period, next_look });
+    }
+
+    /// The other program deletes its files.
+    pub fn free_file_system(&mut self) {
+        if let Some(file_system) = &mut self.file_system {
+            file_system.pages = u64::MAX / PAGE;
+        }
+    }
+
     /// Takes the store's operations and finishes those that are due. Call it after every submission,
     /// and at [`Self::deadline`]. After an error the store must be dropped.
     pub fn run(&mut self, now: Time, store: &mut Store) -> io::Result<()> {
@@ -73,6 +100,7 @@ impl MemoryDevice {
 
     /// Like [`Self::run`], but finishes at most one operation, and says whether it did.
     pub fn step(&mut self, now: Time, store: &mut Store) -> io::Result<bool> {
+        self.look(now, store);
         while let Some(io) = store.poll_io().or_else(|| store.poll_background_io()) {
             let due = now + self.longest_delay.mul_f64(self.random.f64());
             self.in_flight.push(InFlight { io, due, covers: self.finished() });
@@ -85,14 +113,19 @@ impl MemoryDevice {
     }
 
     pub fn deadline(&self) -> Time {
-        self.in_flight.iter().map(|flight| flight.due).min().unwrap_or(Time::NEVER)
+        let look = self.file_system.map(|file_system| file_system.next_look);
+        self.in_flight.iter().map(|flight| flight.due).chain(look).min().unwrap_or(Time::NEVER)
     }
 
     /// The process dies but the machine stays up: what it had written is kept, though not yet durable.
     pub fn kill(&mut self) {
+        if let Some(file_system) = &mut self.file_system {
+            // A driver looks as soon as it has opened the store.
+            file_system.next_look = Time::ZERO;
+        }
         for InFlight { io, .. } in std::mem::take(&mut self.in_flight) {
             if matches!(io.action, Action::Write { .. } | Action::Discard { .. }) && self.random.bool() {
-                self.change(&io.action);
+                self.change(&self.cut_short(&io.action).unwrap_or(io.action));
             }
         }
     }
@@ -155,6 +188,34 @@ impl MemoryDevice {
         self.current.0.keys().map(|page| page * PAGE).collect()
     }
 
+    /// Refills the ballast, and tells the store what is left.
+    fn look(&mut self, now: Time, store: &mut Store) {
+        let Some(file_system) = self.file_system.as_mut().filter(|it| it.next_look <= now) else { return };
+        let unused = file_system.pages.saturating_sub(self.current.0.len() as u64);
+        file_system.next_look = now + file_system.period;
+        let ballast_bytes = store.wanted_ballast_bytes().min(unused * PAGE);
+        store.set_room(Room { free_bytes: unused * PAGE - ballast_bytes, ballast_bytes });
+    }
+
+    /// The front of a write that does not fit even with the ballast given back. `None` if all of it fits.
+    fn cut_short(&self, action: &Action) -> Option<Action> {
+        let (Action::Write { offset, .. }, Some(file_system)) = (action, self.file_system) else {
+            return None;
+        };
+        let mut unused = file_system.pages.saturating_sub(self.current.0.len() as u64);
+        let mut parts = smallvec::SmallVec::new();
+        for (number, page) in self.current.effects(action) {
+            if !self.current.0.contains_key(&number) {
+                let Some(rest) = unused.checked_sub(1) else {
+                    return Some(Action::Write { offset: *offset, parts });
+                };
+                unused = rest;
+            }
+            parts.extend(page);
+        }
+        None
+    }
+
     fn finished(&self) -> usize {
         self.synced + self.unsynced.len()
     }
@@ -172,7 +233,13 @@ impl MemoryDevice {
                     self.synced += 1;
                 }
             }
-            Action::Write { .. } | Action::Discard { .. } => self.change(action),
+            Action::Write { .. } | Action::Discard { .. } => {
+                if let Some(front) = self.cut_short(action) {
+                    self.change(&front);
+                    return Ok(Outcome::NoSpace(action.clone()));
+                }
+                self.change(action);
+            }
         }
         Ok(Outcome::Done)
     }
@@ -190,7 +257,10 @@ impl MemoryDevice {
 
 impl Device for MemoryDevice {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        self.finish(action, self.finished())
+        match self.finish(action, self.finished())? {
+            Outcome::NoSpace(_) => Err(io::ErrorKind::StorageFull.into()),
+            outcome => Ok(outcome),
+        }
     }
 
     fn fixed_bytes(&self) -> Option<u64> {

@@ -13,8 +13,10 @@ pub struct Settings {
     pub owner: Owner,
     /// The id to take if the device has to be formatted. Draw it at random for every start.
     pub fresh_id: StoreId,
-    /// The most data to hold. In a file, the journal and the stamp tables come on top.
+    /// The most data to hold. In a file, the journal and a sixty-fourth for metadata come on top.
     pub capacity_bytes: u64,
+    /// The most objects to hold, counting each layer's apart. Each takes over 100 bytes of memory.
+    pub most_objects: u64,
     /// A checkpoint starts once this much waits for one.
     pub checkpoint_bytes: u64,
     /// How many requests a checkpoint keeps in flight while it is in no hurry. At least one.
@@ -47,6 +49,7 @@ impl Settings {
             owner,
             fresh_id,
             capacity_bytes,
+            most_objects: 8 << 20,
             checkpoint_bytes: 4 * MIB,
             checkpoint_depth: 4,
             backlog_bytes: 64 * MIB,

@@ -1,4 +1,4 @@
-//! Which extents and tables are free, and how much data the store may take.
+//! Which extents and tables are free.
 //!
 //! Nothing here is stored: it follows from the index. A place comes back only after the checkpoint
 //! that frees it, because until then recovery could replay an old write into it.
@@ -7,18 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use paddock_types::{Allowance, OBJECT_BYTES, Time};
+use paddock_types::Time;
 
-use crate::index::Index;
-use crate::label::Label;
-use crate::layout::{EXTENT_PAGES, Extent, MOST_EXTENTS, PAGE, Place, Table};
-use crate::{OpenError, Settings};
-
-/// A file may grow this long. It stays under the 16 TiB that ext4 allows.
-const SPARSE_BYTES: u64 = 15 << 40;
-const MOST_OBJECTS: u64 = 8 << 20;
-/// Both copies of an object's records, when the catalogue is at its longest.
-const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
+use crate::layout::{EXTENT_PAGES, Extent, Place, Table};
+use crate::limits::Limits;
 
 #[derive(Debug)]
 pub(crate) struct Space {
@@ -46,73 +38,6 @@ enum Demand {
     At(Time),
     /// So spares are discarded like any other free extent.
     LongAgo,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Limits {
-    capacity_bytes: u64,
-    /// The most data that the file system has room for, with what is stored already.
-    pub(crate) room_bytes: u64,
-    /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
-    pub(crate) sparse: bool,
-    pub(crate) most_objects: u64,
-    most_shadows: u64,
-    extents: Range<u32>,
-    /// Kept back, because a checkpoint cannot fail for lack of space.
-    catalogue_extents: u64,
-}
-
-impl Limits {
-    pub(crate) fn new(label: &Label, settings: &Settings) -> Result<Self, OpenError> {
-        let &Settings { capacity_bytes, most_shadows, .. } = settings;
-        let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
-        let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
-        let most_objects = MOST_OBJECTS.min(u64::from(end) * 8);
-        let catalogue_bytes =
-            most_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
-        let catalogue_extents = 12 + catalogue_bytes / OBJECT_BYTES;
-        let table_extents = 1 + u64::from(end) / 64;
-        let overhead = (u64::from(label.first_extent()) + catalogue_extents + table_extents) * OBJECT_BYTES;
-        let needed = overhead + 4 * OBJECT_BYTES;
-        if device_bytes < needed {
-            return Err(OpenError::TooSmall { found: device_bytes, needed });
-        }
-        Ok(Self {
-            capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
-            room_bytes: u64::MAX,
-            sparse: label.fixed_bytes.is_none(),
-            most_objects,
-            most_shadows,
-            extents: label.first_extent()..end,
-            catalogue_extents,
-        })
-    }
-
-    pub(crate) fn capacity_bytes(&self) -> u64 {
-        self.capacity_bytes.min(self.room_bytes)
-    }
-
-    /// How many extents shadows may have, beside so much data.
-    pub(crate) fn shadows(&self, capacity_bytes: u64) -> u64 {
-        self.most_shadows.min(capacity_bytes.div_ceil(16 * OBJECT_BYTES))
-    }
-
-    pub(crate) fn used_bytes(&self, index: &Index) -> u64 {
-        self.bytes(index.data_blocks, index.data_extents)
-    }
-
-    pub(crate) fn bytes(&self, blocks: u64, extents: u64) -> u64 {
-        if self.sparse { blocks * PAGE } else { extents * OBJECT_BYTES }
-    }
-
-    pub(crate) fn usable_bytes(&self, allowance: Allowance) -> u64 {
-        let reserve = (self.capacity_bytes() / 32).max(self.bytes(1, 1));
-        self.capacity_bytes().saturating_sub(match allowance {
-            Allowance::Ordinary => reserve,
-            Allowance::HalfReserve => reserve / 2,
-            Allowance::WholeReserve => 0,
-        })
-    }
 }
 
 impl Space {
@@ -167,7 +92,7 @@ impl Space {
 
     /// An extent for a shadow, if one can be spared. A [`Place::Spare`] must come back for it.
     pub(crate) fn lend(&mut self) -> Option<Extent> {
-        (self.lent < self.limits.shadows(self.limits.capacity_bytes()) && self.has(true, true)).then(|| {
+        (self.lent < self.limits.shadows() && self.has(true, true)).then(|| {
             (self.lent, self.demand) = (self.lent + 1, Demand::Now);
             self.spares.pop().unwrap_or_else(|| self.take_extent())
         })

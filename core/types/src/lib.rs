@@ -3,6 +3,7 @@
 mod allowance;
 mod blocks;
 mod digest;
+mod fill;
 mod geometry;
 mod ids;
 mod losses;
@@ -13,6 +14,7 @@ mod time;
 pub use allowance::Allowance;
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
 pub use digest::Digest;
+pub use fill::Fill;
 pub use geometry::{
     BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex, whole_layer, whole_slot,
 };

@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
+use paddock_device::Ballast;
 use paddock_group::{Census, Control, Exit, Message, Output, Unencoded, Write};
 use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
@@ -22,6 +23,9 @@ use crate::turns::Turns;
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing is ordered, and admins' requests must not pile up without end.
 const MAX_OPEN_ORDERS: usize = 4096;
+/// More than the log grows between two snapshots. The ballast has room for the next snapshot besides.
+const LOG_BALLAST_BYTES: u64 = 5 << 20;
+const SPACE_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) struct ControlThread {
     shared: Arc<Shared>,
@@ -211,21 +215,36 @@ impl ControlThread {
     }
 }
 
-/// The log's thread: the control thread never waits for a disk. A failed write or sync ends the process.
+/// The log's thread: the control thread never waits for a disk.
+///
+/// A write that finds the file system full takes space from the log's ballast, because removing a disk must be
+/// logged before it frees anything. Without ballast the write waits. Any other failure ends the process.
 pub(crate) fn write_log(
     shared: &Shared,
     folder: &Folder,
     writes: &mpsc::Receiver<Write>,
 ) -> Result<(), DaemonError> {
-    for write in writes {
+    let mut ballast = Ballast::beside(&folder.log_path());
+    let mut snapshot_bytes = std::fs::metadata(folder.log_path()).map_or(0, |log| log.len());
+    loop {
+        let _ = ballast.resize(LOG_BALLAST_BYTES + 2 * snapshot_bytes);
+        let Ok(write) = writes.recv() else { return Ok(()) };
+        let (bytes, mut has_warned) = (write.to_bytes(), false);
+        let persist = if write.replaces_file() { Folder::try_replace_log } else { Folder::append_to_log };
+        while !persist(folder, &bytes)? {
+            if ballast.release(bytes.len() as u64) {
+                continue;
+            }
+            if !mem::replace(&mut has_warned, true) {
+                warn!("{} waits for space in its file system", folder.log_path().display());
+            }
+            thread::sleep(SPACE_RETRY);
+        }
         if write.replaces_file() {
-            folder.replace_log(&write.to_bytes())?;
-        } else {
-            folder.append_to_log(&write.to_bytes())?;
+            snapshot_bytes = bytes.len() as u64;
         }
         shared.control.mailbox.post(ToControl::Persisted);
     }
-    Ok(())
 }
 
 /// Encodes messages outside the links' buffers. A seat sends the same large entry to a hundred followers,

@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use paddock_device::{Ballast, is_no_space};
 use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
 
@@ -53,7 +54,8 @@ pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
 
 /// What a node keeps in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
-    [LOG, NEW_LOG, STORE].into_iter().map(|name| node.data.join(name))
+    let ballasts = [LOG, STORE].map(|name| Ballast::path_for(&node.data.join(name)));
+    [LOG, NEW_LOG, STORE].into_iter().map(|name| node.data.join(name)).chain(ballasts)
 }
 
 pub fn is_running(node: &NodeConfig) -> bool {
@@ -89,16 +91,30 @@ impl Folder {
         }
     }
 
-    pub(crate) fn append_to_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
+    /// Says whether there was space. If not, the log is as it was.
+    pub(crate) fn append_to_log(&self, bytes: &[u8]) -> Result<bool, DaemonError> {
         let append = || {
             let mut log = OpenOptions::new().append(true).open(self.log_path())?;
-            log.write_all(bytes)?;
-            log.sync_data()
+            let length = log.metadata()?.len();
+            match log.write_all(bytes) {
+                Ok(()) => log.sync_data().map(|()| true),
+                // A partial frame in front of the next one would look like rot.
+                Err(error) if is_no_space(&error) => log.set_len(length).map(|()| false),
+                Err(error) => Err(error),
+            }
         };
         append().map_err(DaemonError::file(self.log_path()))
     }
 
-    pub(crate) fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
+    /// Says whether there was space. If not, the log is as it was.
+    pub(crate) fn try_replace_log(&self, bytes: &[u8]) -> Result<bool, DaemonError> {
+        match self.replace_log(bytes) {
+            Err(DaemonError::File { source, .. }) if is_no_space(&source) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
         durable::replace_with_mode(&self.log_path(), bytes, 0o600).map_err(DaemonError::file(self.log_path()))
     }
 }

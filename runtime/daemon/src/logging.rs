@@ -19,7 +19,8 @@ pub fn log_to_stderr(format: LogFormat) {
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("PADDOCK_LOG");
     let colour = io::stderr().is_terminal() && env::var_os("NO_COLOR").is_none();
     let logger = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_target(false);
-    let logger = logger.with_writer(io::stderr);
+    // Reporting a failed write to the same place would panic, so a log on a full file system would end the process.
+    let logger = logger.with_writer(io::stderr).log_internal_errors(false);
     // Whoever has set a logger already keeps it.
     let _ = match format {
         LogFormat::Json => logger.json().flatten_event(true).try_init(),

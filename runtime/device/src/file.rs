@@ -5,6 +5,8 @@ use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use paddock_store::{Action, Device, OpenError, Outcome};
@@ -12,6 +14,8 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
 use rustix::io::Errno;
 use smallvec::SmallVec;
+
+use crate::{Ballast, is_no_space};
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
@@ -22,6 +26,9 @@ pub struct StoreFile {
     file: File,
     fixed_bytes: Option<u64>,
     in_memory: bool,
+    ballast: Mutex<Ballast>,
+    /// Ballast has been given back, and the store has not been told yet.
+    has_released: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -58,18 +65,40 @@ impl StoreFile {
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let file = options.open(path).map_err(failed)?;
         match file.try_lock() {
-            Ok(()) => Self::describe(file).map_err(failed),
+            Ok(()) => Self::describe(file, path).map_err(failed),
             Err(TryLockError::WouldBlock) => Err(FileError::InUse { path: path.into() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
 
-    fn describe(mut file: File) -> io::Result<Self> {
+    fn describe(mut file: File, path: &Path) -> io::Result<Self> {
         let is_device = file.metadata()?.file_type().is_block_device();
         let fixed_bytes = is_device.then(|| file.seek(SeekFrom::End(0))).transpose()?;
         // A device's node lives on a tmpfs too, which says nothing about the device.
         let in_memory = !is_device && rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC;
-        Ok(Self { file, fixed_bytes, in_memory })
+        Ok(Self {
+            file,
+            fixed_bytes,
+            in_memory,
+            ballast: Mutex::new(Ballast::beside(path)),
+            has_released: AtomicBool::new(false),
+        })
+    }
+
+    pub(crate) fn ballast(&self) -> MutexGuard<'_, Ballast> {
+        self.ballast.lock().expect("no holder panics")
+    }
+
+    /// Makes room for a write that got `ENOSPC`. Says whether it is worth trying again.
+    pub(crate) fn release_ballast(&self, bytes: u64) -> bool {
+        let is_released = self.ballast().release(bytes);
+        self.has_released.fetch_or(is_released, Ordering::Relaxed);
+        is_released
+    }
+
+    /// Whether any ballast has been given back since this was last asked.
+    pub(crate) fn take_release(&self) -> bool {
+        self.has_released.swap(false, Ordering::Relaxed)
     }
 
     /// Whether no operation ever waits for a disk.
@@ -87,7 +116,16 @@ impl StoreFile {
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
-            Action::Write { offset, parts } => self.write(*offset, parts)?,
+            Action::Write { offset, parts } => {
+                while let Err(error) = self.write(*offset, parts) {
+                    if !is_no_space(&error) {
+                        return Err(error);
+                    }
+                    if !self.release_ballast(parts.iter().map(|part| part.len() as u64).sum()) {
+                        return Ok(Outcome::NoSpace(action.clone()));
+                    }
+                }
+            }
             Action::Discard { offset, length } => self.discard(*offset, *length),
             Action::Sync if self.in_memory => {}
             Action::Sync => self.file.sync_data()?,
@@ -146,7 +184,10 @@ impl AsFd for StoreFile {
 
 impl Device for StoreFile {
     fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        self.execute(action)
+        match self.execute(action)? {
+            Outcome::NoSpace(_) => Err(Errno::NOSPC.into()),
+            outcome => Ok(outcome),
+        }
     }
 
     fn fixed_bytes(&self) -> Option<u64> {

@@ -3,6 +3,7 @@
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
 //! [`Driver::tend`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
 
+mod ballast;
 mod batch;
 mod candidate;
 mod driver;
@@ -14,6 +15,7 @@ mod ring;
 mod room;
 mod timings;
 
+pub use ballast::{Ballast, is_no_space};
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine, Slice};

@@ -12,9 +12,9 @@ use paddock_store::{Action, Io, IoId, Outcome};
 use rustix::io::Errno;
 use slab::Slab;
 
-use crate::StoreFile;
 use crate::file::{PUNCH_HOLE, failed_read};
 use crate::queue::Queue;
+use crate::{StoreFile, is_no_space};
 
 const DEPTH: u32 = 256;
 /// Direct I/O wants its memory aligned as the device's blocks are.
@@ -83,7 +83,7 @@ impl Queue for Ring {
             let key = usize::try_from(completion.user_data()).expect("it was a key");
             let result = usize::try_from(completion.result())
                 .map_err(|_| Errno::from_raw_os_error(-completion.result()));
-            match self.requests[key].advance(result)? {
+            match self.requests[key].advance(result, &self.file)? {
                 Some(outcome) => return Ok(Some((self.requests.remove(key).io.id, outcome))),
                 None => self.waiting.push_back(key),
             }
@@ -153,7 +153,7 @@ impl Request {
     }
 
     /// Takes the kernel's answer. None means that the request must go in again.
-    fn advance(&mut self, result: Result<usize, Errno>) -> io::Result<Option<Outcome>> {
+    fn advance(&mut self, result: Result<usize, Errno>, file: &StoreFile) -> io::Result<Option<Outcome>> {
         self.next += result.unwrap_or(0);
         let is_whole = self.next == self.buffer.len();
         match (&self.io.action, result) {
@@ -161,6 +161,13 @@ impl Request {
             // As with a blocking call, a hole that cannot be punched does no harm.
             (Action::Discard { .. }, _) => Ok(Some(Outcome::Done)),
             (Action::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
+            (Action::Write { .. }, Err(errno)) if is_no_space(&errno.into()) => {
+                if file.release_ballast((self.buffer.len() - self.next) as u64) {
+                    Ok(None)
+                } else {
+                    Ok(Some(Outcome::NoSpace(self.io.action.clone())))
+                }
+            }
             (_, Err(errno)) => Err(errno.into()),
             // The file ends here, and the rest of the buffer is zeroes already.
             (Action::Read { .. }, Ok(count)) if is_whole || count == 0 || count % ALIGNMENT != 0 => {

@@ -31,21 +31,30 @@ impl Room {
         self.alarm.as_raw_fd()
     }
 
-    /// Tells the store how much its file may still grow, unless it has just been told.
+    /// Refills the ballast and tells the store how much its file may still grow, unless that has just been done.
     pub(crate) fn look(&mut self, file: &StoreFile, store: &mut Store) -> io::Result<()> {
         let now = Instant::now();
-        if now < self.due {
+        // A guest that writes fast would use up the ballast before the next look is due.
+        if !file.take_release() && now < self.due {
             return Ok(());
         }
         self.due = now + BUSY_PERIOD;
         let once = Itimerspec { it_value: IDLE_PERIOD, it_interval: Timespec::default() };
         rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
-        // Some file systems do not say how large they are.
-        if let Some(space) = rustix::fs::fstatvfs(file).ok().filter(|space| space.f_blocks > 0) {
-            let [all, free] =
-                [space.f_blocks, space.f_bavail].map(|blocks| blocks.saturating_mul(space.f_frsize));
-            store.set_room(free.saturating_sub((all / 32).min(MOST_LEFT_BYTES)));
-        }
+        let mut ballast = file.ballast();
+        // A quota, or space that the file system has set aside, shows only when an allocation fails.
+        let is_full = ballast.resize(store.wanted_ballast_bytes());
+        let free_bytes = if is_full { 0 } else { free_bytes(file) };
+        store.set_room(paddock_store::Room { free_bytes, ballast_bytes: ballast.bytes() });
         Ok(())
     }
+}
+
+fn free_bytes(file: &StoreFile) -> u64 {
+    // Some file systems do not say how large they are.
+    let Some(space) = rustix::fs::fstatvfs(file).ok().filter(|space| space.f_blocks > 0) else {
+        return u64::MAX;
+    };
+    let [all, free] = [space.f_blocks, space.f_bavail].map(|blocks| blocks.saturating_mul(space.f_frsize));
+    free.saturating_sub((all / 32).min(MOST_LEFT_BYTES))
 }

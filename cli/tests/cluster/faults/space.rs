@@ -1,11 +1,14 @@
 //! A file system that fills up under stores that have capacity to spare.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::symlink;
 use std::process::Command;
 
 use paddock_api::types::Status;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
+use rustix::fs::FallocateFlags;
 use tempfile::TempDir;
 
 use crate::rig::{Rig, options, succeed, until};
@@ -65,5 +68,72 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
     (0..32).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == vec![0; 1 << 20]));
     (32..=end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
+    rig.settle();
+}
+
+#[test]
+fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 128 * MIB, ..options() });
+    // Only the nodes' folders and logs go there, because the rig must still be able to write its own files.
+    let nodes = rig.nodes();
+    rig.stop(&nodes).unwrap();
+    for node in rig.manifest().unwrap().nodes {
+        for (path, kind) in [(node.data, "data"), (node.process.log, "log")] {
+            let moved = mount.0.path().join(format!("{}.{kind}", node.process.name));
+            succeed(Command::new("mv").arg(&path).arg(&moved));
+            symlink(moved, path).unwrap();
+        }
+    }
+    rig.start(&nodes).unwrap();
+    rig.run("disk create kept 1G");
+    rig.run("disk create doomed 1G");
+    let (mut kept, mut doomed) = (rig.client("kept"), rig.client("doomed"));
+    (0..8).for_each(|nth| kept.write(nth * MIB, &piece(nth)).unwrap());
+    (0..64).for_each(|nth| doomed.write(nth * MIB, &piece(nth)).unwrap());
+    drop(doomed);
+    rig.settle();
+
+    // An empty log needs a new block for its next line.
+    for name in &nodes {
+        File::options().write(true).open(rig.process(name).log).unwrap().set_len(0).unwrap();
+    }
+    rig.kill(&nodes).unwrap();
+    let stranger = fs::write(mount.0.path().join("stranger"), vec![1; 512 << 20]);
+    assert_eq!(stranger.unwrap_err().kind(), ErrorKind::StorageFull);
+    rig.start(&nodes).unwrap();
+
+    rig.until_status("the nodes warn", warns);
+    (0..8).for_each(|nth| assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
+    (0..8).for_each(|nth| kept.write(nth * MIB, &piece(!nth)).unwrap());
+    assert!(matches!(kept.write(8 * MIB, &piece(8)), Err(Error::Failed(Errno::NO_SPACE))));
+    rig.run("disk remove doomed --yes");
+    until("there is room again", || kept.write(8 * MIB, &piece(8)).is_ok());
+    (0..8).for_each(|nth| assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth)));
+}
+
+#[test]
+fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_root() {
+    let mount = Mount::new();
+    let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 128 * MIB, ..options() });
+    rig.run("disk create vm 1G");
+    let mut guest = rig.client("vm");
+    (0..16).for_each(|nth| guest.write(nth * MIB, &piece(nth)).unwrap());
+    rig.settle();
+
+    let stranger = mount.0.path().join("stranger");
+    let file = File::create(&stranger).unwrap();
+    // In one step, so that the nodes have no time to see it coming.
+    let space = rustix::fs::fstatvfs(&file).unwrap();
+    rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, space.f_bavail * space.f_frsize - MIB).unwrap();
+    let (end, refusal) =
+        (16..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
+    assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)), "{refusal} after {end} MiB");
+    (0..end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
+    guest.zero(0, 8 << 20).unwrap();
+
+    drop(file);
+    fs::remove_file(stranger).unwrap();
+    until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
     rig.settle();
 }

@@ -12,7 +12,7 @@ use crate::space::Space;
 use crate::words::{count, list, natural, span};
 use crate::{BlockId, Disk, Intent, Member, MemberState, Reports, State};
 
-const NEAR_FULL_PERCENT: u64 = 80;
+const NEAR_FULL_PERCENT: u8 = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Exception {
@@ -205,9 +205,16 @@ impl Found<'_> {
     }
 
     fn in_space(&mut self, reports: &Reports, space: &Space, findings: &Findings) {
-        self.nodes(Code::NearFull, &format!("over {NEAR_FULL_PERCENT}% full"), |node, member| {
+        let near = |node, member: &Member| {
             let store = store_of(reports, node).filter(|_| member.state.is_present());
-            store.is_some_and(|store| store.used_bytes > store.capacity_bytes / 100 * NEAR_FULL_PERCENT)
+            let limits = store.into_iter().flat_map(|store| store.fill.limits());
+            limits.filter(|&(_, percent)| percent > NEAR_FULL_PERCENT).map(|(limit, _)| limit)
+        };
+        let limits: BTreeSet<_> =
+            self.state.members().flat_map(|(node, member)| near(node, member)).collect();
+        let limits = Vec::from_iter(limits).join(", ").replace('_', " ");
+        self.nodes(Code::NearFull, &format!("over {NEAR_FULL_PERCENT}% full ({limits})"), |node, member| {
+            near(node, member).next().is_some()
         });
         if findings.givers.iter().any(|&node| space.holds_back(node)) {
             self.nodes(Code::RecoveryHeld, "the other nodes could not hold the data of", |node, _| {

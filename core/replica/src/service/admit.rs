@@ -2,7 +2,7 @@
 
 use paddock_membership::Slot;
 use paddock_placement::slot_of;
-use paddock_store::Op;
+use paddock_store::{Op, Writer};
 use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Version};
 use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
@@ -104,7 +104,8 @@ pub(super) fn admit(
     }
     cx.counters.snapshot_reads +=
         u64::from(matches!(request.ask, Ask::Read { target: Target::Sealed(_), .. }));
-    cx.submit(Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape }), op);
+    let job = Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape });
+    cx.submit_for(Writer::Gateway(caller.peer), job, op);
     Ok(())
 }
 

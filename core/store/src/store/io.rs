@@ -19,6 +19,8 @@ pub(super) struct Ios {
     purposes: Slab<Purpose>,
     /// What an operation waits for, and the driver has not taken yet.
     urgent: VecDeque<Io>,
+    /// Writes for which the file system had no room.
+    refused: Vec<Io>,
     loading: FxHashSet<u64>,
     /// The unfinished reads that began in even and in odd rounds.
     reads: [usize; 2],
@@ -46,6 +48,14 @@ impl Ios {
     pub(super) fn read(&mut self, delivery: usize, wanted: Wanted, round: u64) {
         *self.reads_of(round) += 1;
         self.push(Action::read(wanted.page, wanted.count), Purpose::Read { delivery, wanted, round });
+    }
+
+    pub(super) fn waits_for_space(&self) -> bool {
+        !self.refused.is_empty()
+    }
+
+    pub(super) fn retry_refused(&mut self) {
+        self.urgent.extend(self.refused.drain(..));
     }
 
     fn reads_of(&mut self, round: u64) -> &mut usize {
@@ -94,6 +104,12 @@ impl Store {
     }
 
     pub fn complete(&mut self, id: IoId, outcome: Outcome) {
+        if let Outcome::NoSpace(action) = outcome {
+            // To the journal and the checkpoint, the write is merely slow.
+            self.ios.refused.push(Io { id, action });
+            self.queue.stirred = true;
+            return;
+        }
         match self.ios.purposes.remove(id.0) {
             Purpose::Load { object, page, round } => {
                 *self.ios.reads_of(round) -= 1;
@@ -126,7 +142,7 @@ impl Store {
     }
 
     fn consider_checkpoint(&mut self) {
-        let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, (self.label.backlog_pages / 2).into());
+        let enough = (self.settings.checkpoint_bytes / PAGE).clamp(8, self.most_backlog_pages() / 2);
         let pages = self.backlog_pages() + self.contents.shadowed_pages;
         self.is_hastened &= pages + self.contents.tables.noted.len() > 0;
         let is_due = self.is_hastened

@@ -1,5 +1,6 @@
 //! The store as its users see it. The modules below take an operation through it.
 
+mod admission;
 mod delivery;
 mod io;
 mod open;
@@ -12,11 +13,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
-use paddock_types::{
-    Allowance, Digest, Epoch, Losses, Mark, OBJECT_BYTES, ObjectId, SlotId, Time, whole_slot,
-};
+use paddock_types::{Digest, Epoch, Fill, Losses, Mark, ObjectId, SlotId, Time, whole_slot};
 use slab::Slab;
 
+pub use self::admission::Writer;
 use self::delivery::Delivery;
 use self::io::Ios;
 use self::promises::Promises;
@@ -30,7 +30,7 @@ use crate::layout::PAGE;
 use crate::op::Reply;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
-use crate::{Done, Format, OpError, Settings};
+use crate::{Done, Format, OpError, Room, Settings};
 
 /// Blocks and their versions, kept on one device.
 ///
@@ -53,6 +53,8 @@ pub struct Store {
     is_hastened: bool,
     space: Space,
     promises: Promises,
+    /// The bytes that each writer has taken from the reserve since that was last whole.
+    drawn: BTreeMap<Writer, u64>,
     /// As of the operations submitted, which may still be in the queue.
     tenures: BTreeMap<SlotId, Epoch>,
     queue: Queue,
@@ -65,6 +67,9 @@ pub struct Store {
 }
 
 impl Store {
+    /// What [`Self::wanted_ballast_bytes`] is for an empty store in a file.
+    pub const LEAST_BALLAST_BYTES: u64 = crate::limits::BALLAST_STEP_BYTES;
+
     /// A finished operation, with the token that it was submitted under.
     pub fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
         self.done.pop_front()
@@ -111,43 +116,40 @@ impl Store {
 
     /// The space that holds data.
     pub fn used_bytes(&self) -> u64 {
-        self.space.limits.used_bytes(&self.contents.index)
+        self.stored().data_bytes
     }
 
-    /// As it was set, or less if there is no room for so much.
+    /// As it was set, or less if the metadata or the file system leaves no room for so much data.
     pub fn capacity_bytes(&self) -> u64 {
-        self.space.limits.capacity_bytes()
+        self.space.limits.capacity_bytes(self.stored())
     }
 
-    /// How much more can be written without the room that is promised to others.
-    pub fn free_bytes(&self, allowance: Allowance) -> u64 {
-        let limits = &self.space.limits;
-        let has_places =
-            self.space.has(true, true) && (self.contents.index.objects.len() as u64) < limits.most_objects;
-        let taken = self.used_bytes() + self.promises.bytes();
-        if has_places { limits.usable_bytes(allowance).saturating_sub(taken) } else { 0 }
+    pub fn fill(&self) -> Fill {
+        self.space.limits.fill(self.stored())
+    }
+
+    /// How much the driver should allocate beside the store's file, to give back when a write gets `ENOSPC`.
+    pub fn wanted_ballast_bytes(&self) -> u64 {
+        self.space.limits.ballast_bytes(self.stored())
     }
 
     /// Frees the room that was promised until `now`, or earlier, and what is kept for writers that have stopped.
     pub fn lapse(&mut self, now: Time) {
         self.promises.lapse(now);
+        self.forget_drawings();
         self.space.lapse(now, self.settings.spare_patience);
         while let Some(shadow) = self.contents.shadows.pop_idle(now, self.settings.shadow_patience) {
             self.contents.fold(shadow);
         }
     }
 
-    /// Says how much the store's file may still grow. A block device takes no notice.
+    /// Says how much room the file system has, and tries again the writes for which it had none.
     ///
-    /// A write that fails on the device is fatal, so the store must be full before its file system is.
-    pub fn set_room(&mut self, bytes: u64) {
-        let journal = self.label.journal(0);
-        let shadows = self.space.limits.shadows(self.used_bytes().saturating_add(bytes));
-        // Both journals, as much again of what they hold, and the shadows may not have taken their space yet.
-        let owed = 4 * (journal.end - journal.start) * PAGE + shadows * OBJECT_BYTES;
-        if self.space.limits.sparse {
-            self.space.limits.room_bytes = self.used_bytes().saturating_add(bytes.saturating_sub(owed));
-        }
+    /// A write that the store has accepted cannot be taken back, so the store must be full before its file system is.
+    pub fn set_room(&mut self, room: Room) {
+        self.space.limits.set_room(self.stored(), room);
+        self.ios.retry_refused();
+        self.queue.stirred = true;
     }
 
     /// Lets the store use this format, for good. Programs that do not know it will refuse the store.

@@ -1,6 +1,6 @@
 //! Opens a store, or formats the device for one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::BytesMut;
@@ -13,8 +13,9 @@ use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
 use crate::label::Label;
 use crate::layout::{PAGE, Place};
+use crate::limits::Limits;
 use crate::recovery::Recovered;
-use crate::space::{Limits, Space};
+use crate::space::Space;
 use crate::unsettled::Unsettled;
 use crate::{Action, Device, OpenError, Settings};
 
@@ -52,6 +53,7 @@ impl Store {
             checkpoint: None,
             is_hastened: false,
             promises: Promises::default(),
+            drawn: BTreeMap::new(),
             durable_label: label,
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),

@@ -9,9 +9,8 @@ use std::ops::RangeInclusive;
 use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp, whole_layer, whole_slot};
 use rustc_hash::FxHashSet;
 
-use super::Attempt;
-use super::Store;
 use super::read::Read;
+use super::{Attempt, Store, Writer};
 use crate::commit::Item;
 use crate::index::{Change, Record};
 use crate::layout::PAGE;
@@ -20,6 +19,9 @@ use crate::{Done, Op, OpError};
 
 /// Tables are fetched ahead for this many operations that wait behind another.
 const LOOK_AHEAD: usize = 256;
+/// The most that piles up while the file system is short of room. A longer round would touch pages of the
+/// journal that were never allocated, and use up the ballast that a later removal needs.
+const SHORT_BACKLOG_PAGES: u64 = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {
@@ -34,7 +36,7 @@ pub(super) struct Queue {
 
 #[derive(Debug)]
 pub(super) enum Job {
-    Op(Op),
+    Op(Op, Writer),
     /// Records that a block failed its checksum. It has no reply.
     Condemn {
         object: ObjectId,
@@ -49,7 +51,7 @@ impl Job {
     /// None if it must follow every earlier job.
     fn slot(&self) -> Option<SlotId> {
         match self {
-            Self::Op(op) => op.slot(),
+            Self::Op(op, _) => op.slot(),
             Self::Condemn { object, .. } => Some(object.slot),
             Self::Answer(_) => None,
         }
@@ -58,7 +60,12 @@ impl Job {
 
 impl Store {
     /// Starts an operation. Its result comes out of [`Store::poll_done`] with the same token.
-    pub fn submit(&mut self, token: u64, mut op: Op) {
+    pub fn submit(&mut self, token: u64, op: Op) {
+        self.submit_for(Writer::Local, token, op);
+    }
+
+    /// Like [`Self::submit`], with the room that the operation takes counted against this writer.
+    pub fn submit_for(&mut self, writer: Writer, token: u64, mut op: Op) {
         match op {
             Op::Write { ref blocks, .. } => {
                 assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted")
@@ -73,7 +80,7 @@ impl Store {
             Op::Boot { .. } => self.queue.losses_since_boots.push_back(Losses::None),
             Op::Release { .. } | Op::DropLayer { .. } | Op::Barrier => {}
         }
-        self.enqueue(token, Job::Op(op));
+        self.enqueue(token, Job::Op(op, writer));
     }
 
     pub(super) fn enqueue(&mut self, token: u64, job: Job) {
@@ -114,8 +121,9 @@ impl Store {
         match *job {
             Job::Op(
                 Op::Write { object, ref blocks, .. } | Op::Promise { object, versions: ref blocks, .. },
+                _,
             ) => _ = self.fetch(object, blocks.range()),
-            Job::Op(Op::Read { slot, ref layers, index, range, .. }) => {
+            Job::Op(Op::Read { slot, ref layers, index, range, .. }, _) => {
                 self.fetch_for(&Read { slot, layers, index, range })
             }
             _ => {}
@@ -124,19 +132,19 @@ impl Store {
 
     fn attempt(&mut self, token: u64, job: &Job) -> Attempt {
         match job {
-            Job::Op(op) => self.attempt_op(token, op),
+            Job::Op(op, writer) => self.attempt_op(token, op, *writer),
             Job::Condemn { object, block, stamp } => self.condemn(*object, *block, *stamp),
             Job::Answer(blocks) => self.answer_when_durable(token, Done::Blocks(blocks.clone())),
         }
     }
 
-    fn attempt_op(&mut self, token: u64, op: &Op) -> Attempt {
+    fn attempt_op(&mut self, token: u64, op: &Op, writer: Writer) -> Attempt {
         match *op {
             Op::Write { object, ref blocks, allowance } => {
-                return self.write(token, object, blocks, allowance);
+                return self.write(token, writer, (object, blocks), allowance);
             }
             Op::Promise { object, ref versions, allowance, until } => {
-                return self.promise(token, object, versions, allowance, until);
+                return self.promise(token, writer, (object, versions), allowance, until);
             }
             Op::Release { object, ref versions } => {
                 self.promises.end(object, versions);
@@ -199,9 +207,14 @@ impl Store {
         self.journal.backlog_pages() + self.contents.backlog_pages()
     }
 
+    pub(super) fn most_backlog_pages(&self) -> u64 {
+        let most = u64::from(self.label.backlog_pages);
+        if self.space.limits.is_short_of_room() { most.min(SHORT_BACKLOG_PAGES) } else { most }
+    }
+
     /// How much this round may pile up for now.
     pub(super) fn room_pages(&self) -> u64 {
-        let most = u64::from(self.label.backlog_pages);
+        let most = self.most_backlog_pages();
         most - self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.withheld(most, &self.contents))
     }
 

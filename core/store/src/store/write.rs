@@ -7,11 +7,13 @@ use paddock_types::{
 };
 use smallvec::SmallVec;
 
-use super::Attempt;
-use super::Store;
+use super::admission::Admission;
+use super::promises::Promise;
+use super::{Attempt, Store, Writer};
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};
 use crate::layout::{Extent, blocks_of};
+use crate::limits::Amount;
 use crate::table::part_of;
 use crate::table_cache::Presence;
 use crate::{Done, Format, OpError};
@@ -68,23 +70,32 @@ impl Store {
     pub(super) fn write(
         &mut self,
         token: u64,
-        object: ObjectId,
-        blocks: &Blocks,
+        writer: Writer,
+        (object, blocks): (ObjectId, &Blocks),
         allowance: Allowance,
     ) -> Attempt {
         let range = blocks.range();
         let plan = match self.fetch(object, range) {
             (old, Presence::Present) if self.has_room() => self.plan(object, old.unwrap_or_default(), blocks),
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
+            // The wait may have no end, and reads of the slot would queue behind this write.
+            (_, Presence::Present) if self.ios.waits_for_space() => {
+                self.done.push_back((token, Err(OpError::Full)));
+                return Attempt::Over;
+            }
             _ => return Attempt::Later,
         };
         self.promises.end(object, blocks);
+        let admission = self.admission(writer, self.added(&plan), allowance);
         if plan.runs.is_empty() {
             // The versions that beat it may not be durable themselves.
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
-        } else if !self.is_within_limits(&plan, allowance) {
+        } else if admission == Admission::Refused {
             self.done.push_back((token, Err(OpError::Full)));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
+            if let Admission::Reserve { bytes } = admission {
+                *self.drawn.entry(writer).or_default() += bytes;
+            }
             self.carry_out(plan, range, &blocks.data);
             self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
         } else if self.is_freeing_space() {
@@ -100,8 +111,8 @@ impl Store {
     pub(super) fn promise(
         &mut self,
         token: u64,
-        object: ObjectId,
-        versions: &Blocks,
+        writer: Writer,
+        (object, versions): (ObjectId, &Blocks),
         allowance: Allowance,
         until: Time,
     ) -> Attempt {
@@ -112,9 +123,12 @@ impl Store {
         };
         self.promises.end(object, versions);
         let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
-        let fits = has_places && self.is_within_limits(&plan, allowance);
+        let amount = self.added(&plan);
+        let fits = has_places
+            && !self.promises.has_too_many(writer)
+            && self.admission(writer, amount, allowance) != Admission::Refused;
         if fits {
-            self.promises.make(object, versions, self.added_bytes(&plan), until);
+            self.promises.make(object, versions, Promise { writer, amount, until });
         }
         self.done.push_back((token, if fits { Ok(Done::Ok) } else { Err(OpError::Full) }));
         Attempt::Over
@@ -160,16 +174,16 @@ impl Store {
         bytes as u64 >= self.settings.large_write_bytes
     }
 
-    fn is_within_limits(&self, plan: &Plan, allowance: Allowance) -> bool {
-        let (limits, objects) = (&self.space.limits, &self.contents.index.objects);
-        let (taken, added) = (self.used_bytes() + self.promises.bytes(), self.added_bytes(plan));
-        (added == 0 || taken + added <= limits.usable_bytes(allowance))
-            && ((objects.len() as u64) < limits.most_objects || objects.contains_key(&plan.object))
-    }
-
-    fn added_bytes(&self, plan: &Plan) -> u64 {
+    /// What the write adds. Whatever it frees comes back only later.
+    fn added(&self, plan: &Plan) -> Amount {
+        let is_new = plan.old.table.is_none() && plan.old.zeroed == Stamp::default() && !plan.runs.is_empty();
         let blocks = plan.new.data_blocks.saturating_sub(plan.old.data_blocks);
-        self.space.limits.bytes(blocks.into(), plan.needs_extent().into())
+        let new_parts = if plan.zeroes_all().is_some() { 0 } else { plan.new.parts & !plan.old.parts };
+        self.space.limits.amount(
+            is_new.into(),
+            (plan.needs_extent().into(), blocks.into()),
+            ((new_parts != 0 && plan.needs_table()).into(), new_parts.count_ones().into()),
+        )
     }
 
     fn is_freeing_space(&self) -> bool {

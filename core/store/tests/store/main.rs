@@ -2,6 +2,7 @@
 
 mod bench;
 mod crashes;
+mod limits;
 mod model;
 mod notes;
 mod races;

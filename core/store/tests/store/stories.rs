@@ -1,6 +1,8 @@
 //! One promise at a time.
 
-use paddock_store::{Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Settings, Store};
+use paddock_store::{
+    Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Room, Settings, Store,
+};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{Allowance, BlockRange, Epoch, LayerId, Losses, NodeId, ObjectIndex, SlotId, Time};
 
@@ -120,7 +122,9 @@ fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it() {
     let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
     let mut refused_at = |file_system_bytes: u64, from| {
         let refused = (from..).find(|&index| {
-            bench.store.set_room(file_system_bytes - bench.device_bytes());
+            bench
+                .store
+                .set_room(Room { free_bytes: file_system_bytes - bench.device_bytes(), ballast_bytes: 0 });
             bench.attempt(fill(index)) == Err(OpError::Full)
         });
         assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");

@@ -1,0 +1,307 @@
+//! How much a store may hold. Everything that takes space counts towards one of four limits.
+//!
+//! Each limit keeps its last thirty-second as a reserve, so that a full store stays readable.
+
+use std::ops::{Add, Range, Sub};
+
+use paddock_types::{Allowance, Fill, OBJECT_BYTES};
+
+use crate::index::Index;
+use crate::label::Label;
+use crate::layout::{EXTENT_TABLES, MOST_EXTENTS, PAGE, TABLE_PAGES};
+use crate::{OpenError, Settings};
+
+/// A file may grow this long. It stays under the 16 TiB that ext4 allows.
+const SPARSE_BYTES: u64 = 15 << 40;
+/// Both copies of an object's records, when the catalogue is at its longest.
+const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
+/// Metadata comes on top of the capacity up to a sixty-fourth of it, or this if that is more. Full objects need
+/// less than half of that, so a store of them holds exactly its capacity in data.
+const LEAST_METADATA_BYTES: u64 = 1 << 20;
+/// Covers the largest commit and the rounds of a store that is not overloaded.
+const USUAL_BACKLOG_BYTES: u64 = 12 << 20;
+/// The ballast is at least this large, and changes in steps of this size so that it is not resized with every write.
+pub(crate) const BALLAST_STEP_BYTES: u64 = 4 << 20;
+
+/// What a store holds, or what a write adds to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Amount {
+    pub(crate) data_bytes: u64,
+    /// Tables of stamps, and records in the catalogue.
+    pub(crate) metadata_bytes: u64,
+    pub(crate) objects: u64,
+    pub(crate) data_extents: u64,
+    pub(crate) tables: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Limit {
+    /// The configured capacity, or the size of the block device.
+    Capacity,
+    /// The free space of the file system under the store's file.
+    FileSystem,
+    /// Every object has a record in memory.
+    Objects,
+    /// Every object with data takes a whole extent of the address space, however little data it has.
+    Extents,
+}
+
+const LIMITS: [Limit; 4] = [Limit::Capacity, Limit::FileSystem, Limit::Objects, Limit::Extents];
+
+#[derive(Clone, Debug)]
+pub(crate) struct Limits {
+    capacity_bytes: u64,
+    /// The most data and metadata that the file system has room for, with what is stored already.
+    room_bytes: u64,
+    /// Set while the file system has less room than the journal and the shadows may need.
+    shortage: Option<Shortage>,
+    /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
+    pub(crate) sparse: bool,
+    most_objects: u64,
+    most_shadows: u64,
+    journal_bytes: u64,
+    pub(crate) extents: Range<u32>,
+    /// Kept back, because a checkpoint cannot fail for lack of space.
+    pub(crate) catalogue_extents: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Shortage {
+    /// The metadata that the store had when the shortage began.
+    metadata_bytes: u64,
+    /// What is left of the ballast.
+    ballast_bytes: u64,
+}
+
+/// What a store's driver knows of the file system under it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Room {
+    /// How much the store's file may still grow.
+    pub free_bytes: u64,
+    /// Space that the driver has allocated elsewhere, and gives back when a write gets `ENOSPC`.
+    pub ballast_bytes: u64,
+}
+
+impl Limits {
+    pub(crate) fn new(label: &Label, settings: &Settings) -> Result<Self, OpenError> {
+        let &Settings { capacity_bytes, most_shadows, most_objects, .. } = settings;
+        let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
+        let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
+        let most_objects = most_objects.min(u64::from(end) * 8);
+        let catalogue_bytes =
+            most_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
+        let catalogue_extents = 12 + catalogue_bytes / OBJECT_BYTES;
+        let table_extents = 1 + u64::from(end) / 64;
+        let overhead = (u64::from(label.first_extent()) + catalogue_extents + table_extents) * OBJECT_BYTES;
+        let needed = overhead + 4 * OBJECT_BYTES;
+        if device_bytes < needed {
+            return Err(OpenError::TooSmall { found: device_bytes, needed });
+        }
+        Ok(Self {
+            capacity_bytes: capacity_bytes.min(u64::from(end) * OBJECT_BYTES - overhead),
+            room_bytes: u64::MAX,
+            shortage: None,
+            sparse: label.fixed_bytes.is_none(),
+            most_objects,
+            most_shadows,
+            journal_bytes: (label.journal(0).end - label.journal(0).start) * PAGE,
+            extents: label.first_extent()..end,
+            catalogue_extents,
+        })
+    }
+
+    pub(crate) fn stored(&self, index: &Index) -> Amount {
+        let objects = index.objects.len() as u64;
+        self.amount(objects, (index.data_extents, index.data_blocks), (index.tables, index.table_pages))
+    }
+
+    /// What so many objects take, with so many extents and blocks of data, and so many tables and pages of them.
+    pub(crate) fn amount(
+        &self,
+        objects: u64,
+        (data_extents, blocks): (u64, u64),
+        (tables, table_pages): (u64, u64),
+    ) -> Amount {
+        let (data_bytes, metadata_bytes) = if self.sparse {
+            (blocks * PAGE, table_pages * PAGE + objects * CATALOGUE_BYTES_PER_OBJECT)
+        } else {
+            // The catalogue's extents are kept back from the start.
+            (data_extents * OBJECT_BYTES, tables * u64::from(TABLE_PAGES) * PAGE)
+        };
+        Amount { data_bytes, metadata_bytes, objects, data_extents, tables }
+    }
+
+    /// The most data that fits beside the metadata that the store has.
+    pub(crate) fn capacity_bytes(&self, stored: Amount) -> u64 {
+        let for_data =
+            |limit| self.ceiling(limit).saturating_sub(self.level(limit, Amount { data_bytes: 0, ..stored }));
+        for_data(Limit::Capacity).min(for_data(Limit::FileSystem))
+    }
+
+    pub(crate) fn fill(&self, stored: Amount) -> Fill {
+        let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
+            let (level, ceiling) = (self.level(limit, stored), self.ceiling(limit));
+            if level >= ceiling {
+                return 100;
+            }
+            (u128::from(level) * 100).div_ceil(ceiling.into()).try_into().expect("it is a percentage")
+        });
+        Fill { capacity, file_system, objects, extents }
+    }
+
+    /// Whether a write may add this much to what is taken. A limit to which it adds nothing never refuses it.
+    pub(crate) fn admits(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
+        // A discard over a snapshot adds metadata alone, and must work when data is refused.
+        let is_discard = added.data_bytes == 0 && allowance == Allowance::Ordinary;
+        let kept_quarters = if is_discard { 3 } else { kept_quarters(allowance) };
+        LIMITS.into_iter().all(|limit| {
+            let after = self.level(limit, taken + added);
+            after == self.level(limit, taken)
+                || after <= self.usable(limit, kept_quarters)
+                || limit == Limit::FileSystem && self.ballast_covers(taken, added, allowance)
+        })
+    }
+
+    /// How much more data fits. An object or an extent that is left counts as a whole object's data.
+    pub(crate) fn free_bytes(&self, taken: Amount, allowance: Allowance) -> u64 {
+        let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
+            self.usable(limit, kept_quarters(allowance)).saturating_sub(self.level(limit, taken))
+        });
+        capacity.min(file_system).min(objects.min(extents) * OBJECT_BYTES)
+    }
+
+    pub(crate) fn set_room(&mut self, stored: Amount, Room { free_bytes, ballast_bytes }: Room) {
+        if !self.sparse {
+            return;
+        }
+        let owed = self.owed_bytes(stored.data_bytes.saturating_add(free_bytes));
+        self.room_bytes =
+            self.level(Limit::FileSystem, stored).saturating_add(free_bytes.saturating_sub(owed));
+        let metadata_bytes = self.shortage.map_or(stored.metadata_bytes, |since| since.metadata_bytes);
+        self.shortage = (free_bytes <= owed).then_some(Shortage { metadata_bytes, ballast_bytes });
+    }
+
+    /// If so, the store must write as few new pages as it can, because they may have to come out of the ballast.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.shortage.is_some()
+    }
+
+    /// Enough to finish what the store has accepted, and to delete, if another program fills the file system.
+    /// It grows with the data, so that a small store does not take hundreds of mebibytes for it.
+    pub(crate) fn ballast_bytes(&self, stored: Amount) -> u64 {
+        if !self.sparse {
+            return 0;
+        }
+        let backlog = USUAL_BACKLOG_BYTES.min(stored.data_bytes)
+            + self.owed_bytes(stored.data_bytes).min(stored.data_bytes / 64);
+        let compaction = stored.objects * CATALOGUE_BYTES_PER_OBJECT / 2;
+        (1 + (backlog + compaction) / BALLAST_STEP_BYTES) * BALLAST_STEP_BYTES
+    }
+
+    /// How many extents shadows may have.
+    pub(crate) fn shadows(&self) -> u64 {
+        if self.is_short_of_room() {
+            0
+        } else {
+            self.shadows_beside(self.capacity_bytes.min(self.room_bytes))
+        }
+    }
+
+    fn shadows_beside(&self, data_bytes: u64) -> u64 {
+        self.most_shadows.min(data_bytes.div_ceil(16 * OBJECT_BYTES))
+    }
+
+    /// Both journals, as much again of what they hold, and the shadows may not have taken their space yet.
+    fn owed_bytes(&self, data_bytes: u64) -> u64 {
+        4 * self.journal_bytes + self.shadows_beside(data_bytes) * OBJECT_BYTES
+    }
+
+    /// When the file system is full, the reserve is gone too. Discards and reads must still store their stamps,
+    /// so metadata may take up to half of the ballast, and discards up to half of that. A quarter stays for removals.
+    fn ballast_covers(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
+        let Some(shortage) = self.shortage else { return false };
+        let wanted = self.ballast_bytes(taken);
+        let share = if allowance == Allowance::Ordinary { wanted / 4 } else { wanted / 2 };
+        added.data_bytes == 0
+            && shortage.ballast_bytes >= wanted / 4
+            && (taken + added).metadata_bytes <= shortage.metadata_bytes + share
+    }
+
+    fn level(&self, limit: Limit, amount: Amount) -> u64 {
+        let uncharged = (self.capacity_bytes / 64).max(LEAST_METADATA_BYTES);
+        match limit {
+            Limit::Capacity => amount.data_bytes + amount.metadata_bytes.saturating_sub(uncharged),
+            Limit::FileSystem => amount.data_bytes + amount.metadata_bytes,
+            Limit::Objects => amount.objects,
+            Limit::Extents => amount.data_extents + amount.tables.div_ceil(EXTENT_TABLES.into()),
+        }
+    }
+
+    fn ceiling(&self, limit: Limit) -> u64 {
+        match limit {
+            Limit::Capacity => self.capacity_bytes,
+            Limit::FileSystem => self.room_bytes,
+            Limit::Objects => self.most_objects,
+            Limit::Extents => self.extents.len() as u64 - self.catalogue_extents,
+        }
+    }
+
+    /// The level up to which a write may go that must leave so many quarters of the reserve.
+    fn usable(&self, limit: Limit, kept_quarters: u64) -> u64 {
+        let least = match limit {
+            Limit::Capacity | Limit::FileSystem => self.amount(0, (1, 1), (0, 0)).data_bytes,
+            Limit::Objects | Limit::Extents => 0,
+        };
+        let reserve = (self.ceiling(limit) / 32).max(least);
+        self.ceiling(limit).saturating_sub(reserve * kept_quarters / 4)
+    }
+}
+
+fn kept_quarters(allowance: Allowance) -> u64 {
+    match allowance {
+        Allowance::Ordinary => 4,
+        Allowance::HalfReserve => 2,
+        Allowance::WholeReserve => 0,
+    }
+}
+
+impl Amount {
+    /// No more of anything than is worth so many bytes, as [`Limits::free_bytes`] counts them.
+    pub(crate) fn at_most(self, bytes: u64) -> Self {
+        let count = bytes.div_ceil(OBJECT_BYTES);
+        let most = Self {
+            data_bytes: bytes,
+            metadata_bytes: bytes,
+            objects: count,
+            data_extents: count,
+            tables: count,
+        };
+        self.combine(most, u64::min)
+    }
+
+    fn combine(self, other: Self, with: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            data_bytes: with(self.data_bytes, other.data_bytes),
+            metadata_bytes: with(self.metadata_bytes, other.metadata_bytes),
+            objects: with(self.objects, other.objects),
+            data_extents: with(self.data_extents, other.data_extents),
+            tables: with(self.tables, other.tables),
+        }
+    }
+}
+
+impl Add for Amount {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine(other, u64::add)
+    }
+}
+
+impl Sub for Amount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, u64::sub)
+    }
+}
