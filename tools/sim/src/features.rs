@@ -36,6 +36,8 @@ pub enum Feature {
     Streams,
     /// The faults go on for 100 leases.
     LongStorm,
+    /// Other programs fill the file systems under the stores.
+    FullDrives,
 }
 
 impl Feature {
@@ -47,6 +49,7 @@ impl Feature {
             Self::SmallStores => 4,
             Self::Streams => 10,
             Self::LongStorm => 100,
+            Self::FullDrives => 6,
         }
     }
 }

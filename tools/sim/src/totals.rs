@@ -111,6 +111,10 @@ pub enum Fault {
     SharedRot,
     /// A run whose stores are too small for its load.
     SmallStores,
+    /// Another program takes all of a file system's free space.
+    FullDrive,
+    /// It takes what the node gives back of its ballast too, so that the node's writes get `ENOSPC` and wait.
+    ExhaustedDrive,
     Wipe,
     Rollback,
     /// A wipe or rollback that takes a seat's log with it. It counts as one of those too.

@@ -76,6 +76,7 @@ impl Inspection {
         let mut device = device.clone();
         device.lose_power();
         device.sync_soundly();
+        device.free_file_system();
         device.set_delay(Duration::ZERO);
         Ok(Self { store: Store::open(&mut device, settings)?, device })
     }

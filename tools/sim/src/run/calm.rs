@@ -26,9 +26,14 @@ const VISIT: u32 = 10;
 
 impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
-        if self.world.setup.capacity_bytes < AMPLE_BYTES {
+        // Without its ballast a node promises nothing but to wait for space.
+        if self.world.totals.has(Fault::ExhaustedDrive) {
+            self.world.all().for_each(|host| self.world.free_drive(host));
+        }
+        if self.world.setup.capacity_bytes < AMPLE_BYTES || self.world.totals.has(Fault::FullDrive) {
             self.mend()?;
             self.read_while_full()?;
+            self.world.all().for_each(|host| self.world.free_drive(host));
             self.world.setup.capacity_bytes = AMPLE_BYTES;
             self.world.all().for_each(|host| self.world.stop(host, Ending::Kill));
             self.has_vouched = false;

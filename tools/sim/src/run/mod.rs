@@ -92,7 +92,10 @@ impl Run {
         if features.has(Feature::Streams) {
             workload.stream(&world);
         }
-        let nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
+        let mut nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
+        if features.has(Feature::FullDrives) {
+            nemesis.fill_drives();
+        }
         let archive = features.has(Feature::Snapshots).then(|| Archive::new(dice.fork(), &world, storm));
         Ok(Self { world, workload, archive, nemesis, storm, has_vouched: false })
     }

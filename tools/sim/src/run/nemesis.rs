@@ -98,6 +98,7 @@ pub(super) enum Cue {
     Start(HostId),
     TrueClock(HostId),
     Scrub(HostId),
+    FreeDrive(HostId),
 }
 
 impl Nemesis {
@@ -134,6 +135,13 @@ impl Nemesis {
             "{storm:?} of {faults:?}; gap {gap:?}, longest {longest:?}, ambush {ambush}, reckless {reckless}"
         );
         nemesis
+    }
+
+    pub(super) fn fill_drives(&mut self) {
+        self.faults.push((Fault::FullDrive, 6));
+        if self.dice.one_in(2) {
+            self.faults.push((Fault::ExhaustedDrive, 6));
+        }
     }
 
     pub(super) fn begin(&mut self, world: &mut World) {
@@ -187,6 +195,7 @@ impl Nemesis {
             Some(Cue::Start(host)) => world.start(host)?,
             Some(Cue::TrueClock(host)) => world.set_pace(host, TRUE_PACE),
             Some(Cue::Scrub(host)) => world.hand(host, Input::Data(ToData::Scrub)),
+            Some(Cue::FreeDrive(host)) => world.free_drive(host),
             None => {}
         }
         Ok(())

@@ -40,10 +40,28 @@ impl Nemesis {
                 self.strike_guest(fault, world, workload)
             }
             Fault::LateRollback => self.prepare_late_rollback(world, workload),
+            Fault::FullDrive | Fault::ExhaustedDrive => self.fill_file_systems(fault, world),
             Fault::HeldTraffic => self.hold_traffic(world, workload),
             Fault::JoinStorm | Fault::Removal | Fault::Reshaping => self.strike_membership(fault, world),
             _ => unreachable!("{fault:?} comes about by itself"),
         }
+    }
+
+    /// Fills the file system of one node or of all, for a while or until the storm is over.
+    fn fill_file_systems(&mut self, fault: Fault, world: &mut World) -> Option<()> {
+        let mut nodes = Vec::from_iter(world.nodes().map(|(host, _)| host));
+        if self.dice.one_in(2) {
+            nodes = vec![self.victim(nodes.into_iter())?];
+        }
+        let lasts = self.dice.one_in(2);
+        for host in nodes {
+            world.fill_drive(host, fault, self.dice.pick(&[0, 0, 2, 16]));
+            if !lasts {
+                let until = self.later(world);
+                self.cues.at(until, Cue::FreeDrive(host));
+            }
+        }
+        Some(())
     }
 
     fn strike_network(&mut self, fault: Fault, world: &mut World) -> Option<()> {

@@ -103,6 +103,22 @@ impl Cluster {
         self.world.setup.capacity_bytes = usual;
     }
 
+    /// Another program fills the node's file system at a stroke. The node keeps its ballast.
+    pub fn fill_drive(&mut self, node: HostId) {
+        self.world.totals.suffered(Fault::FullDrive);
+        self.world.fill_drive(node, Fault::FullDrive, 0);
+    }
+
+    /// The same, and the program takes the ballast's space as well.
+    pub fn exhaust_drive(&mut self, node: HostId) {
+        self.world.totals.suffered(Fault::ExhaustedDrive);
+        self.world.fill_drive(node, Fault::ExhaustedDrive, 0);
+    }
+
+    pub fn free_drive(&mut self, node: HostId) {
+        self.world.free_drive(node);
+    }
+
     /// Cuts the node's power, and empties its data folder.
     pub fn wipe(&mut self, node: HostId) {
         let blank = Media::blank(&mut self.world.dice);

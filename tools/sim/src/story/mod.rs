@@ -28,7 +28,7 @@ use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_group::Census;
 use paddock_membership::{Command, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
-use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId};
+use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
 
 pub use self::faults::{Backup, Hold};
 pub use self::guests::{Guest, Pending};
@@ -182,6 +182,13 @@ impl Cluster {
     pub fn counters(&self, node: HostId) -> Counters {
         let process = self.world.host(node).process.as_ref();
         process.and_then(|process| process.replica.as_ref()).expect("the node runs").counters()
+    }
+
+    /// How many objects a running node stores, counting each layer's apart.
+    pub fn objects_on(&self, node: HostId) -> usize {
+        let process = self.world.host(node).process.as_ref();
+        let store = process.and_then(|process| process.replica.as_ref()).expect("the node runs").store();
+        store.slots().map(|(slot, _)| store.objects(whole_slot(slot)).count()).sum()
     }
 
     /// The events and heartbeats that the host has ever sent, in bytes.

@@ -201,6 +201,14 @@ impl World {
             IoError::NoSpace if needs_space && self.totals.has(Fault::SmallStores) => {
                 Some(Work::FailedAsFull)
             }
+            IoError::NoSpace if needs_space && self.totals.has(Fault::FullDrive) => Some(Work::FailedAsFull),
+            // A discard must be logged, and so needs the ballast at least.
+            IoError::NoSpace
+                if (needs_space || operation.kind == Kind::Zero)
+                    && self.totals.has(Fault::ExhaustedDrive) =>
+            {
+                Some(Work::FailedAsFull)
+            }
             IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_rotten) => {
                 Some(Work::FailedAsDamaged)
             }

@@ -1,15 +1,18 @@
 //! Starts and stops processes.
 
+use std::io::ErrorKind;
+
 use paddock_group::Config;
 use paddock_membership::Session;
-use paddock_store::{OpenError, Owner, Settings, Store};
-use paddock_types::{NodeId, StoreId, Time};
+use paddock_store::{OpenError, Owner, Room, Settings, Store};
+use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
 
 use super::{Sighting, World};
 use crate::check::Violation;
 use crate::clock::Clock;
 use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl};
 use crate::network::Lane;
+use crate::totals::Fault;
 use crate::trace::trace;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +31,22 @@ impl World {
             return Ok(());
         }
         trace!(self, Events, "{} starts", self.host(id).name);
-        let store = self.host(id).node().map(|node| self.open_store(id, node)).transpose()?;
+        let store = match self.host(id).node().map(|node| self.open_store(id, node)).transpose() {
+            Ok(store) => store,
+            // The process ends, and its service manager starts it again. With its ballast it must not come to that.
+            Err(OpenError::Device(error))
+                if error.kind() == ErrorKind::StorageFull && self.totals.has(Fault::ExhaustedDrive) =>
+            {
+                self.sightings.push_back(Sighting::Stopped(id));
+                return Ok(());
+            }
+            Err(error) => {
+                return Err(Violation::StoreRefused {
+                    host: self.host(id).name.clone(),
+                    cause: error.to_string(),
+                });
+            }
+        };
         let config = Config {
             name: self.host(id).name.clone(),
             role: self.host(id).role.clone(),
@@ -75,6 +93,23 @@ impl World {
         self.sightings.extend(dropped.chain([Sighting::Stopped(id)]));
     }
 
+    /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].
+    pub(crate) fn fill_drive(&mut self, host: HostId, fault: Fault, free_blocks: u64) {
+        trace!(self, Events, "the file system of {} fills: {fault:?}", self.host(host).name);
+        let replica = self.host(host).process.as_ref().and_then(|process| process.replica.as_ref());
+        let ballast_bytes = match fault {
+            Fault::ExhaustedDrive => 0,
+            _ => replica.map_or(Store::LEAST_BALLAST_BYTES, |replica| replica.store().wanted_ballast_bytes()),
+        };
+        let (now, period) = (self.now(), self.lease() / 4);
+        let left = Room { free_bytes: free_blocks * BLOCK_BYTES as u64, ballast_bytes };
+        self.hosts[host.0].media.device.fill_file_system(now, left, period);
+    }
+
+    pub(crate) fn free_drive(&mut self, host: HostId) {
+        self.hosts[host.0].media.device.free_file_system();
+    }
+
     /// Recovers a copy of the host's store, as a loss of power would leave it.
     pub(crate) fn inspect(&self, host: HostId) -> Result<Inspection, OpenError> {
         self.inspect_device(host, &self.host(host).media.device)
@@ -101,17 +136,16 @@ impl World {
         }
     }
 
-    fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, Violation> {
+    fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, OpenError> {
         let fresh_id = StoreId(self.dice.bits());
         let settings = self.store_settings(host, node, fresh_id);
-        let (name, device) = (self.host(host).name.clone(), &mut self.hosts[host.0].media.device);
+        let device = &mut self.hosts[host.0].media.device;
         device.set_delay(self.setup.disk_delay);
-        let opened = Store::open(device, settings).or_else(|error| match error {
+        Store::open(device, settings).or_else(|error| match error {
             // A sync that was set to fail has failed now, and the process is started once more.
             OpenError::Device(_) => Store::open(device, settings),
             _ => Err(error),
-        });
-        opened.map_err(|error| Violation::StoreRefused { host: name, cause: error.to_string() })
+        })
     }
 
     fn store_settings(&self, host: HostId, node: NodeId, fresh_id: StoreId) -> Settings {

@@ -4,7 +4,7 @@ use paddock_gateway::IoError;
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
-use crate::{MOMENT, minutes, monday};
+use crate::{MOMENT, minutes, monday, strand_tuesday};
 
 /// A small store holds 64 blocks, two of them as its reserve.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -194,4 +194,132 @@ fn a_read_that_can_neither_keep_nor_bury_a_write_waits_and_lets_a_discard_pass()
     assert!(cluster.stalls(read));
     let zeroing = cluster.begin_zero(guest, block);
     assert_eq!((cluster.finish(zeroing), cluster.finish(read)), (Ok(""), Ok("")));
+}
+
+fn zero(cluster: &mut Cluster, guest: Guest, block: Block) {
+    let zeroing = cluster.begin_zero(guest, block);
+    assert_eq!(cluster.finish(zeroing), Ok(""));
+}
+
+#[test]
+fn discarding_what_was_never_written_stores_nothing() {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk_of("thin", 1 << 30);
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.wait_until(|cluster| cluster.is_swept(block));
+    (0..20).for_each(|object| zero(&mut cluster, guest, block.plus(object * 1024)));
+
+    cluster.settle();
+    assert!(cluster.nodes().into_iter().all(|node| cluster.objects_on(node) == 0));
+}
+
+#[test]
+fn a_discard_hides_what_a_snapshot_and_a_clone_s_base_hold() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    let cloned = cluster.clone_disk(block, "daily", "web-2");
+    let second = cluster.open(cluster.gateway(2), cloned);
+
+    for (guest, block) in [(guest, block), (second, cloned)] {
+        zero(&mut cluster, guest, block);
+        assert_eq!(cluster.read(guest, block), "");
+    }
+}
+
+#[test]
+fn a_discard_buries_a_dead_writers_write_on_a_holder_that_it_cannot_hear() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let (block, [hidden, first, _]) = (block.plus(1), cluster.holders(block));
+    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Sweeps);
+    strand_tuesday(&mut cluster, old, block, &[hidden]);
+    let new = cluster.take_over(cluster.gateway(2), block);
+
+    let cut = cluster.hold(Traffic::Io, &[new.gateway], &[hidden]);
+    zero(&mut cluster, new, block);
+    cluster.lose(cut);
+    assert_eq!(cluster.read_from(&[hidden, first], new, block), "");
+}
+
+#[test]
+fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_and_delete() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+    let nodes = cluster.nodes();
+    nodes.iter().for_each(|&node| cluster.fill_drive(node));
+    cluster.stop_all(&nodes, Ending::Kill);
+    nodes.iter().for_each(|&node| cluster.launch(node));
+
+    assert_eq!(cluster.read(guest, block), "monday");
+    assert_eq!(fill(&mut cluster, guest, block), block.plus(1));
+    zero(&mut cluster, guest, block.plus(1));
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+    cluster.command(Command::RemoveSnapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
+    cluster.command(Command::RemoveDisk { disk: block.disk, force: false });
+    cluster.wait_until(|cluster| nodes.iter().all(|&node| cluster.objects_on(node) == 0));
+}
+
+#[test]
+fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [_, first, second] = cluster.holders(block);
+    cluster.exhaust_drive(first);
+    cluster.exhaust_drive(second);
+
+    // An overwrite takes no room from the store, so it is accepted. Its commit needs new pages of the journal.
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+    cluster.free_drive(first);
+    assert_eq!((cluster.finish(write), cluster.read(guest, block)), (Ok(""), "tuesday"));
+}
+
+#[test]
+fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_room_for_it() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    cluster.settle();
+    let [last, wiped @ ..] = cluster.holders(block);
+    wiped.into_iter().for_each(|node| cluster.wipe(node));
+    wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    cluster.command(Command::AcceptLoss { slots: vec![cluster.slot_id(block)] });
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
+    let cut = cluster.hold(Traffic::Io, &[guest.gateway], &[last]);
+    let read = cluster.begin_read(guest, block.plus(99));
+    assert!(cluster.stalls(read), "the holders without the data must not answer with zeroes");
+    cluster.release(cut);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+
+    wiped.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+    cluster.settle();
+    assert_eq!(cluster.copy_on(wiped[0], block.plus(99)), Some("tuesday"));
+}
+
+#[test]
+fn with_one_holder_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly_full_and_waits_if_not() {
+    for (capacity, is_refused) in [(2 * SMALL_BYTES, true), (1 << 40, false)] {
+        let (mut cluster, guest, block) = monday(Sim::new());
+        let [full, absent, third] = cluster.holders(block);
+        cluster.set_capacity(full, SMALL_BYTES);
+        [absent, third].into_iter().for_each(|node| cluster.set_capacity(node, capacity));
+        cluster.settle();
+        (1..=70).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+        cluster.stop(absent, Ending::PowerLoss);
+
+        let write = cluster.begin_write(guest, block.plus(71), "wednesday");
+        if is_refused {
+            assert_eq!(cluster.finish(write), Err(IoError::NoSpace));
+            assert_eq!(cluster.read(guest, block.plus(71)), "");
+        } else {
+            assert!(cluster.stalls(write));
+        }
+    }
 }
