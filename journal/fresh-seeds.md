@@ -53,10 +53,11 @@ power, which had kept the seal. It now judges by the one that keeps nothing. The
 - **A node knew no member that was still there (5313435).** The leader now calls on those that are `Out`, one every 2 s.
 - **A read that had given up a lone write could use only half of the reserve to bury it (3003054521).** It may now use all.
 
-## Not fixed
+## Not fixed at the time
 
 **Two holders were wiped, the loss was accepted, and both were full (1005036666, on ff28551).** Other slots had taken their room. They
-fetched the slot again each second and never finished rebuilding it, so its reads waited. It is now a limit of promise 4.
+fetched the slot again each second and never finished rebuilding it, so its reads waited. It was a limit of promise 4 at first, and
+[was fixed later](counting-space.md#an-accepted-loss-and-no-room-to-rebuild).
 
 ## Slow, and not stuck
 

@@ -1,0 +1,80 @@
+# Counting space
+
+**Problem.** An attack from outside on `da74f96` found four ways to take space that nobody counted.
+
+- After `ENOSPC`, about 98,000 discards of 4 KiB in unwritten objects filled the file system with tables of stamps. The nodes
+  died, and failed at every start, so removing a disk could not help.
+- Discarding a thin disk of 33 TiB made 8 Mi object records on each node. Another disk's first write then got `ENOSPC`, with status `ok`.
+- A gateway with one disk of 4 MiB had all the space of three empty nodes promised to it in 1.8 s.
+- On ext4 without a journal, scattered writes got `ENOSPC` at 7% full, and any failed write ended the process.
+
+## Discards
+
+| Option | Verdict |
+| --- | --- |
+| A replica skips a discard where its own chain is unwritten. | Unsafe. A replica that missed the write would count towards the quorum while storing nothing, and a later read from it and the third replica would return the old data. |
+| The same, with a distinct answer and a second round if the answers differ. | One round trip in the usual case, but a second protocol for what a read already decides. |
+| Collect stored zeroes later. | A zero can go only when no replica and no lower layer has anything older, which needs agreement among all holders. |
+| **Read the versions first (chosen).** | A discard is a read under the block's exclusive lock. Where that read would return zeroes and need no write-back, every later read will too (R6, R8), so nothing is stored. |
+
+It costs a discard of written data one more round trip, which carries no data. The discard of 33 TiB now takes 102 s on a busy machine, and
+leaves each node at 19 MiB of memory instead of 1 GiB. While a disk is unswept and a holder is absent, a discard must still store its zeroes,
+because that holder may have a dead writer's write. Those are counted like everything else.
+
+## Limits
+
+`limits.rs` turns what a store holds into a level for each of four limits, and a write is refused by any limit to which it adds. Each keeps the same
+thirty-second in reserve. `used_bytes` still means data, because operators compare it with their disks; metadata lowers `capacity_bytes` instead. The first
+sixty-fourth of metadata is not charged to the capacity, so a store of full objects holds exactly what it was configured for.
+
+## One gateway
+
+| Option | Verdict |
+| --- | --- |
+| At most 4 MiB promised for an object. | A thin disk has millions of objects. |
+| Refuse a promise beyond a bound for each gateway. | As `Full`, an honest gateway with a deep queue gets `ENOSPC` early. As "try again", three holders can each grant a different write of the same gateway, and all wait until the promises lapse. |
+| **Grant it, but hold it against other gateways only up to the bound (chosen).** | An honest gateway sees no change. If several together overbook the last room, the reserve takes the difference. |
+
+Every ordinary write to a holder with plenty of room is sent as `Expected`, which may use the whole reserve, and a holder cannot tell a true claim from a false one.
+An equal share for each gateway would be under a block on a small store. So a gateway may draw until it has three times what is left.
+
+## ENOSPC
+
+| Option | Verdict |
+| --- | --- |
+| Allocate every block before accepting its write. | Exact, but one more system call in front of each write to new space, and 136 MiB of journal for every node, also in memory. Not built. |
+| Fail the commit. | The store changes its index when it accepts a write, and has no way back. |
+| Start read-only. | A start records a return, and a removal needs the event log, a commit and a checkpoint. |
+| **Ballast, and waiting (chosen).** | A write that gets `ENOSPC` takes up to 64 KiB from an allocated file and tries again. Without ballast it is simply a slow write. |
+
+While the file system is short of room the store keeps its rounds to 1 MiB and uses no shadows, or overwrites would spend the ballast on new pages of the journal.
+The event log has a ballast of its own, because with a block device it is on another file system. A failed sync is still fatal: nobody knows what it lost.
+
+Two things I had wrong at first. The store heard of a full file system only at the next look, up to 100 ms later, in which a fast guest can write more than the
+ballast holds; now the first release makes it look at once. And I expected a node whose commit waits for space to go on serving reads. It does not, because gateways take
+a node that leaves a write unanswered for silent. If only its checkpoint waits, it refuses writes and serves reads.
+
+The logger was a sibling: it reported a failed write to the same standard error, and that panics.
+
+## One holder full and one absent
+
+A write used to wait for the absent holder, so that a reboot causes no error. In a full cluster that holder is as full as the others, and the waiting writes
+held up reads of their blocks and filled the guests' queues. Now a write is refused if no holder of the slot has plenty of room. Where one node is simply smaller than
+the rest, it still waits.
+
+## An accepted loss, and no room to rebuild
+
+Seed 1005036666 on `ff28551` wiped two holders, accepted the loss, and left both without room. A slot is not read before two holders are trusted, so reads waited for ever.
+
+| Option | Verdict |
+| --- | --- |
+| Let the rebuild use the reserve. | A slot can be larger than any reserve. |
+| Let untrusted holders answer, if all three are heard. | The read must then end without a write-back, and a dead writer's write on the last copy could be read once and vanish after the rebuild. |
+| **Rebuild the stamps without the data (chosen).** | They are stored as damaged blocks, for which every rule exists: a read waits for the holder with the good copy, and a repair fetches it when there is room. Status says `WRITES_MISSED` until then. |
+
+[The earlier entry](full-cluster.md) rejected stamps without data because they weaken promise 1. Here the operator has already accepted that one copy is all there is.
+
+## Figures
+
+Of the first 2,068 seeds with full drives none failed. In 1,890 every disk was read through while the file systems or stores were still full, and in 40 a read waited
+with its reserve gone.
