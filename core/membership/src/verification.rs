@@ -22,9 +22,11 @@ const REMEMBERED_RETURNS: usize = 4;
 pub struct Continuity {
     /// The epoch from which the node is known to have missed writes, until it has caught up.
     pub(crate) behind_since: Option<Epoch>,
-    /// The epoch of its latest departure.
-    pub(crate) left_at: Epoch,
-    /// That departure logged the last mark that was heard from the node, so the log alone can check its drive.
+    /// While the node is absent: it acknowledged no write in this epoch or a later one.
+    pub(crate) idle_from: Epoch,
+    /// Its mark in the log was reached before this epoch.
+    pub(crate) marked_before: Epoch,
+    /// Its departure logged the last mark that was heard from the node, so the log alone can check its drive.
     pub(crate) has_final_mark: bool,
     /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive.
     returns: Vec<(Epoch, Mark)>,
@@ -75,7 +77,7 @@ impl State {
     /// Nodes that die in one blackout are reported gone in one epoch, so none of them counts as having missed writes.
     pub(crate) fn has_missed_writes_of(&self, third: NodeId, pair: [NodeId; 2]) -> bool {
         let Some(since) = self.known(third).continuity.behind_since else { return false };
-        pair.into_iter().all(|node| self.is_present(node) || self.known(node).continuity.left_at > since)
+        pair.into_iter().all(|node| self.is_present(node) || self.known(node).continuity.idle_from > since)
     }
 
     /// Returns whether the copy was unverified.

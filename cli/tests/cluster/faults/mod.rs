@@ -1,5 +1,6 @@
 //! The promises, through every kind of fault, under a load that checks each answer.
 
+mod blackouts;
 mod fencing;
 mod network;
 mod overload;

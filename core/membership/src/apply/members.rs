@@ -74,6 +74,7 @@ impl Change<'_> {
             member.session = arrival.session;
             // Even if it is lower: what the store once had is now accounted for by distrust.
             member.mark = arrival.found;
+            member.continuity.marked_before = self.epoch;
             member.continuity.record_return(self.epoch, arrival.found);
             // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
             if is_checked {
@@ -93,7 +94,9 @@ impl Change<'_> {
     ) -> Outcome {
         require(self.current(node, return_epoch)?.state.is_present())?;
         self.state.members.update(node, |member| {
-            member.continuity.left_at = self.epoch;
+            // When an idle cluster is shut down node by node, the first to stop has missed nothing.
+            let was_idle = cause == Departure::Goodbye && mark == Some(member.mark);
+            member.continuity.idle_from = if was_idle { member.continuity.marked_before } else { self.epoch };
             member.continuity.behind_since.get_or_insert(self.epoch);
             member.state = MemberState::Away;
             member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
@@ -127,7 +130,9 @@ impl Change<'_> {
 
     pub(super) fn mark(&mut self, node: NodeId, mark: Mark) -> Outcome {
         require(self.member(node)?.is_news(mark))?;
-        self.state.members.update(node, |member| member.mark = mark);
+        self.state
+            .members
+            .update(node, |member| (member.mark, member.continuity.marked_before) = (mark, self.epoch));
         Ok(())
     }
 

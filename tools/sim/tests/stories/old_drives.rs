@@ -164,6 +164,30 @@ fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_retu
 }
 
 #[test]
+fn a_replica_that_stopped_first_in_the_shutdown_of_an_idle_cluster_has_missed_nothing() {
+    let (mut cluster, _, block) = monday(seven_nodes());
+    let [first, dead, _] = cluster.holders(block);
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop(first, Ending::Goodbye);
+    cluster.stop(dead, Ending::Goodbye);
+    // The last goodbyes of a shutdown find no quorum to order them.
+    cluster.stop_all(&cluster.everyone(), Ending::Kill);
+
+    start_all_but(&mut cluster, dead);
+    let guest = cluster.open(cluster.gateway(1), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_verifier_that_said_goodbye_after_a_write_is_still_waited_for() {
+    let mut scene = Scene::during_a_reboot();
+    scene.cluster.stop(scene.partner, Ending::Goodbye);
+    scene.black_out_everything();
+    let read = scene.cluster.begin_read(scene.guest, scene.block);
+    assert!(scene.cluster.stalls(read));
+}
+
+#[test]
 fn after_a_blackout_during_a_reboot_the_two_replicas_that_ran_verify_each_other() {
     let Scene { mut cluster, block, behind, .. } = Scene::during_a_reboot();
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);

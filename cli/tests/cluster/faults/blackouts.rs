@@ -1,0 +1,104 @@
+//! Every node loses power, and one drive may come back a moment old (promise 7).
+
+use std::fs;
+use std::process::Command;
+
+use paddock_load::Client;
+use paddock_load::nbd;
+
+use super::{NEW, OLD};
+use crate::rig::{self, PATIENCE, Rig, succeed};
+
+#[test]
+fn a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_although_the_gateway_restarted() {
+    let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
+    rig.stop(&[&behind]).unwrap();
+    lose_a_write(&rig, &mut probe, &old, || rig.kill(&rig.all_but(&[])).unwrap());
+    drop(probe);
+    rig.start(&rig.all_but(std::slice::from_ref(&partner))).unwrap();
+    await_report(&rig, "DRIVES_UNVERIFIED");
+
+    waits_for(&rig, &mut rig.client("probe"), &partner);
+}
+
+#[test]
+fn a_gateway_that_saw_the_lost_write_acknowledged_waits_for_the_other_copy() {
+    let (rig, mut probe, [old, partner, behind]) = cluster_with_a_probe();
+    // The blackout comes before anyone reports this node gone, so the cluster does not know that it missed a write.
+    rig.kill(&[&behind]).unwrap();
+    let mut nodes = rig.nodes();
+    lose_a_write(&rig, &mut probe, &old, || rig.kill(&nodes).unwrap());
+    nodes.retain(|node| *node != partner);
+    rig.start(&nodes).unwrap();
+    await_report(&rig, "ROLLBACK_SEEN");
+
+    waits_for(&rig, &mut probe, &partner);
+}
+
+#[test]
+fn an_operator_can_give_up_on_the_replica_that_an_unverified_drive_waits_for() {
+    let (rig, mut probe, [_, partner, behind]) = cluster_with_a_probe();
+    rig.stop(&[&behind]).unwrap();
+    probe.write(0, &NEW).unwrap();
+    drop(probe);
+    rig.kill(&rig.nodes()).unwrap();
+    rig.start(&rig.all_but(&[partner.clone(), "g1".into()])).unwrap();
+    await_report(&rig, "DRIVES_UNVERIFIED");
+
+    rig.run(&format!("node remove {partner} --yes"));
+    assert!(rig.run("accept-loss --yes").contains("probe"));
+    rig.settle();
+    // The drive was intact after all, so nothing is lost.
+    assert_eq!(rig.client("probe").read(0, 4096).unwrap(), NEW);
+}
+
+#[test]
+fn an_ordinary_blackout_needs_no_operator_although_one_replica_never_returns() {
+    let (rig, mut probe, [dead, ..]) = cluster_with_a_probe();
+    probe.write(0, &NEW).unwrap();
+    rig.kill(&rig.nodes()).unwrap();
+    rig.start(&rig.all_but(&[dead, "g1".into()])).unwrap();
+    assert_eq!(probe.read(0, 4096).unwrap(), NEW);
+}
+
+fn cluster_with_a_probe() -> (Rig, Client, [String; 3]) {
+    let rig = Rig::new();
+    rig.run("disk create probe 4M");
+    let mut probe = rig.client("probe");
+    probe.write(0, &OLD).unwrap();
+    rig.settle();
+    let holders = rig.holders("probe", 0).try_into().unwrap();
+    (rig, probe, holders)
+}
+
+/// Has a write acknowledged just before `black_out`, and then puts the node's store back to before that write.
+fn lose_a_write(rig: &Rig, probe: &mut Client, node: &str, black_out: impl FnOnce()) {
+    let store = rig.manifest().unwrap().node(node).unwrap().data.join("store");
+    let copy = rig.dir().join("old-store");
+    rig.pause(&[node]).unwrap();
+    succeed(Command::new("cp").arg("--sparse=always").args([&store, &copy]));
+    rig.resume(&[node]).unwrap();
+    probe.write(0, &NEW).unwrap();
+    black_out();
+    fs::rename(copy, store).unwrap();
+}
+
+/// If the voters happened to log the mark just before the blackout, the node is rebuilding instead, and waits as well.
+fn await_report(rig: &Rig, code: &str) {
+    rig.until_status("status says what waits", |status| {
+        let says = |code| status.exceptions.iter().any(|exception| exception.code == code);
+        status.nodes.away == 1 && (says(code) || says("REBUILDING"))
+    });
+}
+
+fn waits_for(rig: &Rig, probe: &mut Client, node: &str) {
+    probe.patience = rig::options().lease;
+    let answer = probe.read(0, 4096).map(|data| data[0]);
+    assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
+
+    rig.start(&[node]).unwrap();
+    probe.patience = PATIENCE;
+    assert_eq!(probe.wait().unwrap(), NEW);
+    rig.settle();
+    rig.until_status("status has nothing more to report", |status| status.exceptions.is_empty());
+}
