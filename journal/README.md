@@ -20,6 +20,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Shadows](shadows.md) | Must a large overwrite be written twice? |
 | [Stalls on a disk](disk-stalls.md) | When a guest waits for over 100 ms, is it the store or the device? |
 | [Snapshots](snapshots.md) | How do snapshots, clones and migration avoid new ways to lose a write? |
+| [Sealed layers](sealed-layers.md) | How is a snapshot kept from the hypervisor that wrote it? |
 | **Serving guests** | |
 | [The transport](transport.md) | How do processes talk, and on which threads? |
 | [Data threads](data-threads.md) | How does a node use more than one core? |

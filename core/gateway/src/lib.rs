@@ -13,6 +13,7 @@
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
 
 mod attachment;
+mod comparison;
 mod compose;
 mod context;
 mod gateway;

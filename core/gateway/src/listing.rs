@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::MemberState;
+use paddock_membership::{MemberState, Origin};
 use paddock_types::{LayerId, NodeId, ObjectIndex};
 use paddock_wire::{Answer, Ask, IndexPage, Reply};
 
@@ -16,7 +16,8 @@ use crate::round::Round;
 pub(crate) struct Listing {
     pub round: Round,
     layer: LayerId,
-    with_chain: bool,
+    /// What kind of transfer the list is for.
+    origin: Origin,
     from: ObjectIndex,
     answers: BTreeMap<NodeId, HolderList>,
 }
@@ -29,8 +30,8 @@ struct HolderList {
 }
 
 impl Listing {
-    pub(crate) fn new(round: Round, layer: LayerId, with_chain: bool, from: ObjectIndex) -> Self {
-        Self { round, layer, with_chain, from, answers: BTreeMap::new() }
+    pub(crate) fn new(round: Round, layer: LayerId, origin: Origin, from: ObjectIndex) -> Self {
+        Self { round, layer, origin, from, answers: BTreeMap::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -47,15 +48,18 @@ impl Listing {
 
     /// Asks whoever must be asked now. `None` until enough holders have answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<IndexPage> {
-        if self.has_quorum(cx) {
+        if self.has_heard_enough(cx) {
             return Some(self.union());
+        }
+        if matches!(self.origin, Origin::Replicas(_)) && !self.round.all_are_up(cx) {
+            return None;
         }
         // A holder that was still catching up may have finished by the time that it is asked again.
         for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
             self.round.reopen_later(cx, node);
         }
-        let Self { layer, with_chain, from, .. } = *self;
-        let slot = self.round.slot_id();
+        let Self { layer, from, .. } = *self;
+        let (slot, with_chain) = (self.round.slot_id(), matches!(self.origin, Origin::Base(_)));
         self.round.ask_all(cx, links, |_| Ask::List { layer, with_chain, slot, from });
         None
     }
@@ -63,8 +67,13 @@ impl Listing {
     /// A holder that has not caught up may lack a write that it once acknowledged (R9), so it counts only when
     /// no holder is left to hear. It must count then: a full holder may need this very fold to catch up.
     /// An unverified copy counts only together with its verifiers (R10).
-    fn has_quorum(&self, cx: &Context) -> bool {
+    fn has_heard_enough(&self, cx: &Context) -> bool {
         let slot = self.round.slot;
+        let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
+        // A reconciliation looks for what only one holder has.
+        if let Origin::Replicas(_) = self.origin {
+            return slot.all_holders().all(has_caught_up);
+        }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
                 || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
@@ -73,7 +82,7 @@ impl Listing {
             self.answers.contains_key(&node)
                 && cx.view.verifiers(node, self.round.slot_id()).all(|it| self.answers.contains_key(&it))
         };
-        slot.is_write_quorum(|node| self.answers.get(&node).is_some_and(|list| list.caught_up))
+        slot.is_write_quorum(has_caught_up)
             || slot.is_write_quorum(is_backed)
                 && slot.all_holders().all(|node| self.answers.contains_key(&node) || is_gone(node))
     }

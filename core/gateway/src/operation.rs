@@ -9,6 +9,7 @@ use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, V
 use paddock_wire::{Fence, Reply, Target};
 
 use crate::IoError;
+use crate::comparison::Comparison;
 use crate::compose::{cause, discard, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
 use crate::links::Links;
@@ -51,6 +52,7 @@ enum Phase {
         found: Option<Finding>,
     },
     Listing(Listing),
+    Comparing(Comparison),
     /// A read has found no room for its remedy, and will try again.
     Resting {
         until: Time,
@@ -97,6 +99,7 @@ impl Operation {
     pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
         match self.phase {
             Phase::Resting { until } => Some(until),
+            Phase::Reading { ref reading, .. } => reading.wake_at(now, links),
             _ => self.round()?.wake_at(now, links),
         }
     }
@@ -105,7 +108,8 @@ impl Operation {
         match &self.phase {
             Phase::Reading { reading: Reading { round, .. }, .. }
             | Phase::Writing { writing: Writing { round, .. }, .. }
-            | Phase::Listing(Listing { round, .. }) => Some(round),
+            | Phase::Listing(Listing { round, .. })
+            | Phase::Comparing(Comparison { round, .. }) => Some(round),
             Phase::Locking | Phase::Resting { .. } | Phase::Stranded => None,
         }
     }
@@ -115,15 +119,17 @@ impl Operation {
         let data = match &self.piece.purpose {
             Purpose::Write(data) => data.clone(),
             &Purpose::List { transfer, lineage, slot } => {
-                self.check_transfer(cx)?;
                 let layer = transfer::source(&cx.view, transfer, lineage).ok_or(IoError::Fenced)?;
                 let round = Round::new(cx, self.id, slot).ok_or(IoError::Fenced)?;
-                let with_chain = matches!(transfer.from, Origin::Base(_));
-                self.phase = Phase::Listing(Listing::new(round, layer, with_chain, self.piece.index));
+                self.phase = Phase::Listing(Listing::new(round, layer, transfer.from, self.piece.index));
+                return Ok(());
+            }
+            &Purpose::Transfer { transfer: Transfer { from: Origin::Replicas(layer), .. }, copy } => {
+                let (round, Piece { index, range, .. }) = (self.new_round(cx, layer)?, &self.piece);
+                self.phase = Phase::Comparing(Comparison::new(round, layer, *index, *range, copy));
                 return Ok(());
             }
             _ => {
-                self.check_transfer(cx)?;
                 let (target, layer) = self.subject.resolve(&cx.view)?;
                 return self.read(cx, target, layer, None);
             }
@@ -137,7 +143,7 @@ impl Operation {
     pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) -> Result<(), IoError> {
         self.round().inspect(|round| round.end(links));
         match &mut self.phase {
-            Phase::Reading { .. } | Phase::Listing(_) => self.begin(cx),
+            Phase::Reading { .. } | Phase::Listing(_) | Phase::Comparing(_) => self.begin(cx),
             Phase::Writing { .. } => {
                 let round = self.writing_round(cx)?;
                 if let Phase::Writing { writing, .. } = &mut self.phase {
@@ -154,12 +160,17 @@ impl Operation {
             Phase::Reading { reading, .. } => reading.accept(cx, node, reply),
             Phase::Writing { writing, .. } => writing.accept(cx, node, reply),
             Phase::Listing(listing) => listing.accept(cx, node, reply),
+            Phase::Comparing(comparison) => comparison.accept(cx, node, reply),
             Phase::Locking | Phase::Resting { .. } | Phase::Stranded => {}
         }
     }
 
     /// Asks whoever must be asked now, and moves on as far as the answers allow.
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Progress {
+        // One transfer can replace another without an epoch, and replicas would refuse its writes for ever.
+        if let Err(error) = self.check_transfer(cx) {
+            return Progress::Ended(Err(error));
+        }
         while let Phase::Reading { reading, layer, above } = &mut self.phase {
             let covered = above.as_ref().map(|above| &above.blocks);
             let withheld = self.subject.is_withheld(cx).then_some(Err(IoError::Fenced));
@@ -173,6 +184,9 @@ impl Operation {
             {
                 return Progress::Ended(result);
             }
+        }
+        if let Some(result) = self.compare(cx, links).transpose() {
+            return Progress::Ended(result);
         }
         match &mut self.phase {
             Phase::Writing { writing, .. } => match writing.advance(cx, links) {
@@ -188,6 +202,25 @@ impl Operation {
                 Progress::StartAgain
             }
             _ => Progress::Pending,
+        }
+    }
+
+    /// Advances a comparison, if one is under way, and goes on from its end: to a repair, or to the result.
+    fn compare(&mut self, cx: &mut Context, links: &mut Links) -> Result<Option<Yield>, IoError> {
+        let (Phase::Comparing(comparison), &Purpose::Transfer { transfer, copy }) =
+            (&mut self.phase, &self.piece.purpose)
+        else {
+            return Ok(None);
+        };
+        if !comparison.advance(cx, links) {
+            return Ok(None);
+        }
+        if !copy {
+            return Ok(Some(Yield::Blocks(comparison.highest_versions())));
+        }
+        match comparison.repair() {
+            Some(blocks) => self.write(cx, blocks, Cause::Transfer(transfer.into), None).map(|()| None),
+            None => Ok(Some(Yield::Done)),
         }
     }
 
@@ -319,7 +352,10 @@ impl Operation {
             sealed_before,
             carries_damage,
         };
-        let reading = Reading::new(self.new_round(cx, layer)?, question);
+        let mut reading = Reading::new(self.new_round(cx, layer)?, question);
+        if !matches!(target, Target::Disk(_)) && cx.view.has_unreconciled_chain(layer) {
+            reading.compare_all_until(cx.now + cx.tuning.compare);
+        }
         self.phase = Phase::Reading { reading, layer, above };
         Ok(())
     }
@@ -337,7 +373,6 @@ impl Operation {
     }
 
     fn writing_round(&self, cx: &Context) -> Result<Round, IoError> {
-        self.check_transfer(cx)?;
         self.new_round(cx, cx.view.disk(self.subject.disk()).ok_or(IoError::Fenced)?.top)
     }
 

@@ -4,7 +4,7 @@
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
-use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex};
+use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex, Time};
 use paddock_wire::{Answer, Ask, Reply, Target};
 use smallvec::SmallVec;
 
@@ -27,6 +27,8 @@ pub(crate) struct Reading {
     asked_for_data: SmallVec<[NodeId; 2]>,
     /// The holders that have answered although they have had no room to catch up.
     unmerged: SmallVec<[NodeId; 2]>,
+    /// Until then, the read waits for the data of every holder that is up.
+    compare_until: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +84,19 @@ impl Reading {
             tally: Tally::default(),
             asked_for_data: SmallVec::new(),
             unmerged: SmallVec::new(),
+            compare_until: Time::ZERO,
         }
+    }
+
+    /// The replicas of an unreconciled layer may disagree, and its reconciliation will keep the highest of them all.
+    /// A read that hears them all returns the same (R14).
+    pub(crate) fn compare_all_until(&mut self, until: Time) {
+        self.compare_until = until;
+    }
+
+    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
+        let gives_up_at = Some(self.compare_until).filter(|&at| at > now);
+        self.round.wake_at(now, links).into_iter().chain(gives_up_at).min()
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -107,12 +121,16 @@ impl Reading {
         links: &mut Links,
         above: Option<&Blocks>,
     ) -> Option<Result<Finding, IoError>> {
+        let awaits_more = cx.now < self.compare_until && self.ask_every_holder_that_is_up(cx, links);
         if !self.has_quorum(cx, links) {
             self.ask_for_quorum(cx, links);
             // Asking is what shows that a holder has fallen silent.
             if !self.has_quorum(cx, links) {
                 return None;
             }
+        }
+        if awaits_more {
+            return None;
         }
         match self.tally.judge(self.standard(cx)) {
             Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
@@ -211,6 +229,19 @@ impl Reading {
                 || !cx.view.trusts(node, self.round.slot_id())
         };
         self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || gone(node))
+    }
+
+    /// Says whether any of them has yet to answer, and may.
+    fn ask_every_holder_that_is_up(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+        let mut awaits_any = false;
+        for node in self.round.slot.all_holders() {
+            let is_up = cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
+            if is_up && !self.tally.has_heard(node) {
+                self.ask(cx, links, node, self.question.with_data);
+                awaits_any |= links.may_answer(cx, node);
+            }
+        }
+        awaits_any
     }
 
     fn ask_for_quorum(&mut self, cx: &mut Context, links: &mut Links) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::Slot;
+use paddock_membership::{MemberState, Slot};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Answer, Ask, Refusal, Reply, RequestId};
 use smallvec::SmallVec;
@@ -163,6 +163,13 @@ impl Round {
 
     pub(crate) fn all_have_answered(&self) -> bool {
         self.calls.iter().all(|call| call.state == CallState::Answered)
+    }
+
+    /// Work that needs every holder asks nobody until this holds. Otherwise each epoch of a reboot would
+    /// have all of it ask the other holders again.
+    pub(crate) fn all_are_up(&self, cx: &Context) -> bool {
+        let is_up = |node| cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
+        self.slot.all_holders().all(is_up)
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {

@@ -16,7 +16,7 @@ pub(crate) enum Subject {
         disk: DiskId,
         id: SnapshotId,
     },
-    /// A disk whose fold or flattening this node carries out, wherever the disk is attached.
+    /// A disk whose transfer this node carries out, wherever the disk is attached.
     Transfer(DiskId),
 }
 
@@ -53,7 +53,7 @@ impl Subject {
                 Ok((Target::Sealed(layer), layer))
             }
             Self::Transfer(_) => match disk.history.transfer.ok_or(IoError::Fenced)?.from {
-                Origin::Layer(layer) => Ok((Target::Layer(layer), layer)),
+                Origin::Layer(layer) | Origin::Replicas(layer) => Ok((Target::Layer(layer), layer)),
                 Origin::Base(base) => Ok((Target::Sealed(base), base)),
             },
         }

@@ -1,6 +1,7 @@
 //! Weighs the answers to a read: which version wins, and what must be written before it is returned (R6, R8).
 
 use std::collections::BTreeSet;
+use std::ptr;
 
 use paddock_membership::Slot;
 use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Stamp, Version};
@@ -99,7 +100,10 @@ impl Tally {
         let chosen = answers.clone().find(|blocks| !standard.with_data || blocks.is_complete())?;
         let settled =
             |version: Version| version.content != Content::Damaged && !standard.must_rewrite(version);
-        let agreed = answers.all(|blocks| blocks.spans == chosen.spans);
+        let has_other_data = |blocks: &Blocks| {
+            !ptr::eq(blocks, chosen) && !blocks.data.is_empty() && blocks.data != chosen.data
+        };
+        let agreed = answers.all(|blocks| blocks.spans == chosen.spans && !has_other_data(blocks));
         (agreed && chosen.spans.iter().all(|span| settled(span.version))).then_some(chosen)
     }
 
@@ -117,7 +121,8 @@ impl Tally {
             let buried_under = standard.burial.and_then(|burial| burial.grave(highest, versions()));
             let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
-            let data = agreeing().find_map(|&(_, _, data)| data).filter(|_| standard.with_data);
+            // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (R14).
+            let data = agreeing().filter_map(|&(_, _, data)| data).max().filter(|_| standard.with_data);
             if standard.with_data && winner.has_data() && data.is_none() {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }

@@ -1,4 +1,5 @@
-//! Carries out a transfer: the copying by which a layer is folded into another, or a clone is flattened.
+//! Carries out a transfer: the copying by which a layer is folded into another, or a clone is flattened,
+//! or the comparison by which a sealed layer is reconciled.
 //!
 //! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
 //!
@@ -10,9 +11,10 @@
 
 use std::collections::BTreeSet;
 use std::iter;
+use std::time::Duration;
 
 use paddock_membership::{Disk, Event, Origin, State, Transfer};
-use paddock_types::{BlockRange, DiskId, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
+use paddock_types::{BlockRange, DiskId, Generation, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
 use crate::context::Context;
@@ -23,6 +25,32 @@ const AT_ONCE: usize = 4;
 const PAGE_BLOCKS: u16 = 64;
 /// A listing moves no data, and most slots of a thin disk are empty.
 const LISTINGS_AT_ONCE: usize = 16;
+/// A step that reads less than this still costs a reconciliation this much of its rate.
+const LEAST_STEP_BYTES: u32 = 32 << 10;
+/// Reconciliations may run this far ahead of their rate, so that a small one never waits for a timer.
+const BURST: Duration = Duration::from_millis(10);
+
+/// The rate that all reconciliations of a gateway share. Every snapshot begins one, and a nightly job that takes
+/// thousands must not slow the guests down.
+#[derive(Debug, Default)]
+pub(crate) struct ReconciliationPace {
+    /// When the steps begun so far will have been paid for.
+    paid_at: Time,
+}
+
+impl ReconciliationPace {
+    /// Charges for a step, and says when its reconciliation may begin the next.
+    fn charge(&mut self, cx: &Context, step: Step) -> Time {
+        let bytes = match step {
+            Step::List { .. } => return cx.now,
+            Step::FindBlocks { .. } => LEAST_STEP_BYTES,
+            Step::Copy { range, .. } => range.bytes().try_into().unwrap_or(u32::MAX).max(LEAST_STEP_BYTES),
+        };
+        self.paid_at = self.paid_at.max(cx.now)
+            + Duration::from_secs(bytes.into()) / cx.tuning.reconcile_bytes_per_second;
+        if self.paid_at > cx.now + BURST { self.paid_at } else { cx.now }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Copier {
@@ -60,7 +88,7 @@ impl Copier {
     }
 
     /// Something to run, whose result goes to [`Copier::ended`].
-    pub(crate) fn next(&mut self, cx: &Context) -> Option<(Step, Piece)> {
+    pub(crate) fn next(&mut self, cx: &Context, pace: &mut ReconciliationPace) -> Option<(Step, Piece)> {
         while self.running == 0 && self.steps.is_empty() {
             let lineage = self.lineages.pop()?;
             let slots = cx.view.disk_of(lineage).map(Disk::slots).unwrap_or_default();
@@ -76,6 +104,9 @@ impl Copier {
         }
         let (step, transfer) = (self.steps.pop()?, self.transfer);
         self.running += 1;
+        if let Origin::Replicas(_) = transfer.from {
+            self.resume_at = pace.charge(cx, step);
+        }
         let (index, range, purpose) = match step {
             Step::List { lineage, slot, from } => {
                 (from, BlockRange::OBJECT, Purpose::List { transfer, lineage, slot })
@@ -100,7 +131,9 @@ impl Copier {
                 }
             }
             (Step::FindBlocks { index }, Ok(Yield::Blocks(versions))) => {
+                let since = self.oldest_generation(&cx.view);
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
+                let written = written.filter(|&(_, version, _)| version.stamp.generation >= since);
                 let ranges = BlockRange::covering(written.map(|(block, ..)| block), PAGE_BLOCKS);
                 self.steps.extend(ranges.map(|range| Step::Copy { index, range }));
             }
@@ -112,6 +145,14 @@ impl Copier {
                 self.steps.push(step);
                 self.resume_at = cx.now + cx.tuning.repropose;
             }
+        }
+    }
+
+    /// A reconciliation skips the blocks that an earlier one has compared, as when a layer was reopened since.
+    fn oldest_generation(&self, state: &State) -> Generation {
+        match self.transfer.from {
+            Origin::Replicas(layer) => state.unreconciled_since([layer]).unwrap_or_default(),
+            Origin::Layer(_) | Origin::Base(_) => Generation::default(),
         }
     }
 
@@ -133,7 +174,7 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 /// The layers that the transfer copies from, one for each lineage, from the top down.
 fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
-        Origin::Layer(layer) => (layer, 1),
+        Origin::Layer(layer) | Origin::Replicas(layer) => (layer, 1),
         Origin::Base(base) => (base, usize::MAX),
     };
     let layers = iter::successors(Some(first), |&layer| state.base(layer)).take(most);

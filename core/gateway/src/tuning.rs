@@ -10,6 +10,8 @@ pub struct Tuning {
     pub hedge_max: Duration,
     /// A read waits this much longer for a late holder before it turns to one that is catching up.
     pub spare: Duration,
+    /// A read of an unreconciled layer waits this long for the third holder (R14).
+    pub compare: Duration,
     /// A late holder is avoided for a few times as long as it was late, and at most this long.
     pub avoid_max: Duration,
     /// A holder that answers nothing for this long gets only pings until it does.
@@ -31,6 +33,8 @@ pub struct Tuning {
     pub patience: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,
+    /// How much of their layers all reconciliations together compare in a second.
+    pub reconcile_bytes_per_second: u32,
     pub fairness: Fairness,
 }
 
@@ -40,6 +44,7 @@ impl Default for Tuning {
             hedge_min: Duration::from_millis(1),
             hedge_max: Duration::from_millis(40),
             spare: Duration::from_millis(10),
+            compare: Duration::from_millis(40),
             avoid_max: Duration::from_secs(5),
             silence: Duration::from_millis(250),
             retry: Duration::from_millis(25),
@@ -51,6 +56,7 @@ impl Default for Tuning {
             hint_max: Duration::from_secs(10),
             patience: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
+            reconcile_bytes_per_second: 96 << 20,
             fairness: Fairness::default(),
         }
     }

@@ -19,6 +19,29 @@ impl State {
         self.layer(self.chain(top).last()?)?.parent
     }
 
+    /// `top`'s chain, and the chains of all the bases that show through it.
+    pub(crate) fn all_layers_under(&self, top: LayerId) -> impl Iterator<Item = LayerId> {
+        iter::successors(Some(top), |&layer| self.layer(layer)?.parent)
+    }
+
+    /// The earliest generation of which any of these layers has blocks whose replicas no node has compared (R14).
+    pub fn unreconciled_since(&self, layers: impl IntoIterator<Item = LayerId>) -> Option<Generation> {
+        layers.into_iter().filter_map(|layer| self.layer(layer)?.unreconciled_since).min()
+    }
+
+    /// Whether nodes have compared the replicas of everything that a sealed layer shows.
+    pub fn is_reconciled(&self, layer: LayerId) -> bool {
+        self.unreconciled_since(self.all_layers_under(layer)).is_none()
+    }
+
+    /// Whether a sealed layer's chain has an unreconciled layer. Every read of a snapshot asks this, so the chain
+    /// is walked only if its disk has a transfer, as it does for as long as it has such a layer.
+    pub fn has_unreconciled_chain(&self, top: LayerId) -> bool {
+        let disk = self.layer(top).and_then(|layer| self.disk_of(layer.lineage));
+        disk.is_some_and(|disk| disk.history.transfer.is_some())
+            && self.unreconciled_since(self.chain(top)).is_some()
+    }
+
     /// The oldest generation whose stamps the disk's gateway may write.
     ///
     /// An older stamp in the top layer could tie with a sealed block, or hide a higher stamp in a clone's base.

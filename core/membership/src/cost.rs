@@ -2,7 +2,7 @@
 
 use paddock_placement::{SLOT_COUNT, most_slots};
 
-use crate::{Command, Event, State};
+use crate::{Command, Event, Origin, State};
 
 impl State {
     /// About how many slots applying the event visits. Every process applies an entry on its control
@@ -27,7 +27,8 @@ impl State {
         match *event {
             Event::Command(Command::RemoveSnapshot { .. } | Command::GrowDisk { .. }) => true,
             Event::Transferred { disk, transfer, .. } => {
-                self.disk(disk).is_some_and(|disk| disk.history.transfer == Some(transfer))
+                !matches!(transfer.from, Origin::Replicas(_))
+                    && self.disk(disk).is_some_and(|disk| disk.history.transfer == Some(transfer))
             }
             Event::Drained { disk, .. } | Event::Detach { disk, .. } => {
                 self.disk(disk).is_some_and(|disk| disk.history.reopening)

@@ -84,6 +84,15 @@ pub struct Layer {
     /// The generation in which the layer last became its disk's top layer. Every stamp in the layers below it,
     /// and in a clone's base, is of an earlier generation.
     pub writable_since: Generation,
+    /// Blocks of this generation and later were sealed on a gateway's word that the replicas agree on them,
+    /// and no node has compared the replicas yet (R14).
+    pub unreconciled_since: Option<Generation>,
+}
+
+impl Layer {
+    pub(crate) fn new(lineage: Lineage, parent: Option<LayerId>, writable_since: Generation) -> Self {
+        Self { lineage, parent, writable_since, unreconciled_since: None }
+    }
 }
 
 /// The one gateway that may write a disk.

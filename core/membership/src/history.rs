@@ -61,6 +61,8 @@ pub enum Origin {
     Layer(LayerId),
     /// A flattening: all that the snapshot under a clone shows.
     Base(LayerId),
+    /// A reconciliation: the layer's own replicas, which are compared and made to agree (R14). Nothing is let go.
+    Replicas(LayerId),
 }
 
 impl Usual for History {
@@ -82,6 +84,11 @@ impl History {
     /// Whether the top layer is to be sealed, as soon as the disk is drained and swept.
     pub fn needs_seal(&self) -> bool {
         self.pending.is_some() || self.reopening
+    }
+
+    /// Whether a removed snapshot's layer is still to be folded away.
+    pub fn is_folding(&self) -> bool {
+        self.reopening || matches!(self.transfer, Some(Transfer { from: Origin::Layer(_), .. }))
     }
 
     /// Whether a seal or a transfer is outstanding.

@@ -19,7 +19,7 @@ use crate::numbered::Numbered;
 use crate::operations::{News, Operations, Owner};
 use crate::rollbacks::Rollbacks;
 use crate::scheduler::Scheduler;
-use crate::transfer::Copier;
+use crate::transfer::{Copier, ReconciliationPace};
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
@@ -35,6 +35,7 @@ pub struct Gateway {
     /// The transfers under way. Each is numbered, so that it never takes a predecessor's result for its own.
     copiers: BTreeMap<DiskId, (u64, Copier)>,
     copiers_begun: u64,
+    reconciliation_pace: ReconciliationPace,
     /// Each client's disk, or snapshot of it. A fenced client is no longer here.
     clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
     /// Clients that named a disk which this gateway has not heard of yet.
@@ -84,6 +85,7 @@ impl Gateway {
             disks: BTreeMap::new(),
             copiers: BTreeMap::new(),
             copiers_begun: 0,
+            reconciliation_pace: ReconciliationPace::default(),
             clients: BTreeMap::new(),
             strangers: Vec::new(),
             requests: Numbered::default(),
@@ -104,7 +106,7 @@ impl Gateway {
         }
     }
 
-    /// Carries out the disk's fold or flattening, unless that has begun. Call this for each of the node's
+    /// Carries out the disk's transfer, unless that has begun. Call this for each of the node's
     /// [`transfers`](paddock_membership::State::transfers_of), after every install.
     pub fn transfer(&mut self, now: Time, disk: DiskId) {
         self.cx.now = now;

@@ -38,7 +38,7 @@ impl Gateway {
         if self.cx.is_stopping {
             return;
         }
-        while let Some((step, piece)) = copier.next(&self.cx) {
+        while let Some((step, piece)) = copier.next(&self.cx, &mut self.reconciliation_pace) {
             let owner = Owner::Copier { copier: *number, step };
             self.operations.start(&self.cx, Subject::Transfer(disk), piece, owner);
         }

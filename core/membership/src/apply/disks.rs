@@ -39,7 +39,7 @@ impl Change<'_> {
             access,
         };
         self.acquire(&disk.slots(), self.state.epoch());
-        let layer = Layer { lineage: disk.lineage, parent: base, writable_since: self.generation() };
+        let layer = Layer::new(disk.lineage, base, self.generation());
         self.state.layers.insert(disk.top, layer);
         self.state.disks.insert(Arc::new(disk));
         Ok(())

@@ -81,7 +81,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// Every block of the transfer is on a write quorum, so its origin can go.
+    /// Every block of the transfer is on a write quorum, so a layer that it came from can go.
     pub(super) fn transferred(&mut self, id: DiskId, transfer: Transfer) -> Outcome {
         let disk = self.disk(id)?;
         require(disk.history.transfer == Some(transfer))?;
@@ -96,6 +96,7 @@ impl Change<'_> {
                 self.splice_out(id, layer);
                 self.causes.name(name, "folded a layer");
             }
+            Origin::Replicas(layer) => self.change_layer(layer, |layer| layer.unreconciled_since = None),
         }
         self.review_layers(id);
         Ok(())
@@ -139,12 +140,30 @@ impl Change<'_> {
             .iter()
             .find(|&&(newer, _)| newer != disk.top)
             .map(|&(newer, older)| (Origin::Layer(newer), older));
-        let wanted = base.map(|base| (Origin::Base(base), bottom)).or(fold);
+        let copy = base.map(|base| (Origin::Base(base), bottom)).or(fold);
+        // A reconciliation waits for absent holders, so it comes last: folds and flattenings must not.
+        let is_unreconciled = |&layer: &LayerId| self.state.unreconciled_since([layer]).is_some();
+        let unreconciled = disk.history.sealed.iter().copied().find(is_unreconciled);
+        let wanted = copy.or(unreconciled.map(|layer| (Origin::Replicas(layer), layer)));
+        if let Some((from, into)) = copy {
+            self.inherit_doubt(from, into);
+        }
         let (since, history) = (self.state.position, &mut self.disk_mut(id).history);
         if history.transfer.map(|transfer| (transfer.from, transfer.into)) != wanted {
             history.transfer = wanted.map(|(from, into)| Transfer { from, into, since });
         }
-        history.reopening = wanted.is_none() && !pairs.is_empty();
+        history.reopening = copy.is_none() && !pairs.is_empty();
+    }
+
+    /// If the replicas of a transfer's origin disagree, two tries of one copy may write different blocks. So the
+    /// layer that they go to must be reconciled in the origin's place.
+    fn inherit_doubt(&mut self, from: Origin, into: LayerId) {
+        let state = &*self.state;
+        let since = match from {
+            Origin::Layer(layer) | Origin::Replicas(layer) => state.unreconciled_since([layer, into]),
+            Origin::Base(base) => state.unreconciled_since(state.all_layers_under(base).chain([into])),
+        };
+        self.change_layer(into, |layer| layer.unreconciled_since = since);
     }
 
     /// Starts a generation with another top layer. The disk must be drained and swept (R8).
@@ -175,6 +194,7 @@ impl Change<'_> {
         } else {
             return;
         };
+        self.change_layer(old, |layer| _ = layer.unreconciled_since.get_or_insert(layer.writable_since));
         let disk = self.disk_mut(id);
         disk.history.sealed.retain(|&layer| layer != top);
         disk.history.sealed.push(old);
@@ -220,9 +240,7 @@ impl Change<'_> {
         let lineage = self.disk(id)?.lineage;
         self.state.last_id += 1;
         let layer = LayerId(self.state.last_id);
-        self.state
-            .layers
-            .insert(layer, Layer { lineage, parent: Some(parent), writable_since: self.generation() });
+        self.state.layers.insert(layer, Layer::new(lineage, Some(parent), self.generation()));
         Ok(layer)
     }
 

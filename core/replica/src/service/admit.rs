@@ -1,9 +1,10 @@
 //! The way in: whether a request may be served now, and what the store must do for it.
 
 use paddock_membership::Slot;
-use paddock_placement::slot_of;
 use paddock_store::{Op, Writer};
-use paddock_types::{Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Version};
+use paddock_types::{
+    Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Stamp, Version,
+};
 use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
 use smallvec::SmallVec;
 
@@ -138,9 +139,10 @@ fn destination(
             let disk = check_generation(&cx.view, fence)?;
             check_writer(&cx.view, disk, caller.peer)?;
             let oldest = cx.view.oldest_writable_generation(disk);
+            let is_reserved = |version: Version| version.stamp.sequence > Stamp::LAST_GATEWAY_SEQUENCE;
             let is_too_old =
                 |version: Version| version != Version::UNWRITTEN && version.stamp.generation < oldest;
-            if blocks.spans.iter().any(|span| is_too_old(span.version)) {
+            if blocks.spans.iter().any(|span| is_reserved(span.version) || is_too_old(span.version)) {
                 return Err(INVALID);
             }
             (disk, disk.top)
@@ -165,12 +167,15 @@ fn plan_read(
         Target::Sealed(layer) | Target::Layer(layer) | Target::Base { layer, .. } => (layer, None),
     };
     let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
-    let lineage = cx.view.layer(top).ok_or(unknown)?.lineage;
+    let lineage = cx.view.layer(top).map(|layer| layer.lineage);
+    let disk = lineage.and_then(|lineage| cx.view.disk_of(lineage));
+    // A seal makes no epoch. Until this node has installed it, the disk's gateway can still change the layer here.
+    let disk = disk.filter(|disk| fence.is_some() || disk.top != top).ok_or(unknown)?;
     // A node that is catching up merges whatever object a read names, and remembers that it has.
-    if cx.view.disk_of(lineage).is_none_or(|disk| index.offset() >= disk.size) {
+    if index.offset() >= disk.size {
         return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
     }
-    let slot = slot_of(lineage, index);
+    let slot = disk.slot_of(index);
     if !may_vouch(cx, slot)? {
         return Err(NOT_READY);
     }

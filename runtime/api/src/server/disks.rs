@@ -207,12 +207,16 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         snapshots: history
             .snapshots
             .iter()
-            .map(|each| Snapshot { name: each.name.clone(), size: each.size })
+            .map(|each| Snapshot {
+                name: each.name.clone(),
+                size: each.size,
+                reconciled: view.is_reconciled(each.layer),
+            })
             .collect(),
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
-        folding: history.reopening || history.transfer.is_some() && !history.flattening,
+        folding: history.is_folding(),
         unswept: disk.unswept,
         migrating_to: disk.migration.and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,

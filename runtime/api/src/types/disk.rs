@@ -31,6 +31,8 @@ super::json! {
         pub name: String,
         /// In bytes.
         pub size: u64,
+        /// A node has compared all replicas of the snapshot, so that it no longer rests on its gateway's word.
+        pub reconciled: bool,
     }
 
     pub struct Name {

@@ -71,7 +71,7 @@ impl Gateways {
     }
 
     /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node, and each
-    /// fold or flattening that falls to it. Never returns.
+    /// fold, flattening or reconciliation that falls to it. Never returns.
     pub(crate) async fn adopt_wards(&self, handle: &Handle) {
         let node = NodeId::of(&handle.0.name);
         let mut view = handle.view();

@@ -54,7 +54,7 @@ pub(super) enum Mail {
     },
     /// A disk to adopt for its upkeep.
     Ward(String),
-    /// A disk whose fold or flattening falls to this node.
+    /// A disk whose fold, flattening or reconciliation falls to this node.
     Transfer(DiskId),
     Stop,
 }

@@ -2,15 +2,19 @@
 
 use bytes::Bytes;
 use paddock_membership::Event;
-use paddock_types::{Blocks, Content, Epoch, GatewayId, LayerId, Peer, Stamp, Version};
+use paddock_types::{Blocks, Content, Epoch, GatewayId, Generation, LayerId, Peer, Stamp, Version};
 use paddock_wire::{Answer, Ask, Fence, Request, RequestId, Target, WriteKind};
 
 use super::{Block, Cluster, HostId};
+use crate::check::Rank;
+use crate::guest::Value;
 use crate::host::{Input, Link, ToControl, locate};
 use crate::network::Lane;
 
 /// No host is started this often, so replies to this life of it are dropped.
 const NO_PROCESS: usize = 1 << 20;
+/// Far above the tags of guests' writes.
+const FIRST_TAG: u64 = 1 << 60;
 
 /// A write of one block that no honest gateway would send.
 #[derive(Clone, Copy, Debug)]
@@ -42,8 +46,7 @@ impl Cluster {
     pub fn forge(&mut self, gateway: HostId, node: HostId, forgery: Forgery) -> Answer {
         let Forgery { block, fence, kind, version, word } = forgery;
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
-        // The tags of guests' writes count up from the other end.
-        let tag = u64::MAX - self.words.len() as u64;
+        let tag = FIRST_TAG + self.words.len() as u64;
         self.words.insert(tag, word);
         let sectors = &self.world.guests.sectors;
         let data = match version.content {
@@ -52,6 +55,14 @@ impl Cluster {
         };
         let blocks = Blocks::uniform(range, version, data);
         self.ask_as(gateway, node, Ask::Write { fence, index: object.index, blocks, kind })
+    }
+
+    /// Tells the checker that the block may read as any forgery so far, as a clone of a forged snapshot may.
+    pub fn allow_forgeries(&mut self, block: Block) {
+        let history = self.world.guests.histories.entry((block.disk, block.number)).or_default();
+        for &tag in self.words.range(FIRST_TAG..).map(|(tag, _)| tag) {
+            history.begin_write(Rank { generation: Generation(0), tag }, Value::Tagged(tag));
+        }
     }
 
     /// One node's copy of the block, as a layer and those below it in its lineage show it.

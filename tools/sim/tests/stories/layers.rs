@@ -2,8 +2,11 @@
 
 use paddock_membership::{Command, Event, Transfer};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Hold, Sim, Thread, Traffic};
-use paddock_types::{BLOCK_BYTES, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, Stamp, Version};
-use paddock_wire::{Answer, Fence, Refusal, WriteKind};
+use paddock_types::{
+    BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
+    Version,
+};
+use paddock_wire::{Answer, Ask, Fence, Refusal, Target, WriteKind};
 
 use crate::{MOMENT, monday};
 
@@ -112,6 +115,137 @@ fn a_stamp_below_its_base_s_cannot_make_a_flattening_change_a_clone_s_snapshot()
 }
 
 #[test]
+fn a_write_that_a_gateway_hides_on_one_holder_cannot_change_a_snapshot_later() {
+    for hider in 0..3 {
+        snapshot_of_forgeries_reads_the_same_for_ever(|cluster, guest, block| {
+            let forgery = cluster.forgery(block, "forged");
+            assert!(cluster.forge(guest.gateway, cluster.holders(block)[hider], forgery).is_done());
+        });
+    }
+}
+
+#[test]
+fn a_damaged_stamp_that_a_gateway_hides_on_one_holder_is_on_all_of_them_once_the_snapshot_is_reconciled() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    // The audit of copies would rightly complain of a damaged block that a guest had written.
+    let (block, holders) = (block.plus(1), cluster.holders(block));
+    let mut forgery = cluster.forgery(block, "");
+    forgery.version.content = Content::Damaged;
+    assert!(cluster.forge(guest.gateway, holders[0], forgery).is_done());
+
+    let layer = take_snapshot(&mut cluster, block, "daily");
+    finish_transfers(&mut cluster);
+
+    assert_eq!(holders.map(|node| cluster.layer_at(node, layer, block).1), ["damaged"; 3]);
+}
+
+#[test]
+fn different_data_under_one_stamp_cannot_change_a_snapshot_later() {
+    let [one, two, zero] = [(Content::Data, "one"), (Content::Data, "two"), (Content::Zero, "")];
+    for (kinds, first) in [[one, two, two], [one, one, two], [one, zero, zero]]
+        .into_iter()
+        .flat_map(|kinds| (0..3).map(move |first| (kinds, first)))
+    {
+        snapshot_of_forgeries_reads_the_same_for_ever(|cluster, guest, block| {
+            for (node, (content, word)) in
+                cluster.holders(block).into_iter().zip(kinds.into_iter().cycle().skip(first))
+            {
+                let forgery = cluster.forgery(block, word);
+                let forgery = Forgery { version: Version { content, ..forgery.version }, ..forgery };
+                assert!(cluster.forge(guest.gateway, node, forgery).is_done());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_gateway_cannot_use_a_stamp_that_a_reconciliation_could_not_supersede() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let mut forgery = cluster.forgery(block, "forged");
+    forgery.version.stamp.sequence = u64::MAX;
+
+    let answer = cluster.forge(guest.gateway, cluster.holders(block)[0], forgery);
+
+    assert_eq!(answer, Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn a_holder_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let deaf = cluster.nodes().into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
+    let late = cluster.forgery(block, "forged");
+    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[deaf]);
+    let layer = take_snapshot(&mut cluster, block, "daily");
+
+    let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
+    let read = Ask::Read { target: Target::Sealed(layer), index, range, with_data: true };
+    assert!(matches!(cluster.ask_as(cluster.gateway(2), deaf, read), Answer::Refused(_)));
+    assert!(cluster.forge(guest.gateway, deaf, late).is_done());
+    assert!(!cluster.state().is_reconciled(layer));
+
+    let _merges = cluster.hold_all(Traffic::Merges);
+    cluster.release(news);
+    finish_transfers(&mut cluster);
+    assert_eq!(cluster.holders(block).map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
+}
+
+#[test]
+fn a_snapshot_is_usable_while_a_holder_is_away_and_is_reconciled_once_it_returns() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let away = cluster.holders(block)[0];
+    cluster.stop(away, Ending::Goodbye);
+    take_snapshot(&mut cluster, block, "first");
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+    let clone = cluster.clone_disk(block, "second", "web-2");
+    let other = cluster.open(cluster.gateway(2), clone);
+    assert_eq!(cluster.read(other, clone), "tuesday");
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_folding());
+
+    let layer = cluster.state().snapshot_named("web-1@second").unwrap().1.layer;
+    assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
+    cluster.start(away);
+    cluster.wait_until(|cluster| cluster.state().is_reconciled(layer));
+}
+
+#[test]
+fn reconciliations_share_one_rate() {
+    let mut cluster =
+        Sim::new().tune(|tunings| tunings.gateway.reconcile_bytes_per_second = 256 << 10).start();
+    let blocks = ["web-1", "web-2"].map(|name| cluster.create_disk(name));
+    for block in blocks {
+        let guest = cluster.open(cluster.gateway(1), block);
+        let write = cluster.begin_long_write(guest, block, 256, "monday");
+        cluster.finish(write).unwrap();
+    }
+    let began = cluster.age();
+
+    for block in blocks {
+        take_snapshot(&mut cluster, block, "daily");
+    }
+    finish_transfers(&mut cluster);
+
+    let seconds = (cluster.age() - began).as_secs();
+    assert!((8..12).contains(&seconds), "two mebibytes took {seconds} s");
+}
+
+#[test]
+fn a_fold_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let first = take_snapshot(&mut cluster, block, "first");
+    finish_transfers(&mut cluster);
+    cluster.stop(cluster.holders(block)[0], Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    take_snapshot(&mut cluster, block, "second");
+
+    remove_snapshot(&mut cluster, block, "first");
+    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_folding());
+
+    assert!(!cluster.state().is_reconciled(first));
+}
+
+#[test]
 fn a_read_writes_nothing_back_to_a_holder_that_lacks_a_sealed_block() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [lacking, sound, third] = cluster.holders(block);
@@ -166,6 +300,32 @@ fn flattening_and_folding_read_only_the_objects_that_exist() {
     assert!(reads < 100, "{reads} reads for three blocks");
     let other = cluster.open(cluster.gateway(2), clone);
     assert_eq!([cluster.read(guest, last), cluster.read(other, clone)], ["tuesday"; 2]);
+}
+
+/// The gateway forges writes to an unwritten block, and then says that it has drained. No merge ever runs. The
+/// snapshot must read the same before its reconciliation, and afterwards from any two holders.
+fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster, Guest, Block)) {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block.plus(OBJECT - 1), "monday");
+    cluster.settle();
+    cluster.hold_all(Traffic::Merges);
+    forge(&mut cluster, guest, block);
+    let reconciliation = cluster.hold(Traffic::Io, &cluster.nodes(), &cluster.nodes());
+    take_snapshot(&mut cluster, block, "daily");
+    let last = cluster.clone_disk(block.plus(OBJECT - 1), "daily", "web-2");
+    let clone = Block { disk: last.disk, ..block };
+    cluster.allow_forgeries(clone);
+    let reader = cluster.open(cluster.gateway(2), clone);
+
+    let first = cluster.read(reader, clone);
+    cluster.release(reconciliation);
+    finish_transfers(&mut cluster);
+
+    for silent in cluster.holders(block) {
+        assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, clone), first);
+    }
 }
 
 /// A fold that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer

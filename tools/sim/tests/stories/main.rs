@@ -1,4 +1,4 @@
-//! Directed tests of rules R1 to R13. Each stages an interleaving that seeded runs meet only rarely.
+//! Directed tests of rules R1 to R14. Each stages an interleaving that seeded runs meet only rarely.
 
 mod damage;
 mod filling;

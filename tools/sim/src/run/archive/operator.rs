@@ -1,6 +1,6 @@
 //! The operator of the archive: gives commands at random, and follows what the cluster makes of them.
 
-use paddock_membership::{Access, Command, Disk, Event, State};
+use paddock_membership::{Access, Command, Disk, Event, Origin, State, Transfer};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::Archive;
@@ -139,6 +139,8 @@ impl Archive {
             }
             Event::Command(Command::AcceptLoss { .. }) => self.give_up(world),
             Event::Command(Command::SetAccess { .. }) => world.totals.did(Work::AccessChanges, 1),
+            // Every snapshot is reconciled, which would hide it if no seed ever folded or flattened.
+            Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}
             Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
             Event::Claim { .. } => world.totals.did(Work::Migrations, 1),
             _ => {}

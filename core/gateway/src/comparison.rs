@@ -1,0 +1,121 @@
+//! Compares every holder's copy of some blocks of a sealed layer, for its reconciliation (R14).
+//!
+//! A layer is sealed on a gateway's word that all its writes were acknowledged. A gateway that lies can leave a
+//! write on one holder alone, or give two holders different data under one stamp. Reads of the snapshot would then
+//! depend on which holders answer. This finds such blocks, and says what to write so that every quorum agrees.
+
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version,
+};
+use paddock_wire::{Answer, Ask, Reply, Target};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::links::Links;
+use crate::round::Round;
+
+#[derive(Debug)]
+pub(crate) struct Comparison {
+    pub round: Round,
+    layer: LayerId,
+    index: ObjectIndex,
+    range: BlockRange,
+    with_data: bool,
+    answers: Vec<(NodeId, Blocks)>,
+}
+
+/// One holder's copy of one block.
+#[derive(Clone, Copy)]
+struct Replica<'a> {
+    holder: NodeId,
+    version: Version,
+    data: Option<&'a [u8]>,
+}
+
+impl Comparison {
+    pub(crate) fn new(
+        round: Round,
+        layer: LayerId,
+        index: ObjectIndex,
+        range: BlockRange,
+        with_data: bool,
+    ) -> Self {
+        Self { round, layer, index, range, with_data, answers: Vec::new() }
+    }
+
+    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+        let fits = |answer| match answer {
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks)
+                if blocks.range() == self.range && (!self.with_data || blocks.is_complete()) =>
+            {
+                Some((node, blocks))
+            }
+            _ => None,
+        };
+        self.answers.extend(self.round.accept(cx, node, reply, fits));
+    }
+
+    /// Asks whoever must be asked now. Says whether every holder has answered.
+    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+        if !self.round.all_are_up(cx) {
+            return false;
+        }
+        let Self { layer, index, range, with_data, .. } = *self;
+        self.round.ask_all(cx, links, |_| Ask::Read {
+            target: Target::Layer(layer),
+            index,
+            range,
+            with_data,
+        });
+        self.round.all_have_answered()
+    }
+
+    /// The highest version of each block on any holder.
+    pub(crate) fn highest_versions(&self) -> Blocks {
+        let mut highest = BlocksBuilder::new(self.range.start);
+        for replicas in self.each_block() {
+            highest.push(winner(&replicas).version, None);
+        }
+        highest.finish()
+    }
+
+    /// The write after which every quorum shows each block's winner. `None` if they all do already, as they
+    /// always do after an honest gateway.
+    pub(crate) fn repair(&self) -> Option<Blocks> {
+        let mut write = BlocksBuilder::new(self.range.start);
+        for replicas in self.each_block() {
+            let Replica { version, data, .. } = winner(&replicas);
+            let tied = || replicas.iter().filter(|replica| replica.version.stamp == version.stamp);
+            let differs = |replica: &Replica| {
+                replica.version.content != Content::Damaged
+                    && (replica.version, replica.data) != (version, data)
+            };
+            if tied().any(differs) {
+                // Merges compare only stamps, so nothing but a higher one replaces the other data. It is of the
+                // same generation, and so stays below every stamp in the layers above.
+                let stamp = Stamp { sequence: version.stamp.sequence + 1, ..version.stamp };
+                write.push(Version { stamp, ..version }, data);
+            } else if tied().filter(|replica| self.round.slot.is_old_holder(replica.holder)).count() < 2 {
+                write.push(version, data);
+            } else {
+                write.push(Version::UNWRITTEN, None);
+            }
+        }
+        Some(write.finish()).filter(|write| write.highest_stamp() != Stamp::default())
+    }
+
+    fn each_block(&self) -> impl Iterator<Item = SmallVec<[Replica<'_>; 4]>> {
+        let mut answers: Vec<_> = self.answers.iter().map(|(node, blocks)| (*node, blocks.iter())).collect();
+        self.range.iter().map(move |_| {
+            let replicas = answers.iter_mut().filter_map(|(holder, blocks)| {
+                blocks.next().map(|(_, version, data)| Replica { holder: *holder, version, data })
+            });
+            replicas.collect()
+        })
+    }
+}
+
+/// The same choice as a read makes that hears every holder, so that a repair changes nothing that it has returned.
+fn winner<'a>(replicas: &[Replica<'a>]) -> Replica<'a> {
+    *replicas.iter().max_by_key(|replica| (replica.version, replica.data)).expect("a slot has holders")
+}
