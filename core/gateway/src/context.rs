@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub rollbacks: Rollbacks,
     /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
     sequence: u64,
+    /// Counts connections. See [`paddock_membership::ClientList::serial`].
+    serial: u64,
 }
 
 /// Names an operation, or a sweep, to the locks and links that will wake it.
@@ -41,12 +43,18 @@ impl Context {
             given_up: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
             sequence: 0,
+            serial: 0,
         }
     }
 
     pub(crate) fn draw_stamp(&mut self, generation: Generation) -> Stamp {
         self.sequence += 1;
         Stamp { generation, sequence: self.sequence }
+    }
+
+    pub(crate) fn draw_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
     }
 
     pub(crate) fn give_up(&mut self, stamp: Stamp) {

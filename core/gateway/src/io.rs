@@ -5,9 +5,18 @@ use paddock_membership::State;
 use paddock_types::{BLOCK_BYTES, Generation};
 use smallvec::SmallVec;
 
-/// One opening of a disk. The front end picks these, and never reuses one.
+/// One connection to a disk. The front end picks these, and never reuses one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+/// Why a connection is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The client closed it.
+    Closed,
+    /// It broke, or the gateway hung up. The client may reconnect, so its host keeps the disk for it.
+    Lost,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Export {
@@ -60,6 +69,10 @@ impl Io {
             Self::Read { .. } | Self::Write { .. } => self.length(),
             Self::Zero { .. } | Self::Status { .. } | Self::Changes { .. } => 0,
         }
+    }
+
+    pub(crate) fn writes(&self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
     }
 
     pub(crate) fn offset(&self) -> u64 {
@@ -132,4 +145,16 @@ pub enum OpenError {
     InUse { name: String, holder: String },
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
+    #[error(
+        "disk {name} is in use on gateway {holder}, which holds it for a client that may reconnect; wait for the \
+         hold to end, or if that VM will never run again, see `paddock disk take-over {name}`"
+    )]
+    Held { name: String, holder: String },
+    #[error(
+        "disk {name} was taken from gateway {host}, which is barred from it; once the old VM there has been \
+         stopped, an admin lets it back in with `paddock gateway readmit {host} --disk {name}`"
+    )]
+    Barred { name: String, host: String },
+    #[error("disk {name} has too many clients on this gateway; close some")]
+    TooManyClients { name: String },
 }

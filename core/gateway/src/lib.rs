@@ -6,13 +6,14 @@
 //! One write, end to end: [`Gateway::submit`] cuts it into pieces (`guest`). When the `scheduler`
 //! lets one start it becomes an `operation`, which takes its block `locks`, draws a stamp, and
 //! by its `writing` asks every holder in one `round`, over the `links`. A `reading` also weighs its answers
-//! in a `tally`. Around them, `attachment`
-//! takes and gives back disks, and `upkeep` runs a disk's `sweep` in the background. The gateway inside a
-//! node also carries out `transfer`s between layers, for disks that it need not have attached.
+//! in a `tally`. Around them, a `claimant` keeps the host's claim on a disk in step with its clients,
+//! `attachment` makes this process the disk's writer, and `upkeep` runs a disk's `sweep` in the background. The
+//! gateway inside a node also carries out `transfer`s between layers, for disks that it need not have attached.
 //!
 //! This crate does not know how blocks are stored or merged, nor which protocol the guest speaks.
 
 mod attachment;
+mod claimant;
 mod comparison;
 mod compose;
 mod context;
@@ -26,6 +27,7 @@ mod numbered;
 mod operation;
 mod operations;
 mod piece;
+mod proposals;
 mod reading;
 mod rollbacks;
 mod round;
@@ -40,6 +42,6 @@ mod upkeep;
 mod writing;
 
 pub use gateway::{Gateway, Output};
-pub use io::{ClientId, Export, Extent, Io, IoError, OpenError, Outcome};
+pub use io::{ClientId, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
 pub use scheduler::Fairness;
 pub use tuning::Tuning;

@@ -5,7 +5,7 @@ use std::iter;
 use paddock_types::{DiskId, GatewayId, LayerId, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, State};
+use crate::{Claim, Disk, State};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
@@ -34,16 +34,16 @@ impl Access {
 }
 
 impl Disk {
-    /// The gateway that an operator gave the disk to, or else the one that has it for a guest.
+    /// The gateway that an operator gave the disk to, or else the one that owns it.
     pub fn attached_to(&self) -> Option<GatewayId> {
         match self.access {
             Access::Only(gateway) => Some(gateway),
-            _ => self.attachment.filter(|_| !self.caretaken).map(|holder| holder.gateway),
+            _ => self.ownership.owner().map(Claim::host),
         }
     }
 
     pub fn is_open_to(&self, gateway: GatewayId) -> bool {
-        self.access.allows(gateway) || self.migration.is_some_and(|migration| migration.to == gateway)
+        self.access.allows(gateway) || self.ownership.is_destination(gateway)
     }
 }
 

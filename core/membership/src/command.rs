@@ -12,7 +12,7 @@ pub enum Command {
         name: String,
         size: u64,
     },
-    /// Refused while a live gateway has the disk, unless forced.
+    /// Refused while a claim protects the disk, unless forced.
     RemoveDisk {
         disk: DiskId,
         force: bool,
@@ -21,7 +21,7 @@ pub enum Command {
         disk: DiskId,
         size: u64,
     },
-    /// Fences whoever has the disk, live or not, so that another gateway can attach it. If an operator
+    /// Takes the disk from its owner, running or not, and bars that host from it. If an operator
     /// attached the disk, it is now detached.
     TakeOver {
         disk: DiskId,
@@ -72,7 +72,7 @@ pub enum Command {
         disk: DiskId,
         name: String,
     },
-    /// Discards what was written since. Later snapshots stay. Refused while a live gateway has the disk.
+    /// Discards what was written since. Later snapshots stay. Refused while a claim protects the disk.
     RollBack {
         disk: DiskId,
         snapshot: String,
@@ -95,7 +95,8 @@ pub enum Command {
         disk: DiskId,
         limits: Limits,
     },
-    /// Says who may open the disk. It takes the disk from no live gateway: that needs `TakeOver`.
+    /// Says who may open the disk. It ends no claim that protects the disk: that needs `TakeOver`.
+    /// Attaching the disk to a host readmits that host.
     SetAccess {
         disk: DiskId,
         access: Access,
@@ -108,5 +109,19 @@ pub enum Command {
     /// Takes the name for a gateway that is being given its credential. Refused if any host has the name.
     EnrolGateway {
         name: String,
+    },
+    /// Takes over every disk of the host.
+    Evict {
+        host: GatewayId,
+    },
+    /// Lifts the host's bar on the disk of this name, or all its bars.
+    Readmit {
+        host: GatewayId,
+        disk: Option<String>,
+    },
+    SetHold(Duration),
+    /// Gives the disk to its migration's destination. Refused while the source's claim protects the disk.
+    FinishMigration {
+        disk: DiskId,
     },
 }

@@ -1,48 +1,52 @@
-//! Who may attach a disk: its guest's gateway, the destination of a migration, or a caretaker.
+//! Which process may attach a disk, and so draw its stamps: the owner's gateway, the destination of a
+//! migration at its first write, or a node that runs the disk's background jobs.
 
-use paddock_types::{GatewayId, NodeId, ObjectIndex, Position};
-use serde::{Deserialize, Serialize};
+use paddock_types::{GatewayId, NodeId, ObjectIndex};
 
-use crate::{Attachment, Disk, GatewayMember, State};
-
-/// A disk's way to another gateway. Both may have it open, and the destination's first write moves it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Migration {
-    pub to: GatewayId,
-    /// When it was asked for. A claim names this, so that a late one cannot count for a later migration.
-    pub since: Position,
-    /// When the destination last said that it has a write waiting.
-    pub claimed: Option<Position>,
-}
+use crate::{Attachment, Disk, GatewayMember, Hold, State};
 
 impl State {
-    /// The gateway that has the disk for a guest, if the process that attached it is thought to be running.
+    /// The owner's gateway, if it is thought to be running and has a client connected.
     pub fn live_holder(&self, disk: &Disk) -> Option<&GatewayMember> {
-        self.running(disk.attachment?).filter(|_| !disk.caretaken)
+        let owner = disk.ownership.owner().filter(|owner| owner.hold == Hold::Unneeded)?;
+        self.gateway(owner.host())
     }
 
-    /// Whether the holder is to drain and detach. A claim lasts only as long as the process that made it.
-    pub fn is_claimed(&self, disk: &Disk) -> bool {
-        let Some(Migration { to, claimed: Some(claimed), .. }) = *disk.migration else { return false };
-        // Within one entry, a successor may have arrived just after the claim.
-        self.gateway(to).is_some_and(|destination| destination.live && destination.since < claimed)
+    /// Whether a migration's destination has a write waiting, so that the source must drain and detach.
+    /// The request lasts only as long as the process that made it has a client connected.
+    pub fn is_switching_over(&self, disk: &Disk) -> bool {
+        let Some(migration) = disk.ownership.migration() else { return false };
+        migration.destination.as_ref().is_some_and(|destination| {
+            migration.switch_over == Some(destination.by.session) && destination.hold == Hold::Unneeded
+        })
     }
 
-    /// Whether the disk is open to the gateway, and no other live one has it or has claimed it. A gateway
-    /// may always replace its own attachments (R5).
+    /// Whether attaching this process would complete a migration.
+    pub(crate) fn may_switch_over(&self, disk: &Disk, to: Attachment) -> bool {
+        let source_is_draining = disk
+            .attachment
+            .is_some_and(|held| disk.ownership.is_owned_by(held) && self.running(held).is_some());
+        disk.ownership.destination().is_some_and(|destination| destination.by == to)
+            && self.is_switching_over(disk)
+            && !source_is_draining
+    }
+
+    /// A process may always replace its own attachment, which is how it gives up a write (R5).
     pub fn may_attach(&self, disk: &Disk, to: Attachment) -> bool {
-        let promised_to_another =
-            self.is_claimed(disk) && disk.migration.is_some_and(|migration| migration.to != to.gateway);
-        disk.attachment.is_some_and(|held| held.gateway == to.gateway)
-            || disk.is_open_to(to.gateway) && self.live_holder(disk).is_none() && !promised_to_another
+        disk.attachment == Some(to)
+            || (disk.ownership.is_owned_by(to) && !self.is_switching_over(disk))
+            || self.may_switch_over(disk, to)
     }
 
     /// Whether the disk needs upkeep and has no gateway to do it.
     ///
-    /// A holder that was reported gone may be only cut off. It is then `displaced`, and takes the disk back.
+    /// An owner that was reported gone may be only cut off. It keeps its claim, and attaches again when it is back.
     pub fn may_adopt(&self, disk: &Disk) -> bool {
         let abandoned = |held: Attachment| self.running(held).is_none();
-        disk.history.needs_seal() && !self.is_claimed(disk) && disk.attachment.is_none_or(abandoned)
+        disk.history.needs_seal()
+            && !self.is_switching_over(disk)
+            && self.live_holder(disk).is_none()
+            && disk.attachment.is_none_or(abandoned)
     }
 
     /// The disks that this node's own gateway should adopt now.

@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, Migration, Rare, Usual};
+use crate::{Access, History, Ownership, Rare, Usual};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -17,6 +17,7 @@ pub struct Disk {
     pub top: LayerId,
     /// The latest generation, attached or not. Replicas refuse every earlier one.
     pub generation: Generation,
+    /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
     pub attachment: Option<Attachment>,
     /// An attachment ended without draining, and no sweep has finished since (R8).
     pub unswept: bool,
@@ -24,12 +25,11 @@ pub struct Disk {
     pub knocks: u64,
     /// How many of those knocks the holder has answered by keeping the disk.
     pub kept: u64,
-    /// The attachment is a node's, made for upkeep. It gives way to any guest.
-    pub caretaken: bool,
-    /// The gateway that a caretaker took the disk from, if no guest has had it since. That gateway may be
-    /// only cut off, and may take the disk back: nothing that it could read has changed.
-    pub displaced: Rare<Option<Attachment>>,
-    pub migration: Rare<Option<Migration>>,
+    pub ownership: Ownership,
+    /// When the ownership or the access last changed.
+    pub ownership_changed: Position,
+    /// The latest migration has moved the disk, so it can no longer be cancelled.
+    pub has_migrated: bool,
     pub history: Rare<History>,
     pub limits: Rare<Limits>,
     #[serde(skip)] // See `encoding.rs`.
@@ -55,11 +55,6 @@ impl Disk {
     /// Bounds the slots that one event can bring into use, and so the time that it takes to apply.
     pub const MAX_BYTES: u64 = 64 << 40;
     pub const SECTOR_BYTES: u64 = 512;
-
-    /// The attachment that a guest had last and has not given up, even if a caretaker has displaced it.
-    pub fn guest_attachment(&self) -> Option<Attachment> {
-        self.attachment.filter(|_| !self.caretaken).or(*self.displaced)
-    }
 
     pub fn slot_of(&self, index: ObjectIndex) -> SlotId {
         placement::slot_of(self.lineage, index)
@@ -95,7 +90,7 @@ impl Layer {
     }
 }
 
-/// The one gateway that may write a disk.
+/// One gateway process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     pub gateway: GatewayId,
@@ -110,9 +105,9 @@ pub struct Session(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayMember {
     pub name: String,
-    /// While it is live, no other gateway may attach its disks. Losing that fences nothing by itself.
+    /// When it stops being live, the holds on its disks begin. That fences nothing by itself.
     pub live: bool,
-    /// Its latest process. What earlier ones attached is free to take.
+    /// Its latest process.
     pub session: Session,
     /// The position of its latest hello, or of its node's return.
     pub since: Position,

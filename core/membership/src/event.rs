@@ -1,9 +1,13 @@
 use std::time::Duration;
 
-use paddock_types::{DiskId, Epoch, GatewayId, Generation, Losses, Mark, NodeId, Peer, Position, SlotId};
+use paddock_types::{
+    DiskId, Epoch, GatewayId, Generation, Losses, Mark, NodeId, Peer, Position, SlotId, is_plain_name,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, BlockId, Command, Disk, Format, Session, State, Transfer};
+use crate::{
+    Attachment, BlockId, ClientIdentity, ClientList, Command, Disk, Format, Session, State, Transfer,
+};
 
 /// The events that were ordered together. They make at most one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,8 +55,8 @@ pub enum Event {
         return_epoch: Epoch,
         moves: Vec<(SlotId, Epoch)>,
     },
-    /// Starts a generation, unless `replaces` is no longer the disk's latest, or another live gateway
-    /// has the disk. If the disk was still attached, to whomever, it becomes unswept (R5, R8).
+    /// Starts a generation, unless `replaces` is no longer the disk's latest, or the process may not
+    /// attach the disk. If the disk was still attached, to whomever, it becomes unswept (R5, R8).
     Attach {
         disk: DiskId,
         to: Attachment,
@@ -63,8 +67,7 @@ pub enum Event {
         disk: DiskId,
         generation: Generation,
     },
-    /// Another gateway wants the disk. Silence tells it to wait for the holder to be reported gone.
-    /// A gateway also knocks to learn that its view is fresh, before one more client joins it there.
+    /// Another gateway wants the disk, and asks whether the owner's last client is about to close.
     Knock {
         disk: DiskId,
         generation: Generation,
@@ -107,7 +110,7 @@ pub enum Event {
         name: String,
         session: Session,
     },
-    /// The gateway that said hello at `since` has stopped. Others may now take its disks.
+    /// The gateway that said hello at `since` has stopped. The holds on its disks begin.
     GatewayGone {
         gateway: GatewayId,
         since: Position,
@@ -137,8 +140,8 @@ pub enum Event {
         disk: DiskId,
         transfer: Transfer,
     },
-    /// The destination of a migration has a write waiting.
-    Claim {
+    /// The destination of a migration has a write waiting. `since` names its claim.
+    SwitchOver {
         disk: DiskId,
         by: Attachment,
         since: Position,
@@ -148,6 +151,17 @@ pub enum Event {
         node: NodeId,
         blocks: Vec<BlockId>,
     },
+    /// Claims a disk for a host, changes the clients of its claim, or releases the disk.
+    Clients(Box<ClientList>),
+    /// A client that was barred at `since` has closed, and so will not reconnect.
+    BarredClientClosed {
+        name: String,
+        host: GatewayId,
+        since: Position,
+        client: ClientIdentity,
+    },
+    /// How long these holds have lasted. One that has had its time expires.
+    HoldsUsed(Vec<HoldUsed>),
 }
 
 impl Event {
@@ -159,7 +173,11 @@ impl Event {
             Self::Attach { to, .. } => to.gateway == proposer,
             Self::GatewayHello { name, .. } => GatewayId::of(name) == proposer,
             Self::GatewayGone { gateway, .. } => *gateway == proposer,
-            Self::Claim { by, .. } => by.gateway == proposer,
+            Self::SwitchOver { by, .. } => by.gateway == proposer,
+            Self::Clients(list) => {
+                list.by.gateway == proposer && list.clients.len() <= crate::Claim::MAX_CLIENTS
+            }
+            Self::BarredClientClosed { name, host, .. } => *host == proposer && is_plain_name(name),
             Self::Drained { .. } => true,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,
@@ -195,6 +213,8 @@ impl Event {
                 Losses::Slots(slots) => 512 + slots.len() * 3,
                 Losses::None | Losses::All => 512,
             },
+            Self::Clients(list) => list.clients.len() * 11,
+            Self::HoldsUsed(holds) => holds.len() * 24,
             Self::Marks(marks) => marks.len() * 32,
             Self::Damaged { blocks, .. } => blocks.len() * 24,
             Self::GraceUsed(nodes) => nodes.len() * 24,
@@ -242,6 +262,13 @@ pub enum Departure {
 pub struct Used<Since> {
     pub node: NodeId,
     pub since: Since,
+    pub used: Duration,
+}
+
+/// A reading of the leader's clock for the holds that began at `since`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldUsed {
+    pub since: Position,
     pub used: Duration,
 }
 

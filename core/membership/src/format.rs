@@ -81,6 +81,9 @@ impl Event {
             | Self::Filled { .. }
             | Self::Attach { .. }
             | Self::Detach { .. }
+            | Self::Clients(_)
+            | Self::BarredClientClosed { .. }
+            | Self::HoldsUsed(_)
             | Self::Knock { .. }
             | Self::Keep { .. }
             | Self::Swept { .. }
@@ -97,9 +100,10 @@ impl Event {
             | Self::Seat(_)
             | Self::Unseat(_)
             | Self::RaiseFormat(_) => Format::FIRST,
-            Self::Adopt { .. } | Self::Drained { .. } | Self::Transferred { .. } | Self::Claim { .. } => {
-                Format::SNAPSHOTS
-            }
+            Self::Adopt { .. }
+            | Self::Drained { .. }
+            | Self::Transferred { .. }
+            | Self::SwitchOver { .. } => Format::SNAPSHOTS,
             Self::Damaged { .. } => Format::ACCESS,
             Self::Command(command) => command.format(),
         }
@@ -113,6 +117,9 @@ impl Command {
             | Self::RemoveDisk { .. }
             | Self::GrowDisk { .. }
             | Self::TakeOver { .. }
+            | Self::Evict { .. }
+            | Self::Readmit { .. }
+            | Self::SetHold(_)
             | Self::SetIntent { .. }
             | Self::SetWeight { .. }
             | Self::SetZone { .. }
@@ -130,6 +137,7 @@ impl Command {
             | Self::Clone { .. }
             | Self::Flatten { .. }
             | Self::Migrate { .. }
+            | Self::FinishMigration { .. }
             | Self::LimitDisk { .. } => Format::SNAPSHOTS,
             Self::SetAccess { .. } | Self::WithdrawTokens { .. } => Format::ACCESS,
         }

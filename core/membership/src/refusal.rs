@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::Format;
+use crate::words::span;
 
 /// Why an event changed nothing. Every node reaches the same one.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
@@ -78,6 +79,27 @@ pub enum Refusal {
     GraceTooShort { least: Duration },
     #[error("the name {name} is another host's\n  next:  join again under another name")]
     NameTaken { name: String },
+    #[error(
+        "{name} is in use by {host}, and is held for it for about {} more\n  \
+         cause: a client there lost its connection, and may reconnect\n  \
+         next:  wait, or if that VM will never run again, paddock disk take-over {name}",
+        span(*.left)
+    )]
+    Held { name: String, host: String, left: Duration },
+    #[error(
+        "{host} is barred from {name}\n  \
+         cause: the disk was taken from that host, where its old VM may still be running\n  \
+         next:  stop that VM, then paddock gateway readmit {host} --disk {name}"
+    )]
+    Barred { name: String, host: String },
+    #[error(
+        "the migration of {name} cannot be cancelled\n  \
+         cause: the disk has already moved to the destination\n  \
+         next:  to move it back, paddock disk migrate {name} --to GATEWAY"
+    )]
+    AlreadyMigrated { name: String },
+    #[error("{name} is not migrating\n  next:  paddock disk info {name}")]
+    NotMigrating { name: String },
 }
 
 /// Why nodes may not stop now.

@@ -6,7 +6,8 @@ use paddock_placement::Placement;
 use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::tables::{Disks, Layers, Members, Outcomes, Slots};
+use crate::ownership::Bars;
+use crate::tables::{Claims, Disks, Layers, Members, Outcomes, Slots};
 use crate::{
     BlockId, Disk, EpochRecord, Format, GatewayMember, Layer, Member, Move, Outcome, ProposalId, Refusal,
     Slot,
@@ -34,6 +35,9 @@ pub struct State {
     #[serde(skip)]
     pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
+    pub(crate) claims: Claims,
+    /// By the name of a disk, which may have been removed since.
+    pub(crate) bars: OrdMap<String, Bars>,
     pub(crate) layers: Layers,
     /// The disks whose history needs a gateway's work.
     pub(crate) upkeep: OrdSet<DiskId>,
@@ -53,6 +57,8 @@ pub struct State {
 pub struct Settings {
     pub lease: Duration,
     pub grace: Duration,
+    /// How long a host keeps its disks while its gateway is absent, or its clients have not reconnected.
+    pub hold: Duration,
     pub recovery: Recovery,
     pub format: Format,
 }
@@ -69,6 +75,7 @@ impl Default for Settings {
         Self {
             lease: Duration::from_secs(5),
             grace: Duration::from_secs(600),
+            hold: Duration::from_secs(120),
             recovery: Recovery::default(),
             format: Format::NEWEST,
         }
@@ -99,6 +106,8 @@ impl State {
             accepted_losses: OrdMap::new(),
             crowded: OrdSet::new(),
             disks: Disks::default(),
+            claims: Claims::default(),
+            bars: OrdMap::new(),
             layers: Layers::default(),
             upkeep: OrdSet::new(),
             last_id: 0,
@@ -179,6 +188,11 @@ impl State {
 
     pub fn gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
         self.gateways.iter().map(|(&id, gateway)| (id, gateway))
+    }
+
+    /// The gateway, unless it is a node's own.
+    pub(crate) fn lone_gateway(&self, gateway: GatewayId) -> Option<&GatewayMember> {
+        self.gateway(gateway).filter(|gateway| self.member_named(&gateway.name).is_none())
     }
 
     /// The live gateways that run alone. A node's own comes and goes with the node.

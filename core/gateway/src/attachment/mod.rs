@@ -1,55 +1,56 @@
-//! One disk's life at this gateway: attached at the first open, given back after the last close.
+//! One disk's attachment to this gateway process: begun for the host's clients or for background jobs,
+//! drained for snapshots and migrations, and given back when nothing needs it.
 //!
 //! Every step is an ordered event, and takes effect only when the view shows it. So this module
-//! looks at the view, at its clients and at the clock, and says what follows.
+//! looks at the view, at the clients' demand and at the clock, and says what follows.
 
 mod stage;
 
-use std::mem;
-
-use paddock_membership::{Attachment, Disk, Event, Migration};
-use paddock_types::{Generation, Position, Time};
+use paddock_membership::{Attachment, Disk, Event};
+use paddock_types::Time;
 use paddock_wire::Fence;
 
 use self::stage::{Role, Stage};
+use crate::claimant::Demand;
 use crate::context::Context;
 use crate::operations::Owner;
 use crate::piece::Piece;
+use crate::proposals::Proposals;
 use crate::subject::Subject;
 use crate::upkeep::Upkeep;
-use crate::{ClientId, Export, OpenError, Output};
 
 #[derive(Debug)]
 pub(crate) struct Attached {
     pub name: String,
     stage: Stage,
-    /// Clients that wait for their open to be answered.
-    pub openers: Vec<Opener>,
-    pub clients: Vec<ClientId>,
-    /// I/O that waits for a drain to end, or for the disk to arrive.
+    pub demand: Demand,
+    /// The attachment was asked for to run background jobs, and is kept until they are done.
+    is_adopted: bool,
+    /// I/O that waits for a drain to end, or for the disk to be attached.
     pub deferred: Vec<(Piece, Owner)>,
+    /// Requests up to this number came from clients that have been fenced, and must never start again.
+    fenced_through: u64,
     pub upkeep: Upkeep,
-    /// The last event proposed, and when to propose it again if it has had no effect.
-    proposed: Option<(Event, Time)>,
+    proposals: Proposals,
     /// The knocks to answer, and when.
     knocked: Option<(u64, Time)>,
 }
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Opener {
-    pub client: ClientId,
-    pub since: Time,
-    /// How far the view had come by then.
-    pub position: Position,
-    /// The generation knocked on, and the number of knocks before this client's.
-    pub knocked: Option<(Generation, u64)>,
-}
-
 impl Attached {
     pub(crate) fn new(name: String) -> Self {
-        let (openers, clients, deferred, upkeep) = Default::default();
+        let (demand, deferred, upkeep, proposals) = Default::default();
         let stage = Stage::Detached(Role::Outsider);
-        Self { name, stage, openers, clients, deferred, upkeep, proposed: None, knocked: None }
+        Self {
+            name,
+            stage,
+            demand,
+            is_adopted: false,
+            deferred,
+            fenced_through: 0,
+            upkeep,
+            proposals,
+            knocked: None,
+        }
     }
 
     pub(crate) fn subject(&self) -> Option<Subject> {
@@ -69,6 +70,11 @@ impl Attached {
         matches!(self.stage, Stage::Detached(_)) && !self.has_guests()
     }
 
+    /// Whether no write of the host's clients can start any more, unless they submit another.
+    pub(crate) fn has_drained_for_clients(&self) -> bool {
+        self.deferred.is_empty() && (self.is_adopted || !self.stage.may_write())
+    }
+
     /// Asks for a new generation, unless this one is over.
     pub(crate) fn renew(&mut self, fence: Fence) {
         if self.stage.may_write() && self.subject() == Some(Subject::Disk(fence)) {
@@ -76,45 +82,66 @@ impl Attached {
         }
     }
 
-    /// Whether the gateway can stop without a word: upkeep may be given up at any point, and an attempt
-    /// that nobody waits for may never be ordered.
-    pub(crate) fn is_dispensable(&self, cx: &Context) -> bool {
-        let is_kept = |disk: &Disk| disk.caretaken || self.is_steady() && is_kept_for_return(cx, disk);
-        let is_kept = cx.view.disk_named(&self.name).is_some_and(is_kept);
-        self.openers.is_empty() && self.clients.is_empty() && (is_kept || self.subject().is_none())
+    pub(crate) fn fence_requests_through(&mut self, request: u64) {
+        self.fenced_through = request;
+    }
+
+    /// Takes out the deferred I/O that may never start: its client was fenced, or the host has lost the disk.
+    pub(crate) fn take_fenced(&mut self, me: Attachment, disk: Option<&Disk>) -> Vec<Owner> {
+        let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
+        let is_fenced = |(_, owner): &mut (Piece, Owner)| {
+            !has_claim || matches!(*owner, Owner::Guest { request, .. } if request <= self.fenced_through)
+        };
+        self.deferred.extract_if(.., is_fenced).map(|(_, owner)| owner).collect()
+    }
+
+    /// Whether the gateway can stop without a word: background jobs may be given up at any point, and an
+    /// attempt that nobody waits for may never be ordered.
+    pub(crate) fn is_dispensable(&self) -> bool {
+        self.demand == Demand::None && (self.is_adopted || self.stage.role().is_some())
     }
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
     pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
-        match self.stage.role() {
-            // With no holder to make its reads stable, a visitor must have the disk itself.
-            Some(Role::Visitor(_)) => !piece.purpose.writes() && !cx.view.may_attach(disk, cx.me),
-            _ => self.stage.may_write() && !cx.view.is_claimed(disk) && !may_seal(disk),
+        let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !may_seal(disk);
+        if disk.ownership.is_owned_by(cx.me) {
+            return is_writable;
         }
+        // A migration's destination reads under whatever generation the disk has.
+        !piece.purpose.writes() && (is_writable || matches!(self.stage.role(), Some(Role::Destination(_))))
     }
 
     /// Whether background work may start now.
     pub(crate) fn has_leisure(&self, cx: &Context, disk: &Disk) -> bool {
         self.stage.may_write()
-            && !cx.view.is_claimed(disk)
-            && (disk.caretaken || !self.clients.is_empty() || !self.openers.is_empty())
+            && !cx.view.is_switching_over(disk)
+            && (self.is_adopted || self.demand != Demand::None)
     }
 
     /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
-    /// under way must be told. If there is none now, the gateway is fenced: it fails its clients, and
-    /// never takes the disk back by itself (R5).
+    /// under way must be told.
     pub(crate) fn observe(&mut self, me: Attachment, disk: Option<&Disk>) -> bool {
         let earlier = self.subject();
         self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
+        if disk.is_none() {
+            self.demand = Demand::None;
+        }
+        if matches!(self.stage, Stage::Detached(_)) {
+            self.is_adopted = false;
+        }
         let has_changed = self.subject() != earlier;
-        self.knocked.take_if(|_| has_changed);
+        if has_changed {
+            self.knocked = None;
+            // An attachment that was ordered before the host's claim was refused, and can now succeed.
+            self.proposals.forget();
+        }
         has_changed
     }
 
-    /// Answers openers and proposes what comes next. Returns when to act again, short of any other news.
+    /// Proposes what comes next. Returns when to act again, short of any other news.
     pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, drained: bool) -> Option<Time> {
         let event = match self.stage {
-            Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role, drained),
+            Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
             Stage::Serving(fence) | Stage::Draining(fence) => self.serve(cx, disk, fence, drained),
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
         };
@@ -126,99 +153,62 @@ impl Attached {
             Stage::Detaching(Fence { disk, generation }) => Some(Event::Detach { disk, generation }),
             _ => event,
         };
-        self.proposed = match (self.proposed.take(), event) {
-            (Some((earlier, again_at)), Some(event)) if earlier == event && cx.now < again_at => {
-                Some((event, again_at))
-            }
-            (_, event) => event
-                .inspect(|event| cx.propose(event.clone()))
-                .map(|event| (event, cx.now + cx.tuning.repropose)),
-        };
+        let switch_over = self.switch_over(cx, disk);
+        self.proposals.want(cx, event.into_iter().chain(switch_over));
         let answer_at = self.knocked.map(|(_, at)| at).filter(|&at| at > cx.now);
-        self.proposed.iter().map(|&(_, again_at)| again_at).chain(answer_at).min()
+        self.proposals.deadline().into_iter().chain(answer_at).min()
     }
 
-    fn acquire(&mut self, cx: &mut Context, disk: &Disk, role: Role, drained: bool) -> Option<Event> {
+    fn acquire(&mut self, cx: &Context, disk: &Disk, role: Role) -> Option<Event> {
         let (to, replaces) = (cx.me, disk.generation);
-        let for_guest = self.has_guests();
-        let event = if !for_guest && cx.view.is_ward_of(disk, to.gateway) {
-            Event::Adopt { disk: disk.id, to, replaces }
-        } else if for_guest && cx.view.may_attach(disk, to) && !self.awaits_source(cx, disk, role, drained) {
+        let is_for_clients = match role {
+            // The host's claim has just been proposed, and is not waited for.
+            Role::Outsider => self.demand == Demand::Opening && !disk.ownership.is_destination(to.gateway),
+            Role::Owner(_) | Role::Destination(_) => self.has_guests() && cx.view.may_attach(disk, to),
+        };
+        let event = if is_for_clients {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if let Role::Visitor(_) = role {
-            let knock = self.let_in(cx, disk);
-            let must_claim = !self.deferred.is_empty() && !cx.view.is_claimed(disk);
-            let claim =
-                |migration: Migration| Event::Claim { disk: disk.id, by: cx.me, since: migration.since };
-            return disk.migration.filter(|_| must_claim).map(claim).or(knock);
+        } else if cx.view.is_ward_of(disk, to.gateway) {
+            self.is_adopted = true;
+            Event::Adopt { disk: disk.id, to, replaces }
         } else {
-            return self.knock(cx, disk);
+            return None;
         };
         self.stage = Stage::Attaching(role, replaces);
         Some(event)
     }
 
-    /// A source that has gone without letting go may be back in a moment, with its guest still running there.
-    /// Until the destination's own guest asks for something, nothing says that it has moved.
-    fn awaits_source(&self, cx: &Context, disk: &Disk, role: Role, drained: bool) -> bool {
-        let has_source = disk.guest_attachment().is_some();
-        let is_idle = drained && self.openers.is_empty() && self.deferred.is_empty();
-        matches!(role, Role::Visitor(_)) && has_source && is_idle && !cx.view.is_ward_of(disk, cx.me.gateway)
-    }
-
-    fn knock(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
-        // A dead holder answers no knock, and is reported gone within about a lease. One that answers
-        // heartbeats but no knock is hung, and only an operator may take its disk.
-        let patience = cx.view.settings().lease * 3 + cx.tuning.patience;
-        let mut new_knock = false;
-        for opener in mem::take(&mut self.openers) {
-            let knocked = opener.knocked.filter(|&(generation, _)| generation == disk.generation);
-            if knocked.is_some_and(|(_, before)| disk.kept > before) || cx.now - opener.since > patience {
-                let holder = disk
-                    .attachment
-                    .map(|holder| holder.gateway)
-                    .or(disk.migration.map(|migration| migration.to));
-                let holder =
-                    holder.and_then(|holder| cx.view.gateway(holder)).map(|holder| holder.name.clone());
-                let result =
-                    Err(OpenError::InUse { name: disk.name.clone(), holder: holder.unwrap_or_default() });
-                cx.out.push_back(Output::Opened { client: opener.client, result });
-            } else {
-                new_knock |= knocked.is_none();
-                self.openers
-                    .push(Opener { knocked: knocked.or(Some((disk.generation, disk.knocks))), ..opener });
-            }
-        }
-        self.proposed.take_if(|_| new_knock);
-        (!self.openers.is_empty()).then_some(Event::Knock { disk: disk.id, generation: disk.generation })
+    /// At a migration's destination, only a write asks for the disk.
+    fn switch_over(&self, cx: &Context, disk: &Disk) -> Option<Event> {
+        let claim = disk.ownership.destination().filter(|claim| claim.by == cx.me)?;
+        let has_write = self.deferred.iter().any(|(piece, _)| piece.purpose.writes());
+        let is_wanted = has_write && !cx.view.is_switching_over(disk);
+        is_wanted.then_some(Event::SwitchOver { disk: disk.id, by: cx.me, since: claim.since })
     }
 
     fn serve(&mut self, cx: &mut Context, disk: &Disk, fence: Fence, drained: bool) -> Option<Event> {
-        // A caretaker's attachment gives way to any gateway, so a guest needs one of its own. Once asked
-        // for, that may be ordered at any time, so it is awaited even if the guest goes away.
-        if disk.caretaken && !self.openers.is_empty() {
-            self.stage = Stage::Renewing(fence);
-            return None;
-        }
-        let knock = self.let_in(cx, disk);
-        let is_needed =
-            self.has_guests() || is_kept_for_return(cx, disk) || disk.caretaken && disk.history.needs_seal();
-        let must_go = !is_needed || cx.view.is_claimed(disk);
+        let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
+        let is_needed = is_for_clients || (self.is_adopted && disk.history.needs_seal());
+        let must_go = !is_needed || cx.view.is_switching_over(disk);
         self.stage = match (must_go, may_seal(disk), drained) {
             (false, false, _) => Stage::Serving(fence),
             (_, _, false) => Stage::Draining(fence),
             (true, _, true) => Stage::Detaching(fence),
             (false, true, true) => Stage::Sealing(fence),
         };
-        self.stage
-            .may_write()
-            .then(|| knock.or_else(|| self.answer_knocks(cx, disk)).or_else(|| self.upkeep.notice(disk)))?
+        if !self.stage.may_write() {
+            return None;
+        }
+        self.answer_knocks(cx, disk).or_else(|| self.upkeep.notice(disk))
     }
 
     fn answer_knocks(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
         // The answer waits a little: a client that moves to another gateway opens there as it closes here.
-        self.knocked.take_if(|&mut (knocks, _)| knocks <= disk.kept || self.clients.is_empty());
-        if disk.knocks > disk.kept && !self.clients.is_empty() {
+        let has_clients = self.demand == Demand::Open;
+        if self.knocked.is_some_and(|(knocks, _)| knocks <= disk.kept || !has_clients) {
+            self.knocked = None;
+        }
+        if disk.knocks > disk.kept && has_clients {
             self.knocked.get_or_insert((disk.knocks, cx.now + cx.tuning.patience));
         }
         let (knocks, _) = self.knocked.filter(|&(_, at)| at <= cx.now)?;
@@ -226,41 +216,8 @@ impl Attached {
     }
 
     fn has_guests(&self) -> bool {
-        !self.openers.is_empty() || !self.clients.is_empty() || !self.deferred.is_empty()
+        self.demand != Demand::None || !self.deferred.is_empty()
     }
-
-    /// A gateway that is behind may have lost the disk without knowing, and a new client would be fenced with the
-    /// old ones. So each waits for an event that was proposed after it came, and this says which to propose.
-    ///
-    /// A holder may have missed the knocks of others, but only it can answer one.
-    fn let_in(&mut self, cx: &mut Context, disk: &Disk) -> Option<Event> {
-        let (generation, knocks, is_holder) = (disk.generation, disk.knocks, self.stage.role().is_none());
-        let is_fresh = |opener: &mut Opener| {
-            let &mut (_, before) = opener.knocked.get_or_insert((generation, knocks));
-            match is_holder {
-                true => generation.position() > opener.position || disk.kept > before,
-                false => knocks > before,
-            }
-        };
-        for Opener { client, .. } in self.openers.extract_if(.., is_fresh) {
-            self.clients.push(client);
-            cx.out.push_back(Output::Opened {
-                client,
-                result: Ok(Export { size: disk.size, read_only: false }),
-            });
-        }
-        let (_, before) = self.openers.first()?.knocked?;
-        Some(match knocks > before {
-            true => Event::Keep { disk: disk.id, generation, knocks },
-            false => Event::Knock { disk: disk.id, generation },
-        })
-    }
-}
-
-/// A gateway that stops hangs up on guests that will be back. A migration's destination would take a detach to mean
-/// that they have left.
-fn is_kept_for_return(cx: &Context, disk: &Disk) -> bool {
-    cx.is_stopping && disk.migration.is_some()
 }
 
 /// The guest is paused for the drain only, and not for the sweep, which may take long.

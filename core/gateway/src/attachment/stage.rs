@@ -20,7 +20,7 @@ pub(super) enum Stage {
     /// Proposed to replace this generation. Until the view is past it, the event may still be ordered.
     Attaching(Role, Generation),
     Serving(Fence),
-    /// Proposed to attach anew: a write must fail (R5), or a guest has come to a caretaker.
+    /// Proposed to attach anew: a write must fail (R5).
     Renewing(Fence),
     /// Something is to be proposed as soon as the last operation has ended.
     Draining(Fence),
@@ -29,14 +29,14 @@ pub(super) enum Stage {
     Detaching(Fence),
 }
 
-/// What the gateway is to a disk that it does not have.
+/// What the gateway is to a disk that it has not attached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     Outsider,
-    /// The disk is migrating here, and may be read under its holder's generation.
-    Visitor(Fence),
-    /// It had the disk, and a caretaker has it now. The clients wait until it has been taken back.
-    Displaced(Fence),
+    /// The host owns the disk, but this process has not attached it. Its clients' I/O waits.
+    Owner(Fence),
+    /// The disk is migrating here, and may be read under its present generation.
+    Destination(Fence),
 }
 
 impl Stage {
@@ -45,7 +45,7 @@ impl Stage {
         match self {
             Self::Detached(role) | Self::Attaching(role, _) => match role {
                 Role::Outsider => None,
-                Role::Visitor(fence) | Role::Displaced(fence) => Some(Subject::Visit(fence)),
+                Role::Owner(fence) | Role::Destination(fence) => Some(Subject::Visit(fence)),
             },
             Self::Serving(fence)
             | Self::Renewing(fence)
@@ -70,13 +70,10 @@ impl Stage {
     pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
         let fence = Fence { disk: disk.id, generation: disk.generation };
         let is_mine = disk.attachment == Some(me);
-        // A guest that had the disk is fenced first. It must not go on as the destination of a later migration.
-        let was_mine = matches!(self.role(), None | Some(Role::Displaced(_)));
-        let is_expected = !was_mine && disk.migration.is_some_and(|migration| migration.to == me.gateway);
-        let role = if self.subject().is_some() && *disk.displaced == Some(me) {
-            Role::Displaced(fence)
-        } else if is_expected {
-            Role::Visitor(fence)
+        let role = if disk.ownership.is_owned_by(me) {
+            Role::Owner(fence)
+        } else if disk.ownership.destination().is_some_and(|claim| claim.by == me) {
+            Role::Destination(fence)
         } else {
             Role::Outsider
         };

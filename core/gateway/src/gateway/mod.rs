@@ -1,3 +1,5 @@
+mod opening;
+mod reconnection;
 mod requests;
 mod tending;
 mod transfers;
@@ -6,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
-use paddock_membership::{Attachment, Entry, Event, GatewayReport, Limits, SnapshotId, View};
+use paddock_membership::{Attachment, Entry, Event, GatewayReport, Limits, View};
 use paddock_types::{DiskId, NodeId, Position, Time};
 use paddock_wire::{Answer, Refusal, Reply, Request};
 
+use self::opening::Client;
 use self::requests::Ticket;
-use crate::attachment::{Attached, Opener};
+use crate::attachment::Attached;
+use crate::claimant::Claimant;
 use crate::context::Context;
 use crate::guest::GuestRequest;
 use crate::links::Links;
@@ -36,10 +40,13 @@ pub struct Gateway {
     copiers: BTreeMap<DiskId, (u64, Copier)>,
     copiers_begun: u64,
     reconciliation_pace: ReconciliationPace,
-    /// Each client's disk, or snapshot of it. A fenced client is no longer here.
-    clients: BTreeMap<ClientId, (DiskId, Option<SnapshotId>)>,
-    /// Clients that named a disk which this gateway has not heard of yet.
-    strangers: Vec<(String, Opener)>,
+    clients: BTreeMap<ClientId, Client>,
+    /// By the name of the disk.
+    claimants: BTreeMap<String, Claimant>,
+    /// When each claimant next needs [`Gateway::review_claim`].
+    claim_timers: BTreeSet<(Time, String)>,
+    /// Clients that named a snapshot which this gateway cannot read yet, and when they came.
+    snapshot_openings: Vec<(ClientId, Time)>,
     requests: Numbered<GuestRequest>,
     scheduler: Scheduler<Ticket>,
     /// When each disk next needs [`Gateway::tend`], or its transfer can go on.
@@ -73,6 +80,12 @@ pub enum Output {
         tag: u64,
         result: Result<Outcome, IoError>,
     },
+    /// The connection `raised_by` may be this client come back. The client's writes are withheld until the front
+    /// end calls [`Gateway::confirm_alive`], or closes it.
+    Doubt {
+        client: ClientId,
+        raised_by: ClientId,
+    },
 }
 
 impl Gateway {
@@ -87,7 +100,9 @@ impl Gateway {
             copiers_begun: 0,
             reconciliation_pace: ReconciliationPace::default(),
             clients: BTreeMap::new(),
-            strangers: Vec::new(),
+            claimants: BTreeMap::new(),
+            claim_timers: BTreeSet::new(),
+            snapshot_openings: Vec::new(),
             requests: Numbered::default(),
             timers: BTreeSet::new(),
             submitted: 0,
@@ -113,31 +128,6 @@ impl Gateway {
         self.begin_transfer(disk);
     }
 
-    /// Opens `DISK` or, read-only, `DISK@SNAPSHOT`. Attaches the disk, if need be, and answers with [`Output::Opened`].
-    pub fn open(&mut self, now: Time, client: ClientId, name: &str) {
-        self.cx.now = now;
-        self.scheduler.join(now, client, name, limits_of(&self.cx.view, name));
-        self.strangers.push((
-            name.to_owned(),
-            Opener { client, since: now, position: self.cx.view.position(), knocked: None },
-        ));
-        self.greet_strangers();
-    }
-
-    /// Also withdraws an open that has not been answered.
-    pub fn close(&mut self, now: Time, client: ClientId) {
-        self.start_leftovers(now, client);
-        self.scheduler.leave(client);
-        self.strangers.retain(|(_, opener)| opener.client != client);
-        if let Some((disk, None)) = self.clients.remove(&client)
-            && let Some(attached) = self.disks.get_mut(&disk)
-        {
-            attached.clients.retain(|&other| other != client);
-            attached.openers.retain(|opener| opener.client != client);
-            self.tend(disk);
-        }
-    }
-
     pub fn install(&mut self, now: Time, view: Arc<View>) {
         self.cx.now = now;
         let earlier = mem::replace(&mut self.cx.view, view);
@@ -154,6 +144,12 @@ impl Gateway {
                 .flat_map(|disk| &mut disk.upkeep.sweep)
                 .for_each(|sweep| sweep.end_round(&mut self.links));
         }
+        // Clients are fenced first, so that none of their requests starts again under a later claim.
+        let has_news = |claimant: &Claimant| !claimant.is_steady() || claimant.has_news(&self.cx, &earlier);
+        let claims = self.claimants.iter().filter(|(_, claimant)| has_news(claimant));
+        for name in Vec::from_iter(claims.map(|(name, _)| name.clone())) {
+            self.review_claim(&name);
+        }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
             let steady = attached.is_steady() && !(new_epoch && attached.upkeep.sweep.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
@@ -165,7 +161,7 @@ impl Gateway {
             self.operations.enter_epoch(&mut self.cx, &mut self.links);
         }
         self.review_transfers();
-        self.greet_strangers();
+        self.open_snapshots();
     }
 
     pub fn reply(&mut self, now: Time, from: NodeId, mut reply: Reply) {
@@ -214,20 +210,23 @@ impl Gateway {
     }
 
     pub fn deadline(&self) -> Time {
-        let strangers = self.strangers.iter().map(|(_, opener)| opener.since + self.cx.tuning.patience);
-        let timers =
-            strangers.chain(self.timers.first().map(|&(at, _)| at)).chain([self.scheduler.deadline()]);
+        let timers = (self.snapshot_openings.iter().map(|&(_, arrived)| arrived + self.cx.tuning.patience))
+            .chain(self.claim_timers.first().map(|&(at, _)| at))
+            .chain(self.timers.first().map(|&(at, _)| at))
+            .chain([self.scheduler.deadline()]);
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
-    /// Says that clients are closed from now on because the gateway stops, and not because they have left.
+    /// Says that the gateway is about to stop, so that it need not report each connection that it hangs up on.
     pub fn prepare_to_stop(&mut self) {
         self.cx.is_stopping = true;
     }
 
-    /// Whether stopping now would leave no guest's disk attached, and no replica uninformed that could be told.
+    /// Whether stopping now would leave no guest's disk attached, no closed client in a claim, and no replica uninformed that could be told.
     pub fn is_idle(&self) -> bool {
-        self.disks.values().all(|attached| attached.is_dispensable(&self.cx)) && self.links.is_quiet()
+        self.disks.values().all(Attached::is_dispensable)
+            && self.claimants.is_empty()
+            && self.links.is_quiet()
     }
 
     pub fn report(&self) -> GatewayReport {
@@ -265,7 +264,12 @@ impl Gateway {
 
     fn tick(&mut self) {
         self.links.tick(&mut self.cx);
-        self.greet_strangers();
+        self.open_snapshots();
+        while self.claim_timers.first().is_some_and(|&(at, _)| at <= self.cx.now)
+            && let Some((_, name)) = self.claim_timers.pop_first()
+        {
+            self.review_claim(&name);
+        }
         while let Some(flow) = self.scheduler.due(self.cx.now) {
             self.start_scheduled(flow);
         }

@@ -25,7 +25,9 @@ impl Gateway {
     /// Answers with [`Output::Done`], even if the client has closed by then.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
         self.cx.now = now;
-        if let Err(error) = self.schedule(client, tag, &io) {
+        if let Some(io) = self.screen(client, tag, io)
+            && let Err(error) = self.schedule(client, tag, &io)
+        {
             self.cx.out.push_back(Output::Done { client, tag, result: Err(error) });
         }
     }
@@ -108,7 +110,7 @@ impl Gateway {
 
     fn schedule(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
         let (now, subject) = (self.cx.now, self.subject_of(client)?);
-        if matches!((subject, io), (Subject::Snapshot { .. }, Io::Write { .. } | Io::Zero { .. })) {
+        if matches!(subject, Subject::Snapshot { .. }) && io.writes() {
             return Err(IoError::ReadOnly);
         }
         let size = subject.size(&self.cx.view).ok_or(IoError::Fenced)?;
@@ -163,7 +165,7 @@ impl Gateway {
     }
 
     fn subject_of(&self, client: ClientId) -> Result<Subject, IoError> {
-        match *self.clients.get(&client).ok_or(IoError::Fenced)? {
+        match self.clients.get(&client).and_then(|client| client.target).ok_or(IoError::Fenced)? {
             (disk, Some(id)) => Ok(Subject::Snapshot { disk, id }),
             (disk, None) => {
                 self.disks.get(&disk).and_then(|attached| attached.subject()).ok_or(IoError::Fenced)

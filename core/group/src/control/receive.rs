@@ -18,7 +18,7 @@ use crate::witness::sightings::LastWords;
 use crate::{Exit, Message, Output};
 
 /// More than any event of an honest gateway takes. Quotas count events, so their size needs a bound too.
-const GATEWAY_EVENT_BYTES: usize = 512;
+const GATEWAY_EVENT_BYTES: usize = 1024;
 
 impl Control {
     /// `from` is whom the link has authenticated.

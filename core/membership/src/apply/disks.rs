@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Access, Disk, Layer, Limits, Rare, Refusal};
+use crate::{Access, Disk, Layer, Limits, Ownership, Rare, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -31,9 +31,9 @@ impl Change<'_> {
             unswept: false,
             knocks: 0,
             kept: 0,
-            caretaken: false,
-            displaced: Rare::default(),
-            migration: Rare::default(),
+            ownership: Ownership::Free,
+            ownership_changed: self.state.position,
+            has_migrated: false,
             history: Rare::default(),
             limits: Rare::default(),
             access,
@@ -74,8 +74,9 @@ impl Change<'_> {
             return Err(Refusal::HasSnapshots { name: disk.name.clone(), snapshot: snapshot.name.clone() });
         }
         if !force {
-            self.check_free(self.disk(id)?)?;
+            self.check_unclaimed(self.disk(id)?)?;
         }
+        self.dispossess_all(id);
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
         self.state.upkeep.remove(&id);
         for &layer in disk.history.sealed.iter().chain([&disk.top]) {

@@ -45,13 +45,12 @@ impl Change<'_> {
 
     pub(super) fn roll_back(&mut self, id: DiskId, snapshot: &str) -> Outcome {
         let parent = self.named_snapshot(id, snapshot)?.layer;
-        self.check_free(self.disk(id)?)?;
+        self.check_unclaimed(self.disk(id)?)?;
+        self.dispossess_all(id);
         let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
         let disk = self.disk_mut(id);
         // What an undrained writer left goes with the old top, and so needs no sweep.
-        (disk.generation, disk.attachment, disk.unswept, disk.caretaken) = (generation, None, false, false);
-        disk.migration.set(None);
-        disk.displaced.set(None);
+        (disk.generation, disk.attachment, disk.unswept) = (generation, None, false);
         disk.history.sealed.push(disk.top);
         (disk.top, disk.history.pending) = (top, None);
         self.review_layers(id);

@@ -91,6 +91,7 @@ impl Change<'_> {
         // Guests must not carry on as if their writes were still there, and the copies that are left
         // may disagree, as after any attachment that did not drain (R8).
         for disk in self.state.disks_using(&lost).iter().map(|disk| disk.id).collect::<Vec<_>>() {
+            self.dispossess_all(disk);
             self.fence(disk);
         }
         Ok(())

@@ -213,8 +213,10 @@ impl Change<'_> {
     }
 
     fn depart(&mut self, node: NodeId, deed: &'static str) {
-        if let Some(gateway) = self.state.gateways.get_mut(&GatewayId::of(&self.state.name_of(node))) {
+        let host = GatewayId::of(&self.state.name_of(node));
+        if let Some(gateway) = self.state.gateways.get_mut(&host) {
             gateway.live = false;
+            self.review_holds(host);
         }
         self.call_off_moves_into(node);
         self.cause(node, deed);

@@ -10,8 +10,10 @@ mod layers;
 mod loss;
 mod maintenance;
 mod members;
+mod migration;
 mod moves;
 mod names;
+mod ownership;
 
 use std::sync::Arc;
 
@@ -119,7 +121,12 @@ impl Change<'_> {
             Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
             Event::Drained { disk, generation } => self.drained(disk, generation),
             Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
-            Event::Claim { disk, by, since } => self.claim(disk, by, since),
+            Event::SwitchOver { disk, by, since } => self.request_switch_over(disk, by, since),
+            Event::Clients(ref list) => self.list_clients(list),
+            Event::BarredClientClosed { ref name, host, since, client } => {
+                self.barred_client_closed(name, host, since, client)
+            }
+            Event::HoldsUsed(ref holds) => any(holds, |&used| self.hold_used(used)),
             Event::Damaged { node, ref blocks } => self.damaged(node, blocks),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {
@@ -145,7 +152,12 @@ impl Change<'_> {
             Command::RollBack { disk, ref snapshot } => self.roll_back(disk, snapshot)?,
             Command::Clone { disk, ref snapshot, ref name } => self.clone_snapshot(disk, snapshot, name)?,
             Command::Flatten { disk } => self.flatten(disk)?,
-            Command::Migrate { disk, to } => self.migrate(disk, to)?,
+            Command::Migrate { disk, to: Some(to) } => self.begin_migration(disk, to)?,
+            Command::Migrate { disk, to: None } => self.cancel_migration(disk)?,
+            Command::FinishMigration { disk } => self.finish_migration(disk)?,
+            Command::Evict { host } => self.evict(host)?,
+            Command::Readmit { host, ref disk } => self.readmit(host, disk.as_deref())?,
+            Command::SetHold(hold) => self.state.settings.hold = hold,
             Command::RemoveDisk { disk, force } => self.remove_disk(disk, force)?,
             Command::LimitDisk { disk, limits } => self.limit_disk(disk, limits)?,
             Command::GrowDisk { disk, size } => self.grow_disk(disk, size)?,

@@ -10,19 +10,20 @@ mod survey;
 
 use std::time::Duration;
 
-use paddock_types::{Epoch, Position, Time};
+use paddock_types::{Epoch, NodeId, Position, Time};
 
 use self::mover::Mover;
 use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
-use crate::{Event, Member, MemberState, Reports, State};
+use crate::{Event, HoldUsed, Member, MemberState, Reports, State, Used};
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
 #[derive(Clone, Debug)]
 pub struct Steward {
     tuning: Tuning,
-    absences: Stopwatches<Epoch>,
-    reservations: Stopwatches<Position>,
+    absences: Stopwatches<NodeId, Epoch>,
+    reservations: Stopwatches<NodeId, Position>,
+    holds: Stopwatches<Position, ()>,
     mover: Mover,
     marks_checked: Time,
     all_marks_checked: Option<Time>,
@@ -71,6 +72,7 @@ impl Steward {
             tuning,
             absences: Stopwatches::new(tuning.tick),
             reservations: Stopwatches::new(tuning.tick),
+            holds: Stopwatches::new(tuning.tick),
             mover: Mover::new(tuning),
             marks_checked: Time::ZERO,
             all_marks_checked: None,
@@ -86,7 +88,7 @@ impl Steward {
             let absence = member.absence?;
             let run = (member.state == MemberState::Away).then_some(member.return_epoch);
             Some(Wait {
-                node,
+                key: node,
                 since: absence.since,
                 logged: absence.used,
                 limit: state.grace_of(member),
@@ -96,16 +98,28 @@ impl Steward {
         let reservations = state.members().filter_map(|(node, member)| {
             let held = member.reservation?;
             Some(Wait {
-                node,
+                key: node,
                 since: held.since,
                 logged: held.used,
                 limit: held.lasts,
                 run: Some(Epoch::default()),
             })
         });
+        let holds = state.claims.holds().map(|(since, logged)| Wait {
+            key: since,
+            since: (),
+            logged,
+            limit: state.settings().hold,
+            run: Some(Epoch::default()),
+        });
         let mut events = self.mover.poll(now, state, reports);
-        events.extend(self.absences.read(now, absences).map(Event::GraceUsed));
-        events.extend(self.reservations.read(now, reservations).map(Event::ReservationUsed));
+        let absences = self.absences.read(now, absences, |node, since, used| Used { node, since, used });
+        events.extend(absences.map(Event::GraceUsed));
+        let reservations =
+            self.reservations.read(now, reservations, |node, since, used| Used { node, since, used });
+        events.extend(reservations.map(Event::ReservationUsed));
+        let holds = self.holds.read(now, holds, |since, (), used| HoldUsed { since, used });
+        events.extend(holds.map(Event::HoldsUsed));
         events.extend(self.marks(now, state, reports));
         events.extend(self.raise_format(now, state, reports));
         events
@@ -115,6 +129,7 @@ impl Steward {
         self.absences
             .deadline()
             .min(self.reservations.deadline())
+            .min(self.holds.deadline())
             .min(self.mover.deadline())
             .min(self.marks_due)
     }

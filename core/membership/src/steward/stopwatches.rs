@@ -1,4 +1,4 @@
-//! Times absences and reservations, but ends neither: clocks disagree, so a reading is only a proposal.
+//! Times absences, reservations and holds, but ends none: clocks disagree, so a reading is only a proposal.
 //!
 //! Readings are logged as they grow, and a new steward starts from the last one. An election can
 //! lengthen a wait by the part that was not logged yet, and never shortens or restarts one.
@@ -6,21 +6,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{Epoch, NodeId, Time};
-
-use crate::Used;
+use paddock_types::{Epoch, Time};
 
 #[derive(Clone, Debug)]
-pub(super) struct Stopwatches<Since> {
+pub(super) struct Stopwatches<Key, Since> {
     tick: Duration,
     last_read: Time,
-    watches: BTreeMap<NodeId, Watch<Since>>,
+    watches: BTreeMap<Key, Watch<Key, Since>>,
 }
 
 /// Something to time, as the state has it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Wait<Since> {
-    pub(super) node: NodeId,
+pub(super) struct Wait<Key, Since> {
+    pub(super) key: Key,
     pub(super) since: Since,
     pub(super) logged: Duration,
     pub(super) limit: Duration,
@@ -29,28 +27,29 @@ pub(super) struct Wait<Since> {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Watch<Since> {
-    wait: Wait<Since>,
+struct Watch<Key, Since> {
+    wait: Wait<Key, Since>,
     used: Duration,
     /// The last reading proposed since it last started to run.
     proposed: Option<Duration>,
 }
 
-impl<Since: Copy + Eq> Stopwatches<Since> {
+impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
     pub(super) fn new(tick: Duration) -> Self {
         Self { tick, last_read: Time::ZERO, watches: BTreeMap::new() }
     }
 
     /// The readings to propose, if it is time for any.
-    pub(super) fn read(
+    pub(super) fn read<T>(
         &mut self,
         now: Time,
-        waits: impl Iterator<Item = Wait<Since>>,
-    ) -> Option<Vec<Used<Since>>> {
+        waits: impl Iterator<Item = Wait<Key, Since>>,
+        reading: impl Fn(Key, Since, Duration) -> T,
+    ) -> Option<Vec<T>> {
         // A long gap means that this process was frozen, and cannot say that there was a quorum.
         let elapsed = (now - self.last_read).min(self.tick * 2);
         self.last_read = now;
-        let advance = |wait: Wait<Since>| match self.watches.get(&wait.node) {
+        let advance = |wait: Wait<Key, Since>| match self.watches.get(&wait.key) {
             Some(watch) if watch.wait.since == wait.since => {
                 // Any number of entries may pass between two readings, so only an unbroken run counts.
                 let ran = wait.run.is_some() && wait.run == watch.wait.run;
@@ -59,15 +58,15 @@ impl<Since: Copy + Eq> Stopwatches<Since> {
             }
             _ => Watch { wait, used: wait.logged, proposed: None },
         };
-        self.watches = waits.map(|wait| (wait.node, advance(wait))).collect();
+        self.watches = waits.map(|wait| (wait.key, advance(wait))).collect();
         if !self.watches.values().any(|watch| watch.runs() && watch.until_due(self.tick).is_zero()) {
             return None;
         }
         // All at once, so that the log grows by time and not by the size of a wave.
-        let worth_logging = |watch: &&mut Watch<Since>| watch.runs() || watch.used > watch.wait.logged;
+        let worth_logging = |watch: &&mut Watch<Key, Since>| watch.runs() || watch.used > watch.wait.logged;
         let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
             watch.proposed = Some(watch.used);
-            Used { node: watch.wait.node, since: watch.wait.since, used: watch.used }
+            reading(watch.wait.key, watch.wait.since, watch.used)
         });
         Some(readings.collect())
     }
@@ -79,7 +78,7 @@ impl<Since: Copy + Eq> Stopwatches<Since> {
     }
 }
 
-impl<Since> Watch<Since> {
+impl<Key, Since> Watch<Key, Since> {
     fn runs(&self) -> bool {
         self.wait.run.is_some()
     }

@@ -1,5 +1,6 @@
 //! The state's larger parts. Each keeps its own indexes and digest right, and leaves them out of snapshots.
 
+mod claims;
 mod disks;
 mod layers;
 mod members;
@@ -7,6 +8,7 @@ mod outcomes;
 mod rows;
 mod slots;
 
+pub(crate) use claims::Claims;
 pub(crate) use disks::Disks;
 pub(crate) use layers::Layers;
 pub(crate) use members::Members;

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Export, Gateway, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Ending, Export, Gateway, IoError, OpenError, Outcome};
 use paddock_membership::State;
 use paddock_types::Time;
 use slab::Slab;
 
 use super::desk::{Books, Desk, Work};
 use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
+use super::identity;
 use super::line::Line;
 use super::open_disks::OpenDisks;
 use super::stats::WorkerStats;
@@ -52,13 +53,20 @@ struct Client {
     size: u64,
     /// It is hung up on as soon as all that was taken from it has been answered.
     dismissed: bool,
+    probing: Option<Probing>,
+}
+
+/// The doubt that a client on another host has yet to resolve.
+struct Probing {
+    raised_by: ClientId,
+    withholding_since: Option<Time>,
 }
 
 enum Stage {
     Opening(Box<dyn Applicant>),
     Open(Box<dyn Front>),
     /// Hung up on. It stays on the books until its I/O has finished, because that still takes memory.
-    Gone,
+    Gone(Ending),
 }
 
 impl Clients {
@@ -125,7 +133,7 @@ impl Clients {
         }
         self.arrivals += 1;
         let id = ClientId(self.arrivals << u32::BITS | key as u64);
-        core.open(now, id, &name);
+        core.open(now, id, &name, applicant.identity());
         let books = Books::new(id, self.disks.join(name, key));
         self.clients.insert(Client {
             stage: Stage::Opening(applicant),
@@ -133,11 +141,11 @@ impl Clients {
             is_new: true,
             size: u64::MAX,
             dismissed: false,
+            probing: None,
         });
     }
 
-    /// A client that reconnects replays what was not answered, and then writes newer data. Whatever its
-    /// old connection has not submitted by now must never be, or it could land on top of that.
+    /// A connection that has ended must not count towards the disk's limit, nor as its client's presence.
     fn drop_the_dead(&mut self, now: Time, core: &mut Gateway, name: &str) {
         for key in self.disks.clients_of(name).to_vec() {
             if matches!(&self.clients[key].stage, Stage::Open(front) if front.has_hung_up()) {
@@ -146,24 +154,53 @@ impl Clients {
         }
     }
 
-    /// The same for connections whose end this host may not have seen. Says whether the client can be served.
-    /// A neighbour's probe that is under way would prove nothing afterwards, so it gets a moment to end.
+    /// A new client's first request puts its neighbours in doubt. A probe that is under way would prove nothing
+    /// afterwards, so it gets a moment to end. Says whether the new client can be served.
     fn introduce(&mut self, now: Time, key: usize) -> bool {
-        let name = &self.disks.by_key[self.clients[key].books.disk].name;
-        let mut neighbours = self.disks.clients_of(name).to_vec();
-        neighbours.retain(|&other| other != key);
+        let neighbours = self.disks.clients_of(&self.disks.by_key[self.clients[key].books.disk].name);
         let waits = neighbours.iter().filter_map(|&other| self.clients[other].withholding_since());
         if let Some(since) = waits.max().filter(|&since| now - since < PROBE_PATIENCE) {
             self.nap(now, key, since);
             return false;
         }
-        for other in neighbours {
-            if let Stage::Open(front) = &mut self.clients[other].stage {
-                front.doubt();
-            }
-        }
         self.clients[key].is_new = false;
         true
+    }
+
+    /// The core withholds this client's writes until it is shown to be still there.
+    pub(super) fn doubt(&mut self, now: Time, core: &mut Gateway, id: ClientId, raised_by: ClientId) {
+        let key = key_of(id);
+        let Some(client) = self.clients.get_mut(key).filter(|client| client.books.id == id) else { return };
+        let Stage::Open(front) = &mut client.stage else { return };
+        if front.has_hung_up() {
+            self.hang_up(now, core, key, &Gone::Left);
+        } else if front.start_probing() {
+            client.probing = Some(Probing { raised_by, withholding_since: client.withholding_since() });
+            self.to_send.join(key);
+        } else {
+            core.confirm_alive(now, id, raised_by);
+        }
+    }
+
+    /// A client is probed only once one of its writes is withheld, because there are few probes to be had.
+    fn probe(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        let Client { stage: Stage::Open(front), probing: Some(probing), books, .. } = &mut self.clients[key]
+        else {
+            return;
+        };
+        let (withheld, raised_by) = (core.withheld(books.id), probing.raised_by);
+        if withheld == 0 {
+            return;
+        }
+        let since = *probing.withholding_since.get_or_insert(now);
+        match if front.has_hung_up() { Err(Gone::Left) } else { front.probe(books.in_flight() > withheld) } {
+            Ok(true) => {
+                core.confirm_alive(now, books.id, raised_by);
+                self.clients[key].probing = None;
+            }
+            Ok(false) => self.nap(now, key, since),
+            Err(gone) => self.hang_up(now, core, key, &gone),
+        }
     }
 
     fn nap(&mut self, now: Time, key: usize, waiting_since: Time) {
@@ -179,7 +216,7 @@ impl Clients {
     ) {
         let key = key_of(id);
         let Some(client) = self.clients.get_mut(key).filter(|client| client.books.id == id) else { return };
-        let Stage::Opening(applicant) = mem::replace(&mut client.stage, Stage::Gone) else {
+        let Stage::Opening(applicant) = mem::replace(&mut client.stage, Stage::Gone(Ending::Lost)) else {
             panic!("a client was opened twice")
         };
         let name = &self.disks.by_key[client.books.disk].name;
@@ -187,14 +224,17 @@ impl Clients {
             Ok(export) => match applicant.accept(name, export) {
                 Ok(front) => {
                     (client.stage, client.size) = (Stage::Open(front), export.size);
-                    let name = name.clone();
+                    core.forget_exited(now, id, identity::has_exited);
                     self.want_receive(key);
-                    self.drop_the_dead(now, core, &name);
                 }
                 Err(error) => self.hang_up(now, core, key, &error.into()),
             },
             Err(error) => {
-                tracing::info!(disk = name, "refused a client: {error}");
+                if matches!(error, OpenError::Barred { .. }) {
+                    tracing::warn!(disk = name, "refused a client: {error}");
+                } else {
+                    tracing::info!(disk = name, "refused a client: {error}");
+                }
                 applicant.refuse(&self.work.registry, &error);
                 self.close_if_drained(now, core, key);
             }
@@ -212,7 +252,7 @@ impl Clients {
                 self.hang_up(now, core, key, &Gone::Left)
             }
             Some(Stage::Opening(applicant)) => applicant.notice(event),
-            Some(Stage::Gone) | None => {}
+            Some(Stage::Gone(_)) | None => {}
         }
     }
 
@@ -257,10 +297,10 @@ impl Clients {
         let (stage, mut desk) = self.desk(now, core, key);
         let tag = desk.close(ticket, result.is_ok());
         let Stage::Open(front) = stage else { return self.close_if_drained(now, core, key) };
-        match front.complete(tag, result) {
-            Some(next) => desk.submit(tag, next),
-            None => self.to_send.join(key),
+        if let Some(next) = front.complete(tag, result) {
+            desk.submit(tag, next);
         }
+        self.to_send.join(key);
     }
 
     /// Gives each client that has answers one write.
@@ -271,12 +311,14 @@ impl Clients {
             let dismissed = self.clients[key].dismissed;
             let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
             match front.send(&mut desk) {
-                Ok(true) => self.to_send.join(key),
                 Ok(false) if dismissed && desk.books.is_drained() => {
                     self.hang_up(now, core, key, &Gone::Left)
                 }
-                Ok(false) => {
-                    front.withholding_since().into_iter().for_each(|since| self.nap(now, key, since))
+                Ok(has_more) => {
+                    if has_more {
+                        self.to_send.join(key);
+                    }
+                    self.probe(now, core, key);
                 }
                 Err(gone) => self.hang_up(now, core, key, &gone),
             }
@@ -324,13 +366,17 @@ impl Clients {
         match client.stage {
             Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
             Stage::Open(_) => self.to_send.join(key),
-            Stage::Gone => {}
+            Stage::Gone(_) => {}
         }
     }
 
     fn evict_the_stalled(&mut self, now: Time, core: &mut Gateway) {
         let stalled = |client: &Client| match &client.stage {
-            Stage::Open(front) => front.stalled_since().is_some_and(|since| now - since >= STALL_LIMIT),
+            Stage::Open(front) => front
+                .stalled_since()
+                .into_iter()
+                .chain(client.withholding_since())
+                .any(|since| now - since >= STALL_LIMIT),
             _ => false,
         };
         for key in self.clients.iter().filter(|(_, it)| stalled(it)).map(|(key, _)| key).collect::<Vec<_>>() {
@@ -341,15 +387,22 @@ impl Clients {
     fn hang_up(&mut self, now: Time, core: &mut Gateway, key: usize, why: &Gone) {
         let client = &mut self.clients[key];
         why.log(&self.disks.by_key[client.books.disk].name);
-        client.stage = Stage::Gone;
+        client.stage = Stage::Gone(match &client.stage {
+            Stage::Open(front) if front.has_closed() => Ending::Closed,
+            Stage::Open(_) | Stage::Opening(_) => Ending::Lost,
+            &Stage::Gone(ending) => ending,
+        });
+        client.probing = None;
+        core.abandon_withheld(client.books.id);
         self.close_if_drained(now, core, key);
     }
 
     fn close_if_drained(&mut self, now: Time, core: &mut Gateway, key: usize) {
-        let (_, mut desk) = self.desk(now, core, key);
+        let (&mut Stage::Gone(ending), mut desk) = self.desk(now, core, key) else { return };
         if desk.books.is_drained() {
             desk.account().settle();
-            desk.core.close(now, desk.books.id);
+            desk.core.forget_exited(now, desk.books.id, identity::has_exited);
+            desk.core.close(now, desk.books.id, ending);
             self.forget(key);
         }
     }
@@ -378,7 +431,7 @@ impl Clients {
 
 impl Client {
     fn withholding_since(&self) -> Option<Time> {
-        if let Stage::Open(front) = &self.stage { front.withholding_since() } else { None }
+        self.probing.as_ref()?.withholding_since
     }
 }
 

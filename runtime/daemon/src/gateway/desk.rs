@@ -72,6 +72,10 @@ impl Books {
     pub(super) fn is_drained(&self) -> bool {
         self.in_flight == 0
     }
+
+    pub(super) fn in_flight(&self) -> usize {
+        self.in_flight as usize
+    }
 }
 
 impl Desk<'_> {
@@ -125,9 +129,5 @@ impl Port for Desk<'_> {
 
     fn release(&mut self, memory_bytes: usize) {
         self.account().release(memory_bytes);
-    }
-
-    fn is_drained(&self) -> bool {
-        self.books.is_drained()
     }
 }

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
+use paddock_membership::ClientIdentity;
 use paddock_nbd::{Demand, Violation};
 use paddock_types::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -20,6 +21,7 @@ pub(super) trait Applicant: Send {
     fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()>;
     fn notice(&mut self, event: &Event);
     fn has_hung_up(&self) -> bool;
+    fn identity(&self) -> ClientIdentity;
     fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>>;
     fn refuse(self: Box<Self>, registry: &Registry, error: &OpenError);
 }
@@ -42,13 +44,21 @@ pub(super) trait Front: Send {
 
     fn has_hung_up(&self) -> bool;
 
-    /// Another client is about to be served, and may be this one come back. If a hang-up could have gone
-    /// unseen, writes are withheld from now on until the client is known to be still there.
-    fn doubt(&mut self) {}
+    /// Whether the client ended the connection on purpose, and so will not reconnect.
+    fn has_closed(&self) -> bool {
+        self.has_hung_up()
+    }
 
-    /// Since when a write has been withheld. No event ends that, so `send` must be called now and then.
-    fn withholding_since(&self) -> Option<Time> {
-        None
+    /// Begins to find out whether the client is still there. Returns false if [`Self::has_hung_up`] is
+    /// proof enough, as it is for a client on this host.
+    fn start_probing(&mut self) -> bool {
+        false
+    }
+
+    /// Whether the client's host has taken something that was sent since the probing began. No event announces
+    /// that, so this must be called now and then. `expects_reply` says that a reply is yet to be sent.
+    fn probe(&mut self, _expects_reply: bool) -> Result<bool, Gone> {
+        Ok(true)
     }
 
     /// Since when the client has kept memory by not reading an answer, or not finishing a request.
@@ -65,8 +75,6 @@ pub(super) trait Port {
     fn turn_bytes(&self) -> usize;
     fn submit(&mut self, tag: usize, io: Io);
     fn release(&mut self, memory_bytes: usize);
-    /// Whether all that was submitted has been answered.
-    fn is_drained(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,6 +10,7 @@ mod config;
 mod crew;
 mod desk;
 mod front;
+mod identity;
 mod line;
 mod listener;
 mod nbd;

@@ -181,6 +181,9 @@ impl Worker {
                 Output::Request { to, request } => self.links.send(to, |head| request.encode(head)),
                 Output::Done { tag, result, .. } => self.clients.done(now, &mut self.core, tag, result),
                 Output::Opened { client, result } => self.clients.opened(now, &mut self.core, client, result),
+                Output::Doubt { client, raised_by } => {
+                    self.clients.doubt(now, &mut self.core, client, raised_by)
+                }
                 Output::Propose(event) => self.handle.propose(event),
                 Output::Offer(entries) => self.handle.offer(entries),
                 Output::Behind { position, hint } => self.handle.behind(position, hint),

@@ -39,9 +39,6 @@ pub(super) struct Connection {
     leaving: bool,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
-    /// Writes that wait until the client is known to be still there.
-    withheld: Vec<(Tag, Io)>,
-    withheld_since: Option<Time>,
 }
 
 impl Connection {
@@ -60,8 +57,6 @@ impl Connection {
             leaving: false,
             payload_awaited_since: None,
             reply_unread_since: None,
-            withheld: Vec::new(),
-            withheld_since: None,
         }
     }
 
@@ -95,7 +90,7 @@ impl Connection {
             match self.transmission.decode(input, |demand| port.admit(demand))? {
                 Step::Command(tag, command) => {
                     self.payload_awaited_since = None;
-                    self.let_pass(tag, command).into_iter().for_each(|io| port.submit(tag.0, io));
+                    port.submit(tag.0, as_io(command, self.since));
                 }
                 step => {
                     (self.deferred, self.leaving) = (step == Step::Deferred, step == Step::Goodbye);
@@ -106,33 +101,6 @@ impl Connection {
                 }
             }
         }
-    }
-
-    fn let_pass(&mut self, tag: Tag, command: Command) -> Option<Io> {
-        let io = as_io(command, self.since);
-        if self.socket.is_doubted() && matches!(io, Io::Write { .. } | Io::Zero { .. }) {
-            self.withheld.push((tag, io));
-            return None;
-        }
-        Some(io)
-    }
-
-    /// Submits what was withheld, once the client's host has taken something that was sent since the doubt.
-    fn resolve_doubt(&mut self, port: &mut dyn Port) -> Result<(), Gone> {
-        if self.socket.has_hung_up() {
-            return Err(Gone::Left);
-        }
-        self.withheld_since.get_or_insert(port.now());
-        match self.socket.probe()? {
-            Probe::Answered => {
-                self.withheld_since = None;
-                mem::take(&mut self.withheld).into_iter().for_each(|(tag, io)| port.submit(tag.0, io));
-            }
-            // A reply does as well, if one is to come.
-            Probe::UsedUp if port.is_drained() => return Err(Gone::Doubted),
-            Probe::UsedUp | Probe::UnderWay => {}
-        }
-        Ok(())
     }
 }
 
@@ -162,7 +130,7 @@ impl Front for Connection {
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
         self.transmission
             .complete(Tag(tag), result.map(as_answer).map_err(as_failure))
-            .and_then(|command| self.let_pass(Tag(tag), command))
+            .map(|command| as_io(command, self.since))
     }
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
@@ -177,9 +145,6 @@ impl Front for Connection {
         drop(pieces);
         let freed_bytes = self.transmission.sent(bytes);
         port.release(freed_bytes);
-        if !self.withheld.is_empty() {
-            self.resolve_doubt(port)?;
-        }
         self.socket.watch(port.registry())?;
 
         let (unsent, congested) = (self.transmission.unsent().next().is_some(), self.socket.is_congested());
@@ -200,16 +165,25 @@ impl Front for Connection {
         self.socket.has_hung_up()
     }
 
-    fn doubt(&mut self) {
-        self.socket.doubt();
+    fn has_closed(&self) -> bool {
+        self.leaving || (self.socket.has_hung_up() && !self.socket.is_broken())
     }
 
-    fn withholding_since(&self) -> Option<Time> {
-        self.withheld_since
+    fn start_probing(&mut self) -> bool {
+        self.socket.start_probing()
+    }
+
+    fn probe(&mut self, expects_reply: bool) -> Result<bool, Gone> {
+        match self.socket.probe()? {
+            Probe::Answered => Ok(true),
+            // A reply does as well, if one is to come.
+            Probe::UsedUp if !expects_reply => Err(Gone::Doubted),
+            Probe::UsedUp | Probe::UnderWay => Ok(false),
+        }
     }
 
     fn stalled_since(&self) -> Option<Time> {
-        [self.payload_awaited_since, self.reply_unread_since, self.withheld_since].into_iter().flatten().min()
+        [self.payload_awaited_since, self.reply_unread_since].into_iter().flatten().min()
     }
 }
 

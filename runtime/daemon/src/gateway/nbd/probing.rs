@@ -35,7 +35,7 @@ impl Prober {
         self.sent_since_doubt = Some(0);
     }
 
-    pub(super) fn is_doubted(&self) -> bool {
+    fn is_doubted(&self) -> bool {
         self.sent_since_doubt.is_some()
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
+use paddock_membership::ClientIdentity;
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
@@ -15,6 +16,7 @@ use rustls::{ServerConfig, ServerConnection};
 use super::far_end;
 use super::probing::{Probe, Prober};
 use crate::gateway::front::is_now;
+use crate::gateway::identity;
 
 /// The kernel caps this. Its default would cut a large read's reply into many wake-ups.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
@@ -25,6 +27,10 @@ const PROBE_EVERY: Duration = Duration::from_secs(10);
 trait Stream: Read + Write + Source + AsFd + Send {
     /// Whether the client has closed, though this end has not been told yet.
     fn is_closing_unseen(&self) -> bool {
+        false
+    }
+
+    fn is_broken(&self) -> bool {
         false
     }
 
@@ -41,6 +47,11 @@ impl Stream for TcpStream {
         matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if far_end::is_closing(client, us))
     }
 
+    /// A close shuts one direction. Only a reset or a timeout shuts both.
+    fn is_broken(&self) -> bool {
+        is_now(self, PollFlags::HUP)
+    }
+
     fn unacknowledged_bytes(&self) -> Option<usize> {
         far_end::unacknowledged_bytes(self.peer_addr().ok()?, self.local_addr().ok()?)
     }
@@ -48,6 +59,7 @@ impl Stream for TcpStream {
 
 pub(super) struct Socket {
     stream: Box<dyn Stream>,
+    pub(super) identity: ClientIdentity,
     tls: Option<Box<ServerConnection>>,
     prober: Prober,
     token: Token,
@@ -62,7 +74,7 @@ pub(super) struct Socket {
 impl Socket {
     pub(super) fn unix(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-        Ok(Self::new(Box::new(stream)))
+        Ok(Self::new(identity::of_unix_peer(&stream), Box::new(stream)))
     }
 
     pub(super) fn tcp(stream: TcpStream) -> io::Result<Self> {
@@ -70,13 +82,14 @@ impl Socket {
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, PROBE_AFTER)?;
         sockopt::set_tcp_keepintvl(&stream, PROBE_EVERY)?;
-        Ok(Self::new(Box::new(stream)))
+        Ok(Self::new(identity::of_address(stream.peer_addr()?.ip()), Box::new(stream)))
     }
 
-    fn new(stream: Box<dyn Stream>) -> Self {
+    fn new(identity: ClientIdentity, stream: Box<dyn Stream>) -> Self {
         let token = Token(0);
         Self {
             stream,
+            identity,
             tls: None,
             prober: Prober::default(),
             token,
@@ -133,14 +146,16 @@ impl Socket {
     }
 
     /// Without TLS a client is on this host, where `has_hung_up` leaves no doubt.
-    pub(super) fn doubt(&mut self) {
+    pub(super) fn start_probing(&mut self) -> bool {
         if self.tls.is_some() {
             self.prober.doubt();
         }
+        self.tls.is_some()
     }
 
-    pub(super) fn is_doubted(&self) -> bool {
-        self.prober.is_doubted()
+    /// Whether the network ended the connection, or may have. Then the client may be about to reconnect.
+    pub(super) fn is_broken(&self) -> bool {
+        self.stream.is_broken()
     }
 
     pub(super) fn probe(&mut self) -> io::Result<Probe> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use mio::event::Event;
 use mio::{Registry, Token};
 use paddock_gateway::{Export, OpenError};
-use paddock_membership::State;
+use paddock_membership::{ClientIdentity, State};
 use paddock_nbd::{Handshake, Question, Refusal, Security};
 use paddock_types::Generation;
 use rustls::ServerConfig;
@@ -144,6 +144,10 @@ impl Applicant for Visitor {
 
     fn has_hung_up(&self) -> bool {
         self.socket.has_hung_up()
+    }
+
+    fn identity(&self) -> ClientIdentity {
+        self.socket.identity
     }
 
     fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {

@@ -10,6 +10,7 @@ use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
+use paddock_membership::ClientIdentity;
 use paddock_nbd::Demand;
 use paddock_types::Time;
 use rustix::event::PollFlags;
@@ -19,6 +20,7 @@ use super::device::Device;
 use super::messages::Messages;
 use super::{VhostError, mapping};
 use crate::gateway::front::{Appetite, Applicant, Front, Gone, Port, doorbell_of, is_now};
+use crate::gateway::identity;
 
 /// A device's share of one turn.
 const REQUESTS_PER_TURN: usize = 64;
@@ -70,6 +72,10 @@ impl Applicant for Caller {
 
     fn has_hung_up(&self) -> bool {
         is_now(&self.stream, PollFlags::RDHUP)
+    }
+
+    fn identity(&self) -> ClientIdentity {
+        identity::of_unix_peer(&self.stream)
     }
 
     fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {

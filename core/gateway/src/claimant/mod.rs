@@ -1,0 +1,253 @@
+//! This host's side of one disk's [`Ownership`](paddock_membership::Ownership): it keeps the host's claim in
+//! step with the gateway's connections, admits and refuses them, and fences them when the claim is lost.
+//!
+//! It goes by the disk's name, because that is what a client reconnects to, and because a removed disk's
+//! clients stay barred from the next disk of that name.
+
+mod admission;
+
+use std::collections::BTreeSet;
+
+use paddock_membership::{Bar, Claim, ClientIdentity, ClientList, Disk, Event, View};
+use paddock_types::{DiskId, Position, Time};
+
+use self::admission::Opening;
+use crate::context::Context;
+use crate::proposals::Proposals;
+use crate::{ClientId, Ending};
+
+#[derive(Debug)]
+pub(crate) struct Claimant {
+    name: String,
+    connections: Vec<Connection>,
+    /// Clients in the host's claim or bar that have no connection, and may come back.
+    awaited: BTreeSet<ClientIdentity>,
+    /// Clients whose process is known to have ended.
+    exited: BTreeSet<ClientIdentity>,
+    /// The serial of the latest connection.
+    serial: u64,
+    /// The disk and the version of its ownership that a list was last proposed for. That list may be ordered at
+    /// any time until the version changes, and would then leave a claim that nobody releases.
+    listed_under: Option<(DiskId, Position)>,
+    proposals: Proposals,
+}
+
+#[derive(Debug)]
+struct Connection {
+    id: ClientId,
+    identity: ClientIdentity,
+    state: ConnectionState,
+}
+
+#[derive(Debug)]
+enum ConnectionState {
+    Opening(Opening),
+    /// Admitted under the claim that began at this position.
+    Open(DiskId, Position),
+    /// That claim has ended. Every request fails until the client closes.
+    Fenced,
+}
+
+/// What the host's clients need of the disk's attachment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Demand {
+    #[default]
+    None,
+    /// A connection is about to be admitted.
+    Opening,
+    Open,
+}
+
+impl Claimant {
+    /// This process has no connection to the disk yet, so every client that the state names is awaited.
+    pub(crate) fn new(cx: &Context, name: String) -> Self {
+        let mut awaited = BTreeSet::from_iter(barred_clients(cx, &name).iter().copied());
+        awaited.extend(own_claim(cx, &name).into_iter().flat_map(|(_, claim)| &claim.clients));
+        let (connections, exited, proposals) = Default::default();
+        Self { name, connections, awaited, exited, serial: 0, listed_under: None, proposals }
+    }
+
+    pub(crate) fn connect(&mut self, cx: &mut Context, id: ClientId, identity: ClientIdentity) {
+        self.serial = cx.draw_serial();
+        let state = ConnectionState::Opening(Opening::new(cx.now, self.serial));
+        self.connections.push(Connection { id, identity, state });
+    }
+
+    pub(crate) fn disconnect(&mut self, id: ClientId, ending: Ending) {
+        for Connection { identity, state, .. } in self.connections.extract_if(.., |it| it.id == id) {
+            if ending == Ending::Lost && !matches!(state, ConnectionState::Opening(_)) {
+                self.awaited.insert(identity);
+            }
+        }
+    }
+
+    /// Several clients may share an address, so a mere look from there must not pass for the guest's return.
+    pub(crate) fn note_first_write(&mut self, id: ClientId) {
+        if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
+            self.awaited.remove(&connection.identity);
+        }
+    }
+
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = ClientIdentity> {
+        self.awaited.iter().copied()
+    }
+
+    pub(crate) fn note_exit(&mut self, identity: ClientIdentity) {
+        if self.awaited.remove(&identity) {
+            self.exited.insert(identity);
+        }
+    }
+
+    pub(crate) fn open_connections(&self) -> impl Iterator<Item = ClientId> {
+        self.connections.iter().filter(|it| matches!(it.state, ConnectionState::Open(..))).map(|it| it.id)
+    }
+
+    /// Whether nothing is to be done until the disk, its bar or a connection changes.
+    pub(crate) fn is_steady(&self) -> bool {
+        self.proposals.is_empty()
+            && !self.connections.iter().any(|it| matches!(it.state, ConnectionState::Opening(_)))
+    }
+
+    /// Whether the state says all that this process knows, so that it can be dropped.
+    pub(crate) fn is_unused(&self, cx: &Context) -> bool {
+        self.connections.is_empty() && self.client_list(cx).is_none() && self.proposals.is_empty()
+    }
+
+    pub(crate) fn has_news(&self, cx: &Context, earlier: &View) -> bool {
+        let (name, host) = (&self.name, cx.me.gateway);
+        earlier.disk_named(name) != cx.view.disk_named(name)
+            || earlier.bar(name, host) != cx.view.bar(name, host)
+    }
+
+    /// Takes in what the view says of the host's claim. Returns the connections that are fenced by it.
+    pub(crate) fn observe(&mut self, cx: &Context) -> Vec<(ClientId, DiskId)> {
+        let claim = own_claim(cx, &self.name);
+        let current =
+            claim.filter(|(_, claim)| claim.by == cx.me).map(|(disk, claim)| (disk.id, claim.since));
+        let mut fenced = Vec::new();
+        for connection in &mut self.connections {
+            if let ConnectionState::Open(disk, since) = connection.state
+                && current != Some((disk, since))
+            {
+                connection.state = ConnectionState::Fenced;
+                fenced.push((connection.id, disk));
+            }
+        }
+        // Another process of this host listed these clients. This one has never seen them close.
+        let claimed = claim.map_or(&[][..], |(_, claim)| &claim.clients);
+        if current.is_none() {
+            self.awaited.extend(claimed.iter().filter(|client| !self.exited.contains(client)));
+        }
+        if let Some(Bar::Clients { session, clients, .. }) = cx.view.bar(&self.name, cx.me.gateway)
+            && *session != cx.me.session
+        {
+            self.awaited.extend(clients.iter().filter(|client| !self.exited.contains(client)));
+        }
+        let barred = barred_clients(cx, &self.name);
+        self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
+        self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
+        fenced
+    }
+
+    pub(crate) fn demand(&self, cx: &Context) -> Demand {
+        let may_claim = cx.view.disk_named(&self.name).is_some_and(|disk| may_claim(cx, disk));
+        let demands = self.listed_connections(cx).map(|connection| match connection.state {
+            ConnectionState::Open(..) => Demand::Open,
+            _ if may_claim => Demand::Opening,
+            _ => Demand::None,
+        });
+        demands.max().unwrap_or_default()
+    }
+
+    /// Proposes whatever brings the state into line with the connections. Returns when to do so again.
+    ///
+    /// The disk is released only once `has_drained`, or its next owner would have to sweep it (R8).
+    pub(crate) fn propose(&mut self, cx: &mut Context, has_drained: bool) -> Option<Time> {
+        let list = self.client_list(cx).filter(|list| has_drained || !list.clients.is_empty());
+        if let Some(list) = &list {
+            self.listed_under = Some((list.disk, list.replaces));
+        }
+        let mut events = Vec::from_iter(list.map(|list| Event::Clients(Box::new(list))));
+        events.extend(self.closed_barred_clients(cx));
+        events.extend(self.knock(cx));
+        self.proposals.want(cx, events);
+        self.proposals.deadline()
+    }
+
+    /// The list that the host's claim should have, unless it has that already.
+    fn client_list(&self, cx: &Context) -> Option<ClientList> {
+        let disk = cx.view.disk_named(&self.name).filter(|disk| may_claim(cx, disk))?;
+        let claim = disk.ownership.claim_of(cx.me.gateway);
+        let claimed = claim.map_or(&[][..], |claim| &claim.clients);
+        let mut clients = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
+        let has_connections = !clients.is_empty();
+        clients.extend(claimed.iter().filter(|client| self.awaited.contains(client)));
+        let is_current = match claim {
+            Some(claim) if has_connections => {
+                claim.by == cx.me && claim.has_connections && claim.serial >= self.serial
+            }
+            // A gateway that stops starts the hold by its goodbye.
+            Some(claim) => !claim.has_connections || claim.by != cx.me || cx.is_stopping,
+            None => true,
+        };
+        let is_settled = self.listed_under != Some((disk.id, disk.ownership_changed));
+        if is_current && is_settled && clients.iter().eq(claimed) {
+            return None;
+        }
+        Some(ClientList {
+            disk: disk.id,
+            by: cx.me,
+            replaces: disk.ownership_changed,
+            serial: self.serial,
+            clients: clients.into_iter().collect(),
+            has_connections,
+        })
+    }
+
+    /// The connections that belong in the host's claim.
+    fn listed_connections<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Connection> {
+        let barred = barred_clients(cx, &self.name);
+        self.connections.iter().filter(|connection| match connection.state {
+            ConnectionState::Opening(_) => !barred.contains(&connection.identity),
+            ConnectionState::Open(..) => true,
+            ConnectionState::Fenced => false,
+        })
+    }
+
+    fn closed_barred_clients(&self, cx: &Context) -> Vec<Event> {
+        let host = cx.me.gateway;
+        let Some(&Bar::Clients { since, ref clients, .. }) = cx.view.bar(&self.name, host) else {
+            return Vec::new();
+        };
+        let closed = clients.iter().filter(|&&client| !self.stays_barred(client));
+        closed
+            .map(|&client| Event::BarredClientClosed { name: self.name.clone(), host, since, client })
+            .collect()
+    }
+
+    /// A barred client stays so for as long as it could reconnect. A process that opens the disk again while its
+    /// fenced connection is still there is not reconnecting: it means to open whatever the disk now is.
+    fn stays_barred(&self, client: ClientIdentity) -> bool {
+        let mut states = self.connections.iter().filter(|it| it.identity == client).map(|it| &it.state);
+        let is_fenced = states.clone().any(|state| matches!(state, ConnectionState::Fenced));
+        let opens_anew = matches!(client, ClientIdentity::Process { .. })
+            && states.any(|state| matches!(state, ConnectionState::Opening(_)));
+        self.awaited.contains(&client) || (is_fenced && !opens_anew)
+    }
+}
+
+fn may_claim(cx: &Context, disk: &Disk) -> bool {
+    cx.view.obstacle(disk, cx.me.gateway).is_none()
+}
+
+fn own_claim<'a>(cx: &'a Context, name: &str) -> Option<(&'a Disk, &'a Claim)> {
+    let disk = cx.view.disk_named(name)?;
+    Some((disk, disk.ownership.claim_of(cx.me.gateway)?))
+}
+
+fn barred_clients<'a>(cx: &'a Context, name: &str) -> &'a [ClientIdentity] {
+    match cx.view.bar(name, cx.me.gateway) {
+        Some(Bar::Clients { clients, .. }) => clients,
+        Some(Bar::Host) | None => &[],
+    }
+}

@@ -1,0 +1,102 @@
+//! A dead connection's writes never land after its client has reconnected.
+//!
+//! A client that reconnects sends its unanswered writes again, and then newer data. Meanwhile the old
+//! connection may still have writes in its socket, and the gateway may not have seen it close. If one of those
+//! were started now, it would get a higher stamp than the newer data.
+//!
+//! So the first request of each new connection puts every other connection to that disk in doubt. The writes
+//! of a connection in doubt are withheld until the front end shows that its client was still there *after*
+//! that moment, which means that the new connection was not its successor. Requests that were submitted
+//! before that moment are safe: they take effect before the new connection's.
+
+use std::mem;
+
+use paddock_types::Time;
+
+use super::{Gateway, Output};
+use crate::{ClientId, Io, IoError};
+
+#[derive(Debug, Default)]
+pub(super) struct Liveness {
+    usage: Usage,
+    doubt: Option<Doubt>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Usage {
+    #[default]
+    Unused,
+    HasRead,
+    HasWritten,
+}
+
+#[derive(Debug)]
+struct Doubt {
+    raised_by: ClientId,
+    /// Each write with its tag.
+    withheld: Vec<(u64, Io)>,
+}
+
+impl Gateway {
+    /// Answers an [`Output::Doubt`]: the client has shown a sign of life since then. Its withheld writes start.
+    pub fn confirm_alive(&mut self, now: Time, client: ClientId, raised_by: ClientId) {
+        let Some(record) = self.clients.get_mut(&client) else { return };
+        if let Some(doubt) = record.liveness.doubt.take_if(|doubt| doubt.raised_by == raised_by) {
+            for (tag, io) in doubt.withheld {
+                self.submit(now, client, tag, io);
+            }
+        }
+    }
+
+    /// How many of the client's writes wait for [`Self::confirm_alive`].
+    pub fn withheld(&self, client: ClientId) -> usize {
+        let doubt = self.clients.get(&client).and_then(|client| client.liveness.doubt.as_ref());
+        doubt.map_or(0, |doubt| doubt.withheld.len())
+    }
+
+    /// Fails the withheld writes of a connection that is over. Closing it does so too.
+    pub fn abandon_withheld(&mut self, client: ClientId) {
+        let Some(doubt) = self.clients.get_mut(&client).and_then(|it| it.liveness.doubt.as_mut()) else {
+            return;
+        };
+        for (tag, _) in mem::take(&mut doubt.withheld) {
+            self.cx.out.push_back(Output::Done { client, tag, result: Err(IoError::Fenced) });
+        }
+    }
+
+    /// Returns the request, unless it is a write that must wait.
+    pub(super) fn screen(&mut self, client: ClientId, tag: u64, io: Io) -> Option<Io> {
+        let Some(record) = self.clients.get_mut(&client).filter(|it| matches!(it.target, Some((_, None))))
+        else {
+            return Some(io);
+        };
+        let (before, writes) = (record.liveness.usage, io.writes());
+        if writes && before != Usage::HasWritten {
+            record.liveness.usage = Usage::HasWritten;
+            self.claimants.get_mut(&record.export).expect("an open disk is claimed").note_first_write(client);
+        } else if before == Usage::Unused {
+            record.liveness.usage = Usage::HasRead;
+        }
+        let io = match &mut record.liveness.doubt {
+            Some(doubt) if writes => {
+                doubt.withheld.push((tag, io));
+                None
+            }
+            _ => Some(io),
+        };
+        if before == Usage::Unused {
+            self.doubt_others(client);
+        }
+        io
+    }
+
+    fn doubt_others(&mut self, raised_by: ClientId) {
+        let claimant = &self.claimants[&self.clients[&raised_by].export];
+        for client in claimant.open_connections().filter(|&other| other != raised_by) {
+            let doubt = &mut self.clients.get_mut(&client).expect("a connection is a client").liveness.doubt;
+            let withheld = doubt.take().map_or_else(Vec::new, |earlier| earlier.withheld);
+            *doubt = Some(Doubt { raised_by, withheld });
+            self.cx.out.push_back(Output::Doubt { client, raised_by });
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Live migration. Opening or reading at the destination never moves the disk: only a write there does,
+//! or an admin's word that the guest has moved.
+
+use paddock_types::{DiskId, GatewayId, Position};
+
+use super::ownership::Barring;
+use super::{Change, Outcome, require};
+use crate::{Attachment, Bar, Migration, Ownership, Refusal};
+
+impl Change<'_> {
+    pub(super) fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
+        let disk = self.disk(id)?;
+        if self.state.gateway(to).is_none_or(|gateway| !gateway.live) {
+            return Err(Refusal::NoSuchGateway);
+        }
+        if self.state.bar(&disk.name, to) == Some(&Bar::Host) {
+            return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
+        }
+        if disk.ownership.is_destination(to) {
+            return Ok(());
+        }
+        if disk.ownership.owner().is_none() && disk.ownership.destination().is_some() {
+            // The guest has left the last source, and is to move on before it has written anything.
+            self.complete_migration(id);
+        }
+        self.end_migration(id);
+        let from = self.disk(id)?.attached_to();
+        if from != Some(to) {
+            self.disk_mut(id).has_migrated = false;
+            self.change_ownership(id, |ownership| {
+                let source = ownership.owner().cloned();
+                let migration = Migration { from, to, source, destination: None, switch_over: None };
+                *ownership = Ownership::Migrating(Box::new(migration));
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) fn cancel_migration(&mut self, id: DiskId) -> Outcome {
+        let disk = self.disk(id)?;
+        let Some(migration) = disk.ownership.migration() else {
+            return if disk.has_migrated {
+                Err(Refusal::AlreadyMigrated { name: disk.name.clone() })
+            } else {
+                Ok(())
+            };
+        };
+        if migration.source.is_none() && disk.access.allows(migration.to) {
+            // The source has no client to keep the disk for, so the destination's are ordinary clients of a free disk.
+            self.change_ownership(id, |ownership| *ownership = ownership.destination().cloned().into());
+        } else {
+            self.end_migration(id);
+        }
+        Ok(())
+    }
+
+    /// Completes a migration whose guest has moved and has not written yet.
+    pub(super) fn finish_migration(&mut self, id: DiskId) -> Outcome {
+        let disk = self.disk(id)?;
+        let Some(migration) = disk.ownership.migration() else {
+            return if disk.has_migrated {
+                Ok(())
+            } else {
+                Err(Refusal::NotMigrating { name: disk.name.clone() })
+            };
+        };
+        if let Some(source) = migration.source.as_ref().filter(|source| source.protects()) {
+            return Err(self.state.refusal_for(disk, source));
+        }
+        self.complete_migration(id);
+        Ok(())
+    }
+
+    pub(super) fn request_switch_over(&mut self, id: DiskId, by: Attachment, since: Position) -> Outcome {
+        let destination = self.disk(id)?.ownership.destination();
+        require(destination.is_some_and(|claim| claim.by == by && claim.since == since))?;
+        self.change_migration(id, |migration| migration.switch_over = Some(by.session));
+        Ok(())
+    }
+
+    /// Gives the disk to the destination, and bars what clients the source still has.
+    pub(super) fn complete_migration(&mut self, id: DiskId) {
+        let disk = self.disk_mut(id);
+        let Some(&Migration { from, to, .. }) = disk.ownership.migration() else { return };
+        let access = disk.access.moved_to(to);
+        disk.has_migrated = true;
+        self.dispossess_owner(id, Barring::ClientsIfConnected);
+        if let Some(from) = from {
+            self.fence_host(id, from);
+        }
+        self.change_ownership(id, |ownership| *ownership = ownership.destination().cloned().into());
+        self.change_access(id, access);
+    }
+
+    /// Leaves the disk with the source, and bars what clients the destination has.
+    pub(super) fn end_migration(&mut self, id: DiskId) {
+        self.dispossess_destination(id, Barring::ClientsIfConnected);
+        self.change_ownership(id, |ownership| *ownership = ownership.owner().cloned().into());
+    }
+
+    pub(super) fn dispossess_destination(&mut self, id: DiskId, barring: Barring) {
+        if let Some(Some(destination)) = self.change_migration(id, |migration| migration.destination.take()) {
+            self.bar(id, destination, barring);
+        }
+    }
+
+    /// `None` if the disk is not migrating.
+    pub(super) fn change_migration<T>(
+        &mut self,
+        id: DiskId,
+        change: impl FnOnce(&mut Migration) -> T,
+    ) -> Option<T> {
+        self.change_ownership(id, |ownership| match ownership {
+            Ownership::Migrating(migration) => Some(change(migration)),
+            Ownership::Free | Ownership::Owned(_) => None,
+        })
+    }
+}

@@ -1,0 +1,303 @@
+//! The transitions of [`Ownership`] that open, close, hold and take a disk. Those of a migration are in
+//! `migration.rs`. Every one goes through [`Change::change_ownership`].
+
+use std::mem;
+
+use paddock_types::{DiskId, GatewayId, Position};
+
+use super::{Change, Outcome, require};
+use crate::{Access, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal};
+
+/// Whom to bar when a claim is ended against its clients' will.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Barring {
+    /// An admin has given the host up.
+    Host,
+    /// Only the claim's clients, if their gateway is running and so can tell when they have closed.
+    ClientsIfConnected,
+}
+
+impl Change<'_> {
+    pub(super) fn list_clients(&mut self, list: &ClientList) -> Outcome {
+        let (id, host, disk) = (list.disk, list.by.gateway, self.disk(list.disk)?);
+        require(disk.ownership_changed == list.replaces && list.replaces != self.state.position)?;
+        require(list.clients.len() <= Claim::MAX_CLIENTS && self.state.obstacle(disk, host).is_none())?;
+        let claim = (!list.clients.is_empty()).then(|| Claim {
+            by: list.by,
+            since: disk.ownership.claim_of(host).map_or(self.state.position, |claim| claim.since),
+            serial: list.serial,
+            clients: list.clients.clone(),
+            has_connections: list.has_connections,
+            hold: disk.ownership.claim_of(host).map_or(Hold::Unneeded, |claim| claim.hold),
+        });
+        if disk.ownership.is_destination(host) {
+            self.change_migration(id, |migration| {
+                if claim.is_none() {
+                    migration.switch_over = None;
+                }
+                migration.destination = claim;
+            });
+        } else if disk.ownership.claim_of(host).is_some() {
+            self.change_ownership(id, |ownership| _ = ownership.replace_owner(claim));
+        } else if let Some(claim) = claim {
+            self.become_owner(id, claim);
+        }
+        // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
+        self.disk_mut(id).ownership_changed = self.state.position;
+        Ok(())
+    }
+
+    /// No claim protects the disk from this host. One whose hold has expired is ended now.
+    fn become_owner(&mut self, id: DiskId, claim: Claim) {
+        let host = claim.host();
+        self.dispossess_owner(id, Barring::Host);
+        self.dispossess_destination(id, Barring::Host);
+        let migration = self.disk_mut(id).ownership.migration();
+        if migration.is_some_and(|migration| migration.from.is_some_and(|from| from != host)) {
+            // Otherwise the destination could take the disk from a guest that was never meant to move.
+            self.end_migration(id);
+        }
+        self.change_ownership(id, |ownership| {
+            ownership.replace_owner(Some(claim));
+            if let Ownership::Migrating(migration) = ownership {
+                migration.from = Some(host);
+            }
+        });
+    }
+
+    pub(super) fn barred_client_closed(
+        &mut self,
+        name: &str,
+        host: GatewayId,
+        barred_since: Position,
+        client: ClientIdentity,
+    ) -> Outcome {
+        let Some(Bar::Clients { since, session, clients }) = self.state.bar(name, host) else {
+            return Err(Refusal::Stale);
+        };
+        require(*since == barred_since && clients.contains(&client))?;
+        let clients: Box<[_]> = clients.iter().copied().filter(|&other| other != client).collect();
+        let rest =
+            (!clients.is_empty()).then_some(Bar::Clients { since: *since, session: *session, clients });
+        self.set_bar(name, host, rest);
+        Ok(())
+    }
+
+    pub(super) fn hold_used(&mut self, HoldUsed { since, used }: HoldUsed) -> Outcome {
+        let logged = self.state.claims.hold_used_mut(since).ok_or(Refusal::Stale)?;
+        *logged = used.max(*logged);
+        if *logged < self.state.settings.hold {
+            return Ok(());
+        }
+        for disk in Vec::from_iter(self.state.claims.held_since(since)) {
+            self.change_ownership(disk, |ownership| {
+                for claim in ownership.claims_mut().filter(|claim| claim.hold == Hold::Running(since)) {
+                    claim.hold = Hold::Expired;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Starts or ends the holds on a host's disks. Must follow each coming and going of its gateway.
+    pub(super) fn review_holds(&mut self, host: GatewayId) {
+        for disk in Vec::from_iter(self.state.claims.of_host(host)) {
+            self.change_ownership(disk, |_| {});
+        }
+    }
+
+    pub(super) fn take_over(&mut self, id: DiskId) -> Outcome {
+        let ownership = &self.disk(id)?.ownership;
+        if ownership.owner().is_some() {
+            self.dispossess_owner(id, Barring::Host);
+        } else if ownership.destination().is_some() {
+            self.dispossess_destination(id, Barring::Host);
+            self.end_migration(id);
+        }
+        if self.disk_mut(id).attachment.is_some() {
+            self.fence(id);
+        }
+        let access = self.disk_mut(id).access.detached();
+        self.change_access(id, access);
+        Ok(())
+    }
+
+    pub(super) fn evict(&mut self, host: GatewayId) -> Outcome {
+        self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
+        let is_concerned = |disk: &&Disk| {
+            disk.attached_to() == Some(host)
+                || disk.ownership.is_destination(host)
+                || disk.attachment.is_some_and(|held| held.gateway == host)
+        };
+        for id in Vec::from_iter(self.state.disks().filter(is_concerned).map(|disk| disk.id)) {
+            if self.disk(id)?.ownership.is_destination(host) {
+                self.dispossess_destination(id, Barring::Host);
+                self.end_migration(id);
+            }
+            let disk = self.disk(id)?;
+            if disk.attached_to() == Some(host) {
+                let (name, access) = (disk.name.clone(), disk.access.detached());
+                self.dispossess_owner(id, Barring::Host);
+                self.set_bar(&name, host, Some(Bar::Host));
+                self.change_access(id, access);
+            }
+            self.fence_host(id, host);
+        }
+        Ok(())
+    }
+
+    pub(super) fn readmit(&mut self, host: GatewayId, name: Option<&str>) -> Outcome {
+        self.state.gateway(host).ok_or(Refusal::NoSuchGateway)?;
+        let barred = self.state.bars.iter().filter(|(_, bars)| bars.contains_key(&host));
+        let names = barred.map(|(barred, _)| barred).filter(|&barred| name.is_none_or(|name| name == barred));
+        for name in Vec::from_iter(names.cloned()) {
+            self.set_bar(&name, host, None);
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_access(&mut self, id: DiskId, access: Access) -> Outcome {
+        let disk = self.disk(id)?;
+        if let Access::Only(to) = access {
+            self.state.gateway(to).ok_or(Refusal::NoSuchGateway)?;
+            if let Access::Only(other) = disk.access
+                && other != to
+            {
+                let (name, gateway) = (disk.name.clone(), self.state.host_name(other));
+                return Err(Refusal::AttachedElsewhere { name, gateway });
+            }
+        }
+        let source_stays = disk.attached_to().is_some_and(|source| access.allows(source));
+        // A migration that was left behind could take the disk from whoever gets it next.
+        let ends_migration =
+            !source_stays && disk.ownership.migration().is_some_and(|it| !access.allows(it.to));
+        let owner = disk.ownership.owner().filter(|owner| !access.allows(owner.host()));
+        let destination = disk.ownership.destination().filter(|_| ends_migration);
+        if let Some(claim) = owner.into_iter().chain(destination).find(|claim| claim.protects()) {
+            return Err(self.state.refusal_for(disk, claim));
+        }
+        let (name, ends_ownership) = (disk.name.clone(), owner.is_some());
+        // A hypervisor's gateway that has listed no client must not keep the right to write either.
+        let is_excluded = |&host: &GatewayId| !access.allows(host) && self.state.lone_gateway(host).is_some();
+        if let Some(host) = disk.attachment.map(|held| held.gateway).filter(is_excluded) {
+            self.fence_host(id, host);
+        }
+        if ends_ownership {
+            self.dispossess_owner(id, Barring::Host);
+        }
+        if ends_migration {
+            self.end_migration(id);
+        }
+        if let Access::Only(to) = access {
+            self.set_bar(&name, to, None);
+        }
+        self.change_access(id, access);
+        Ok(())
+    }
+
+    pub(super) fn change_access(&mut self, id: DiskId, access: Access) {
+        let (position, disk) = (self.state.position, self.disk_mut(id));
+        (disk.access, disk.ownership_changed) = (access, position);
+    }
+
+    /// Refuses while any client could notice that the disk's contents were replaced.
+    pub(super) fn check_unclaimed(&self, disk: &Disk) -> Outcome {
+        match disk.ownership.claims().find(|claim| claim.protects()) {
+            Some(claim) => Err(self.state.refusal_for(disk, claim)),
+            None => Ok(()),
+        }
+    }
+
+    /// Ends every claim and any migration, because the disk's contents are about to be replaced or removed.
+    pub(super) fn dispossess_all(&mut self, id: DiskId) {
+        self.dispossess_owner(id, Barring::ClientsIfConnected);
+        self.end_migration(id);
+    }
+
+    pub(super) fn dispossess_owner(&mut self, id: DiskId, barring: Barring) {
+        if let Some(owner) = self.change_ownership(id, |ownership| ownership.replace_owner(None)) {
+            // A host that is thought to be gone may be only cut off, and still writing.
+            self.fence_host(id, owner.host());
+            self.bar(id, owner, barring);
+        }
+    }
+
+    pub(super) fn bar(&mut self, id: DiskId, claim: Claim, barring: Barring) {
+        let (name, host) = (self.disk_mut(id).name.clone(), claim.host());
+        let mut clients = claim.clients.into_vec();
+        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(&name, host) {
+            clients.extend(earlier.iter());
+            clients.sort_unstable();
+            clients.dedup();
+        }
+        let is_connected = claim.hold == Hold::Unneeded;
+        let bar = if barring == Barring::ClientsIfConnected
+            && is_connected
+            && clients.len() <= Claim::MAX_CLIENTS
+        {
+            Bar::Clients { since: self.state.position, session: claim.by.session, clients: clients.into() }
+        } else {
+            Bar::Host
+        };
+        self.set_bar(&name, host, Some(bar));
+    }
+
+    fn set_bar(&mut self, name: &str, host: GatewayId, bar: Option<Bar>) {
+        let mut bars = self.state.bars.remove(name).unwrap_or_default();
+        match bar {
+            Some(bar) => bars.insert(host, bar),
+            None => bars.remove(&host),
+        };
+        if !bars.is_empty() {
+            self.state.bars.insert(name.to_owned(), bars);
+        }
+    }
+
+    /// The one place where a disk's ownership changes. It works out which holds run as a result.
+    pub(super) fn change_ownership<T>(&mut self, id: DiskId, change: impl FnOnce(&mut Ownership) -> T) -> T {
+        let before = self.disk(id).expect("the event was checked to name a disk").ownership.clone();
+        let (mut after, position) = (before.clone(), self.state.position);
+        let result = change(&mut after);
+        for claim in after.claims_mut() {
+            if claim.has_connections && self.state.running(claim.by).is_some() {
+                claim.hold = Hold::Unneeded;
+            } else if claim.hold == Hold::Unneeded {
+                claim.hold = Hold::Running(position);
+            }
+        }
+        if after != before {
+            self.state.claims.replace(id, &before, &after);
+            let disk = self.disk_mut(id);
+            (disk.ownership, disk.ownership_changed) = (after, position);
+        }
+        result
+    }
+}
+
+impl Ownership {
+    /// Leaves a migration as it is. Returns the former owner's claim.
+    fn replace_owner(&mut self, owner: Option<Claim>) -> Option<Claim> {
+        if let Self::Migrating(migration) = self {
+            return mem::replace(&mut migration.source, owner);
+        }
+        match mem::replace(self, Self::from(owner)) {
+            Self::Owned(former) => Some(former),
+            _ => None,
+        }
+    }
+
+    fn claims_mut(&mut self) -> impl Iterator<Item = &mut Claim> {
+        let claims = match self {
+            Self::Free => [None, None],
+            Self::Owned(claim) => [Some(claim), None],
+            Self::Migrating(migration) => [migration.source.as_mut(), migration.destination.as_mut()],
+        };
+        claims.into_iter().flatten()
+    }
+}
+
+impl From<Option<Claim>> for Ownership {
+    fn from(owner: Option<Claim>) -> Self {
+        owner.map_or(Self::Free, Self::Owned)
+    }
+}
