@@ -85,6 +85,9 @@ pub(crate) struct Up {
     /// How long a node may be away before its data is copied elsewhere
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_grace)]
     grace: Duration,
+    /// How long a gateway that restarts or hangs keeps its disks
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = humantime::parse_duration)]
+    hold: Duration,
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
@@ -138,9 +141,17 @@ impl Targets {
 
 impl Up {
     fn run(self, context: &Context) -> Outcome {
-        let Self { folder, nodes, zones, gateways, grace, lease, capacity, detach } = self;
-        let options =
-            Options { nodes, zones, gateways, grace, lease, capacity_bytes: capacity, ..Options::default() };
+        let Self { folder, nodes, zones, gateways, grace, hold, lease, capacity, detach } = self;
+        let options = Options {
+            nodes,
+            zones,
+            gateways,
+            grace,
+            hold,
+            lease,
+            capacity_bytes: capacity,
+            ..Options::default()
+        };
         let program = std::env::current_exe().map_err(failed("system"))?;
         let launch = || Cluster::launch(&folder.dir, &program, &options, Lifetime::Detached);
         if detach {

@@ -81,7 +81,7 @@ This is optional. A disk that was never attached so goes to whichever gateway op
         #[arg(long, value_name = "TIME", default_value = "1s", value_parser = humantime::parse_duration)]
         burst: Duration,
     },
-    /// Take a disk from its gateway by force, even under a running VM
+    /// Take a disk from its host by force, even under a running VM, and bar that host from it
     TakeOver {
         name: String,
         #[command(flatten)]
@@ -94,7 +94,7 @@ This is optional. A disk that was never attached so goes to whichever gateway op
     /// Delete a disk, or a snapshot (NAME@SNAPSHOT), and free its space
     Remove {
         name: String,
-        /// Even if a client has it open
+        /// Even if a client has it open, or may reconnect to it
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -153,7 +153,7 @@ impl Command {
             }
             Self::TakeOver { name, consent } => {
                 client.disk(&name)?;
-                consent.ask(format!("A VM that is using {name} will get I/O errors from now on."), &name)?;
+                consent.ask(format!("A VM that is using {name} will get I/O errors from now on, and its host will be barred from it."), &name)?;
                 let disk = client.take_over_disk(&name)?;
                 context.show(&disk, who_may_open(&disk));
             }
@@ -181,6 +181,7 @@ fn in_words(Connection { disk, uri, qemu, libvirt }: &Connection) -> String {
         ("snapshots", (!disk.snapshots.is_empty()).then(|| disk.snapshots.len().to_string())),
         ("pending", disk.pending_snapshot.as_ref().map(|snapshot| format!("{name}@{snapshot}"))),
         ("migrating to", disk.migrating_to.clone()),
+        ("barred", (!disk.barred_hosts.is_empty()).then(|| list(&disk.barred_hosts))),
     ];
     let notes: String =
         notes.into_iter().filter_map(|(label, note)| Some(format!("{label:13}{}\n", note?))).collect();
@@ -202,10 +203,13 @@ fn limits(disk: &Disk) -> String {
 }
 
 fn attachment(disk: &Disk) -> String {
+    let only = if disk.restricted { " only" } else { "" };
     match (&disk.attached_to, disk.restricted) {
+        (Some(gateway), _) if disk.held => format!("{gateway}{only}, held for a client that may reconnect"),
         (Some(gateway), true) if disk.in_use => format!("{gateway} only"),
         (Some(gateway), true) => format!("{gateway} only, not in use"),
-        (Some(gateway), false) => gateway.clone(),
+        (Some(gateway), false) if disk.in_use => gateway.clone(),
+        (Some(gateway), false) => format!("{gateway}, whose hold has expired"),
         (None, true) => "detached".to_owned(),
         (None, false) => "-".to_owned(),
     }

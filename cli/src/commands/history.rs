@@ -50,11 +50,14 @@ pub(crate) enum Command {
     )]
     Migrate {
         name: String,
-        #[arg(long, value_name = "GATEWAY", required_unless_present = "cancel")]
+        #[arg(long, value_name = "GATEWAY", required_unless_present_any = ["cancel", "finish"])]
         to: Option<String>,
-        /// Call the migration off
+        /// Call the migration off; refused once the destination has written
         #[arg(long, conflicts_with = "to")]
         cancel: bool,
+        /// Move the disk now: the VM has left the source, and has not written at the destination yet
+        #[arg(long, conflicts_with_all = ["to", "cancel"])]
+        finish: bool,
     },
 }
 
@@ -103,6 +106,9 @@ impl Command {
                 let _spinner = spinner("copying; this goes on if you stop waiting");
                 let disk = watch(client, client.flatten(&name)?, |disk| disk.flattening)?;
                 context.show(&disk, format!("{name} depends on no other disk"));
+            }
+            Self::Migrate { name, finish: true, .. } => {
+                context.show(&client.finish_migration(&name)?, format!("{name} has moved"));
             }
             Self::Migrate { name, to, .. } => {
                 let disk = client.migrate(&name, to.as_deref())?;

@@ -3,6 +3,7 @@
 mod credential;
 mod dev;
 mod disk;
+mod gateway;
 mod history;
 mod host;
 mod images;
@@ -33,9 +34,9 @@ pub(crate) enum Command {
     /// Run, list, add, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
-    /// Run and list gateways, which serve disks to the VMs on their hosts
+    /// Run, list and evict gateways, which serve disks to the VMs on their hosts
     #[command(subcommand)]
-    Gateway(host::GatewayCommand),
+    Gateway(gateway::Command),
     /// Stop and reboot nodes safely, in waves
     #[command(subcommand)]
     Maintenance(maintenance::Command),

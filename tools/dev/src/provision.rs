@@ -33,6 +33,7 @@ pub struct Options {
     pub zones: usize,
     pub gateways: usize,
     pub grace: Duration,
+    pub hold: Duration,
     pub lease: Duration,
     /// Of each node. Its files are sparse.
     pub capacity_bytes: u64,
@@ -48,6 +49,7 @@ impl Default for Options {
             zones: 3,
             gateways: 1,
             grace: Duration::from_secs(600),
+            hold: Settings::default().hold,
             lease: Duration::from_secs(5),
             capacity_bytes: 256 << 30,
             hold_format: None,
@@ -99,6 +101,7 @@ pub(crate) fn cluster(
     let settings = Settings {
         lease: options.lease,
         grace: options.grace,
+        hold: options.hold,
         format: options.hold_format.unwrap_or(Format::NEWEST),
         ..Settings::default()
     };

@@ -9,7 +9,7 @@ mod storage;
 use std::path::{Path, PathBuf};
 
 pub(super) use new_disk::ReplaceDisk;
-pub(super) use run::{GatewayCommand, Prepare, RunNode};
+pub(super) use run::{Prepare, RunGateway, RunNode};
 pub(super) use setup::{Init, Join};
 
 use crate::context::{Outcome, failed};

@@ -3,12 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_api::types::Gateway;
 use paddock_daemon::{Config, DaemonError, LogFormat};
 
 use super::{USUAL_NODE, service};
 use crate::context::{Context, Outcome, failed};
-use crate::words::table;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -22,22 +20,16 @@ pub(crate) struct RunNode {
     file: PathBuf,
 }
 
-#[derive(clap::Subcommand)]
+#[derive(clap::Args)]
 #[command(after_help = "\
 Example:
   paddock gateway run /etc/paddock/gateway.toml
 
 It logs to stderr: as JSON lines with --json, or with PADDOCK_LOG_FORMAT=json.")]
-pub(crate) enum GatewayCommand {
-    /// Run a gateway with no store in the foreground, until SIGTERM
-    Run {
-        /// The gateway's configuration
-        #[arg(default_value = "/etc/paddock/gateway.toml")]
-        file: PathBuf,
-    },
-    /// List the gateways, and how many disks are attached to each
-    #[command(after_help = "Example:\n  paddock gateway list --json")]
-    List,
+pub(crate) struct RunGateway {
+    /// The gateway's configuration
+    #[arg(default_value = "/etc/paddock/gateway.toml")]
+    file: PathBuf,
 }
 
 /// The units run this as root before each start, so that a new disk or credential needs no further step.
@@ -53,19 +45,9 @@ impl RunNode {
     }
 }
 
-impl GatewayCommand {
+impl RunGateway {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        if let Self::Run { file } = self {
-            return serve(context, &file, paddock_daemon::run_gateway);
-        }
-        let gateways = context.client()?.gateways()?;
-        let row = |gateway: &Gateway| {
-            let state = if gateway.running { "running" } else { "stopped" };
-            let runs = if gateway.is_node { "in a node" } else { "alone" };
-            [gateway.name.clone(), state.into(), runs.into(), gateway.disks.to_string()]
-        };
-        context.show(&gateways, table(["NAME", "STATE", "RUNS", "DISKS"], gateways.iter().map(row)));
-        Ok(())
+        serve(context, &self.file, paddock_daemon::run_gateway)
     }
 }
 

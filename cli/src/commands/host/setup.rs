@@ -37,6 +37,9 @@ pub(crate) struct Init {
     /// How long a node may be away before its data is copied elsewhere
     #[arg(long, default_value = "10m", value_name = "TIME", value_parser = parse_duration)]
     grace: Duration,
+    /// How long a gateway that restarts or hangs keeps its disks
+    #[arg(long, default_value = "2m", value_name = "TIME", value_parser = parse_duration)]
+    hold: Duration,
     /// How long a node may go unheard before it is reported gone
     #[arg(long, default_value = "5s", value_name = "TIME", value_parser = parse_lease)]
     lease: Duration,
@@ -122,7 +125,7 @@ pub(crate) struct NodeArgs {
 
 impl Init {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        let Self { host, node, grace, lease } = self;
+        let Self { host, node, grace, hold, lease } = self;
         Settings::check_grace(grace, lease)?;
         let Home { name, dir } = &host.home;
         let file = host.home.unused_file("node.toml")?;
@@ -133,7 +136,7 @@ impl Init {
         let authority = Authority::generate().map_err(failed("credential"))?;
         let credential = authority.issue(Role::Node, name).map_err(failed("credential"))?;
         let node = NodeConfig { authority: Some("authority.pem".into()), ..node };
-        let settings = Settings { lease, grace, ..Settings::default() };
+        let settings = Settings { lease, grace, hold, ..Settings::default() };
         paddock_daemon::init(name, &node, settings).map_err(failed("cannot_found"))?;
         storage.take()?;
 

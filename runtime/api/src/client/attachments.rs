@@ -4,11 +4,15 @@ use http::Method;
 
 use super::transport::Request;
 use super::{Client, Result, escaped};
-use crate::types::{Attachment, Connection, Disk, Gateway, NodeState};
+use crate::types::{Attachment, Connection, Disk, Gateway, NodeState, Settings};
 
 impl Client {
     pub fn gateways(&self) -> Result<Vec<Gateway>> {
         self.send(&Request::get("/gateways"))
+    }
+
+    pub fn gateway(&self, name: &str) -> Result<Gateway> {
+        self.send(&Request::get(format!("/gateways/{}", escaped(name))))
     }
 
     /// Until it is detached, no other gateway can open the disk.
@@ -24,21 +28,38 @@ impl Client {
         ))
     }
 
-    /// Fences whoever has the disk, so that another gateway can have it.
-    ///
-    /// A node takes the old gateway's writes until it has heard of this, or from the next gateway. So each is
-    /// made to catch up. One that does not answer is not waited for long.
+    /// Takes the disk from its host, so that another can have it, and bars that host from it.
     pub fn take_over_disk(&self, name: &str) -> Result<Disk> {
         let disk =
             self.send(&Request::new(Method::DELETE, format!("/disks/{}/attachment", escaped(name))))?;
-        let (nodes, look) = (self.nodes()?, &Request::get(format!("/disks/{}", escaped(name))));
+        self.bring_nodes_up_to_date()?;
+        Ok(disk)
+    }
+
+    /// Takes over every disk of the host.
+    pub fn evict_gateway(&self, name: &str) -> Result<Gateway> {
+        let gateway = self.send(&Request::new(Method::POST, format!("/gateways/{}/evict", escaped(name))))?;
+        self.bring_nodes_up_to_date()?;
+        Ok(gateway)
+    }
+
+    /// Lifts the host's bar on one disk, or all its bars.
+    pub fn readmit_gateway(&self, name: &str, disk: Option<&str>) -> Result<Gateway> {
+        let query = disk.map(|disk| format!("?disk={}", escaped(disk))).unwrap_or_default();
+        self.send(&Request::new(Method::POST, format!("/gateways/{}/readmit{query}", escaped(name))))
+    }
+
+    /// A node takes a fenced gateway's writes until it has heard of the fence, or from the next gateway. So each
+    /// is asked something that makes it catch up. One that does not answer is not waited for long.
+    fn bring_nodes_up_to_date(&self) -> Result<()> {
+        let (nodes, look) = (self.nodes()?, &Request::get("/settings"));
         thread::scope(|scope| {
             for node in
                 nodes.iter().filter(|node| matches!(node.state, NodeState::Up | NodeState::CatchingUp))
             {
-                scope.spawn(move || self.ask_node::<Disk>(node, look));
+                scope.spawn(move || self.ask_node::<Settings>(node, look));
             }
         });
-        Ok(disk)
+        Ok(())
     }
 }

@@ -36,6 +36,10 @@ impl Client {
         let path = format!("/disks/{}/destination", escaped(disk));
         self.send(&Request::new(Method::PUT, path).with(&Destination { gateway: gateway.map(str::to_owned) }))
     }
+
+    pub fn finish_migration(&self, disk: &str) -> Result<Disk> {
+        self.send(&Request::new(Method::POST, format!("/disks/{}/destination/finish", escaped(disk))))
+    }
 }
 
 fn path_of(disk: &str, snapshot: &str) -> String {

@@ -1,11 +1,9 @@
 //! Giving a disk to one gateway, and taking it away.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use paddock_membership::words::natural;
 use paddock_membership::{Access, Command, View};
 use paddock_types::GatewayId;
 use serde::Deserialize;
@@ -13,10 +11,10 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Answer;
-use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
+use super::cluster::{Cluster, Key, KeyHeader};
 use super::disks::{described, named};
 use crate::USUAL_SOCKET;
-use crate::types::{Attachment, Connection, Disk, Gateway, Problem};
+use crate::types::{Attachment, Connection, Disk, Problem};
 
 /// A caller may be quicker than a gateway that it has just started, or whose VM it has just stopped.
 const GATEWAY_WAIT: Duration = Duration::from_secs(3);
@@ -27,26 +25,6 @@ pub(super) struct Release {
     /// Let any gateway open the disk afterwards, as if it had never been attached.
     #[serde(default)]
     to_anyone: bool,
-}
-
-/// List every gateway that has enrolled or run, in order of name
-#[utoipa::path(get, path = "/gateways", operation_id = "list_gateways", responses((status = OK, body = [Gateway])))]
-pub(super) async fn gateways(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>> {
-    let view = cluster.view().await?;
-    Ok(Json(at_leisure(move || gateways_in(&view)).await))
-}
-
-fn gateways_in(view: &View) -> Vec<Gateway> {
-    let mut disks = BTreeMap::<GatewayId, usize>::new();
-    view.disks().filter_map(|disk| disk.attached_to()).for_each(|to| *disks.entry(to).or_default() += 1);
-    let mut gateways = Vec::from_iter(view.gateways().map(|(id, gateway)| Gateway {
-        name: gateway.name.clone(),
-        running: gateway.live,
-        is_node: view.member_named(&gateway.name).is_some(),
-        disks: disks.get(&id).copied().unwrap_or_default(),
-    }));
-    gateways.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
-    gateways
 }
 
 /// Attach a disk to one gateway until it is detached. No other can open it, or read its snapshots
@@ -79,7 +57,7 @@ pub(super) async fn detach(
     set_access(&cluster, key, &name, if to_anyone { Access::Anyone } else { Access::Nobody }).await
 }
 
-/// Fence the gateway that has a disk, even under a running VM. One that was attached by request is now detached
+/// Take a disk from its host, even under a running VM, and bar that host from it. One that was attached by request is now detached
 #[utoipa::path(
     delete, path = "/disks/{name}/attachment",
     params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk))

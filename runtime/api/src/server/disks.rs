@@ -4,7 +4,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
-use paddock_membership::{self as membership, Access, Command, View};
+use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
 use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -17,7 +17,7 @@ use crate::types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Proble
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Force {
-    /// Even if a live gateway has the disk.
+    /// Even if a client has the disk open, or it is held for one.
     #[serde(default)]
     force: bool,
 }
@@ -203,7 +203,13 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         size: disk.size,
         attached_to: disk.attached_to().and_then(name_of),
         restricted: disk.access != Access::Anyone,
-        in_use: view.live_holder(disk).is_some(),
+        in_use: disk.ownership.claims().any(Claim::protects),
+        held: disk
+            .ownership
+            .claims()
+            .find(|claim| claim.protects())
+            .is_some_and(|claim| claim.hold != Hold::Unneeded),
+        barred_hosts: view.barred_hosts(&disk.name).map(|host| view.host_name(host)).collect(),
         snapshots: history
             .snapshots
             .iter()
@@ -218,7 +224,7 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         flattening: history.flattening,
         folding: history.is_folding(),
         unswept: disk.unswept,
-        migrating_to: disk.migration.and_then(|migration| name_of(migration.to)),
+        migrating_to: disk.ownership.migration().and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,
         limits: Limits {
             operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),

@@ -97,3 +97,14 @@ pub(super) async fn migrate(
         cluster.command(key.with(&gateway), |view| Ok(Command::Migrate { disk: named(view, &disk)?.id, to }));
     described(&*view.await?, &disk)
 }
+
+/// Give a disk to its migration's destination, whose VM has not written yet. The source must have closed it
+#[utoipa::path(post, path = "/disks/{name}/destination/finish", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
+pub(super) async fn finish_migration(
+    State(cluster): State<Cluster>,
+    Path(disk): Path<String>,
+    key: Key,
+) -> Answer<Disk> {
+    let view = cluster.command(key, |view| Ok(Command::FinishMigration { disk: named(view, &disk)?.id }));
+    described(&*view.await?, &disk)
+}

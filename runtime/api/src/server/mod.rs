@@ -4,6 +4,7 @@ mod attachments;
 mod cluster;
 mod credentials;
 mod disks;
+mod gateways;
 mod history;
 mod maintenance;
 mod nodes;
@@ -78,7 +79,10 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(disks::create_many))
         .routes(routes!(disks::show, disks::grow, disks::remove))
         .routes(routes!(disks::limit))
-        .routes(routes!(attachments::gateways))
+        .routes(routes!(gateways::list))
+        .routes(routes!(gateways::show))
+        .routes(routes!(gateways::evict))
+        .routes(routes!(gateways::readmit))
         .routes(routes!(attachments::attach))
         .routes(routes!(attachments::detach))
         .routes(routes!(attachments::take_over))
@@ -89,6 +93,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(history::clone))
         .routes(routes!(history::flatten))
         .routes(routes!(history::migrate))
+        .routes(routes!(history::finish_migration))
         .routes(routes!(disks::loss))
         .routes(routes!(disks::accept_loss))
         .routes(routes!(nodes::list))

@@ -12,6 +12,8 @@ super::json! {
         pub is_node: bool,
         /// How many disks are attached to it.
         pub disks: usize,
+        /// The disks that were taken from it. It cannot open them until it is readmitted.
+        pub barred_from: Vec<String>,
     }
 
     pub struct Attachment {

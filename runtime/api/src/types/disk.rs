@@ -8,9 +8,13 @@ super::json! {
         /// It is attached and detached only on request, and not by opening and closing it.
         #[serde(default)]
         pub restricted: bool,
-        /// A client has it open.
+        /// A client has it open, or it is held for one. It cannot be rolled back, removed or opened elsewhere.
         #[serde(default)]
         pub in_use: bool,
+        /// No client is connected, but one may reconnect, and the hold has not expired.
+        pub held: bool,
+        /// The hosts that it was taken from. They cannot open it until they are readmitted.
+        pub barred_hosts: Vec<String>,
         pub generation: u64,
         pub limits: Limits,
         /// Oldest first.

@@ -88,6 +88,8 @@ super::json! {
     pub struct Settings {
         pub lease_ms: u64,
         pub grace_ms: u64,
+        /// How long a host keeps its disks while its gateway is absent.
+        pub hold_ms: u64,
         pub recovery_paused: bool,
         /// For each receiving node.
         pub recovery_cap_bytes_per_second: Option<u64>,
@@ -95,6 +97,7 @@ super::json! {
 
     pub enum SettingsChange {
         GraceMs(u64),
+        HoldMs(u64),
         RecoveryPaused(bool),
         RecoveryCapBytesPerSecond(Option<u64>),
     }

@@ -1,0 +1,98 @@
+//! The `gateway` commands: running one, and deciding which hosts keep their disks.
+
+use std::time::Duration;
+
+use paddock_api::types::{Gateway, SettingsChange};
+
+use super::host::RunGateway;
+use crate::context::{Consent, Context, Outcome};
+use crate::words::{list, table};
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "\
+Examples:
+  paddock gateway list
+  paddock gateway evict hv-17      The host is dead: start its VMs elsewhere
+  paddock gateway readmit hv-17    It is repaired, and none of those VMs runs there")]
+pub(crate) enum Command {
+    /// Run a gateway with no store in the foreground, until SIGTERM
+    Run(RunGateway),
+    /// List the gateways, with the disks that each has and is barred from
+    #[command(after_help = "Example:\n  paddock gateway list --json")]
+    List,
+    /// Free all the disks of a dead host at once, and bar it from them
+    #[command(after_help = "Example:\n  paddock gateway evict hv-17 --yes")]
+    Evict {
+        name: String,
+        #[command(flatten)]
+        consent: Consent,
+    },
+    /// Let a host open the disks that were taken from it again; first stop the VMs that used them there
+    #[command(after_help = "Example:\n  paddock gateway readmit hv-17 --disk web-1")]
+    Readmit {
+        name: String,
+        /// Only this disk
+        #[arg(long)]
+        disk: Option<String>,
+    },
+    /// Show or set how long an absent gateway keeps its disks
+    #[command(after_help = "Example:\n  paddock gateway hold 5m")]
+    Hold {
+        #[arg(value_parser = humantime::parse_duration)]
+        time: Option<Duration>,
+    },
+}
+
+impl Command {
+    pub(crate) fn run(self, context: &Context) -> Outcome {
+        match self {
+            Self::Run(command) => return command.run(context),
+            Self::List => {
+                let gateways = context.client()?.gateways()?;
+                let header = ["NAME", "STATE", "RUNS", "DISKS", "BARRED FROM"];
+                context.show(&gateways, table(header, gateways.iter().map(row)));
+            }
+            Self::Evict { name, consent } => {
+                let client = context.client()?;
+                client.gateway(&name)?;
+                consent.ask(
+                    format!("Any VM that still runs on {name} will get I/O errors from now on."),
+                    &name,
+                )?;
+                let gateway = client.evict_gateway(&name)?;
+                context.show(&gateway, format!("{name} has no disks now, and is {}", bars(&gateway)));
+            }
+            Self::Readmit { name, disk } => {
+                let gateway = context.client()?.readmit_gateway(&name, disk.as_deref())?;
+                context.show(&gateway, format!("{name} is {}", bars(&gateway)));
+            }
+            Self::Hold { time } => {
+                let client = context.client()?;
+                let settings = match time {
+                    Some(time) => client.change_settings(&SettingsChange::HoldMs(
+                        time.as_millis().try_into().unwrap_or(u64::MAX),
+                    ))?,
+                    None => client.settings()?,
+                };
+                let hold = humantime::format_duration(Duration::from_millis(settings.hold_ms));
+                context.show(&settings, format!("an absent gateway keeps its disks for {hold}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn row(gateway: &Gateway) -> [String; 5] {
+    let state = if gateway.running { "running" } else { "stopped" };
+    let runs = if gateway.is_node { "in a node" } else { "alone" };
+    let barred = if gateway.barred_from.is_empty() { "-".to_owned() } else { list(&gateway.barred_from) };
+    [gateway.name.clone(), state.into(), runs.into(), gateway.disks.to_string(), barred]
+}
+
+fn bars(gateway: &Gateway) -> String {
+    if gateway.barred_from.is_empty() {
+        "barred from no disk".to_owned()
+    } else {
+        format!("barred from {}", list(&gateway.barred_from))
+    }
+}

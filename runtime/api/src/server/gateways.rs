@@ -1,0 +1,102 @@
+//! The hosts that use disks: listing them, evicting a dead one, and letting it back in.
+
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use paddock_membership::words::natural;
+use paddock_membership::{Command, View};
+use paddock_types::GatewayId;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Answer;
+use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
+use crate::types::{Gateway, Kind, Problem};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Readmission {
+    /// Lift only the bar on the disk of this name.
+    disk: Option<String>,
+}
+
+/// List every gateway that has enrolled or run, in order of name
+#[utoipa::path(get, path = "/gateways", operation_id = "list_gateways", responses((status = OK, body = [Gateway])))]
+pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>> {
+    let view = cluster.view().await?;
+    Ok(Json(at_leisure(move || gateways_in(&view)).await))
+}
+
+/// Show a gateway
+#[utoipa::path(
+    get, path = "/gateways/{name}", operation_id = "show_gateway",
+    params(("name" = String, Path)), responses((status = OK, body = Gateway))
+)]
+pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Gateway> {
+    let view = cluster.view().await?;
+    at_leisure(move || described(&view, &name)).await
+}
+
+/// Take every disk from a host, even under running VMs, and bar the host from them
+#[utoipa::path(
+    post, path = "/gateways/{name}/evict", operation_id = "evict_gateway",
+    params(("name" = String, Path), KeyHeader), responses((status = OK, body = Gateway))
+)]
+pub(super) async fn evict(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    key: Key,
+) -> Answer<Gateway> {
+    let view = cluster.command(key, |view| Ok(Command::Evict { host: named(view, &name)? })).await?;
+    at_leisure(move || described(&view, &name)).await
+}
+
+/// Let a host open the disks that were taken from it. The VMs that used them there must have been stopped
+#[utoipa::path(
+    post, path = "/gateways/{name}/readmit", operation_id = "readmit_gateway",
+    params(("name" = String, Path), Readmission, KeyHeader), responses((status = OK, body = Gateway))
+)]
+pub(super) async fn readmit(
+    State(cluster): State<Cluster>,
+    Path(name): Path<String>,
+    Query(Readmission { disk }): Query<Readmission>,
+    key: Key,
+) -> Answer<Gateway> {
+    let view = cluster.command(key, |view| Ok(Command::Readmit { host: named(view, &name)?, disk })).await?;
+    at_leisure(move || described(&view, &name)).await
+}
+
+fn named(view: &View, name: &str) -> Result<GatewayId, Problem> {
+    let host = GatewayId::of(name);
+    view.gateway(host).map(|_| host).ok_or_else(|| unknown(name))
+}
+
+fn described(view: &View, name: &str) -> Answer<Gateway> {
+    gateways_in(view).into_iter().find(|gateway| gateway.name == name).map(Json).ok_or_else(|| unknown(name))
+}
+
+fn unknown(name: &str) -> Problem {
+    Problem::new(Kind::NotFound, "no_such_gateway", format!("there is no gateway named {name}"))
+        .next("paddock gateway list")
+}
+
+fn gateways_in(view: &View) -> Vec<Gateway> {
+    let mut disks = BTreeMap::<GatewayId, usize>::new();
+    for host in view.disks().filter_map(|disk| disk.attached_to()) {
+        *disks.entry(host).or_default() += 1;
+    }
+    let mut bars = BTreeMap::<GatewayId, Vec<String>>::new();
+    for (disk, host) in view.host_bars() {
+        bars.entry(host).or_default().push(disk.to_owned());
+    }
+    let mut gateways = Vec::from_iter(view.gateways().map(|(id, gateway)| Gateway {
+        name: gateway.name.clone(),
+        running: gateway.live,
+        is_node: view.member_named(&gateway.name).is_some(),
+        disks: disks.get(&id).copied().unwrap_or_default(),
+        barred_from: bars.remove(&id).unwrap_or_default(),
+    }));
+    gateways.sort_by(|a, b| natural(&a.name).cmp(&natural(&b.name)));
+    gateways
+}
