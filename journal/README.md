@@ -41,6 +41,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The admin API](admin-api.md) | How does a command get a true answer from a half-dead cluster? |
 | [Credentials](security.md) | How does a process prove who it is? |
 | [Attaching](attaching.md) | How is a disk kept from the hosts that it is not for? |
+| [Ownership](ownership.md) | How does a disk stay with a guest that outlives its gateway? |
 | [Installing](installing.md) | What does a real systemd need? |
 | [Upgrades](upgrades.md) | How do two releases run side by side? |
 | [The web page](web-page.md) | How does any node show the whole cluster? |

@@ -1,6 +1,6 @@
 # Attaching: a disk's readers are named in the state, and the nodes check
 
-*4 January 2027.*
+*4 January 2027.* [Ownership](ownership.md) has since replaced what this says of absent gateways, and of admitting a further client.
 
 ## The problem
 

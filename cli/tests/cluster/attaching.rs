@@ -35,7 +35,10 @@ fn an_attached_disk_stays_with_its_gateway_through_restarts_until_it_is_detached
     }
 
     rig.kill(&["g1", "n1", "n2", "n3"]).and_then(|()| rig.start(&["n1", "n2", "n3"])).unwrap();
-    until("g1 is known to be gone", || !rig.json::<Disk>("disk info web-1").in_use);
+    until("g1 is known to be gone", || rig.json::<Disk>("disk info web-1").held);
+    assert_eq!(rig.attempt("disk detach web-1").status.code(), Some(6));
+    rig.run("gateway hold 1s");
+    until("the hold is over", || !rig.json::<Disk>("disk info web-1").in_use);
     assert_kept_from(&rig, "g2", "web-1");
 
     rig.run("disk detach web-1");

@@ -339,10 +339,12 @@ fn a_guest_that_has_not_moved_yet_keeps_its_disk_while_its_gateway_restarts_or_h
         assert_eq!(destination.read(0, 1).unwrap(), [turn]);
     }
 
-    // Once the guest has moved, it does not wait for a source that is dead, even to read.
+    // Once the guest has moved, it does not wait for a source that is dead. Only its write moves the disk.
     rig.kill(&["g1"]).unwrap();
     until("the source is reported gone", is_gone);
     assert_eq!(destination.read(0, 1).unwrap(), [3]);
+    assert_eq!(rig.json::<Disk>("disk info vm").attached_to.as_deref(), Some("g1"));
+    destination.write(0, &[4]).unwrap();
     assert_eq!(rig.json::<Disk>("disk info vm").attached_to.as_deref(), Some("g2"));
 }
 

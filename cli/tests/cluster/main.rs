@@ -14,6 +14,7 @@ mod lifecycle;
 mod monitoring;
 mod nbd;
 mod operations;
+mod ownership;
 mod package;
 mod rig;
 mod scratch;

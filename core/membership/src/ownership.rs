@@ -175,11 +175,12 @@ impl State {
     /// Why the host may not list clients for the disk now, if it may not.
     pub fn obstacle<'a>(&self, disk: &'a Disk, host: GatewayId) -> Option<Obstacle<'a>> {
         let ownership = &disk.ownership;
-        if self.bar(&disk.name, host) == Some(&Bar::Host) {
-            return Some(Obstacle::Barred);
-        }
+        // This reason comes first, because attaching the disk to the host also lifts a bar.
         if !disk.is_open_to(host) {
             return Some(Obstacle::NotAttached);
+        }
+        if self.bar(&disk.name, host) == Some(&Bar::Host) {
+            return Some(Obstacle::Barred);
         }
         if ownership.claim_of(host).is_some() || ownership.is_destination(host) {
             return None;

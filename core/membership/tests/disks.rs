@@ -6,16 +6,6 @@ use cluster::*;
 use paddock_membership::*;
 use paddock_types::*;
 
-fn hello(cluster: &mut Cluster, name: &str, session: u64) -> Attachment {
-    cluster.order(Event::GatewayHello { name: name.into(), session: Session(session) }).unwrap();
-    Attachment { gateway: GatewayId::of(name), session: Session(session) }
-}
-
-fn attach(cluster: &mut Cluster, to: Attachment) -> Outcome {
-    let disk = cluster.disk("d1");
-    cluster.order(Event::Attach { disk: disk.id, to, replaces: disk.generation })
-}
-
 #[test]
 fn a_disk_needs_three_zones_a_plain_name_and_a_sane_size() {
     let create = |name: &str, size| Command::CreateDisk { name: name.into(), size };
@@ -54,27 +44,29 @@ fn growing_into_new_slots_makes_an_epoch() {
 }
 
 #[test]
-fn a_disk_in_use_is_refused_by_the_holders_name_until_it_is_gone_restarted_or_overruled() {
-    let releases: [fn(&mut Cluster); 3] = [
-        |cluster| {
-            let gateway = GatewayId::of("g1");
-            let since = cluster.state.gateway(gateway).unwrap().since;
-            cluster.order(Event::GatewayGone { gateway, since }).unwrap();
+fn a_disk_in_use_is_refused_by_the_holders_name_until_its_hold_has_expired_or_it_is_overruled() {
+    let releases: [fn(&mut Cluster, Attachment); 3] = [
+        |cluster, first| {
+            cluster.report_gone(first);
+            cluster.run_for(seconds(122));
         },
-        |cluster| _ = hello(cluster, "g1", 2),
-        |cluster| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
+        |cluster, _| {
+            cluster.hello("g1", 2);
+            cluster.run_for(seconds(122));
+        },
+        |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
     ];
     for release in releases {
         let mut cluster = Cluster::new(3, 3).with_disks(1);
-        let (first, second) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
-        attach(&mut cluster, first).unwrap();
+        let (first, second) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
+        cluster.open(first).unwrap();
         let Disk { id: disk, generation, .. } = *cluster.disk("d1");
         let in_use = Err(Refusal::InUse { name: "d1".into(), holder: "g1".into() });
-        assert_eq!(attach(&mut cluster, second), in_use);
+        assert!(cluster.open(second).is_err() && cluster.attach(second).is_err());
         assert_eq!(cluster.command(Command::RemoveDisk { disk, force: false }), in_use);
 
-        release(&mut cluster);
-        attach(&mut cluster, second).unwrap();
+        release(&mut cluster, first);
+        cluster.open(second).unwrap();
         let fenced = [
             Event::Attach { disk, to: first, replaces: generation },
             Event::Detach { disk, generation },
@@ -88,35 +80,38 @@ fn a_disk_in_use_is_refused_by_the_holders_name_until_it_is_gone_restarted_or_ov
 #[test]
 fn draining_needs_no_sweep_but_cancels_none() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let (gateway, disk) = (hello(&mut cluster, "g1", 1), cluster.disk("d1").id);
+    let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
     let drain_and_attach = |cluster: &mut Cluster| {
         cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
-        attach(cluster, gateway).unwrap();
+        cluster.open(gateway).unwrap();
         cluster.disk("d1").unswept
     };
-    attach(&mut cluster, gateway).unwrap();
+    cluster.open(gateway).unwrap();
     assert!(!drain_and_attach(&mut cluster));
-    attach(&mut cluster, gateway).unwrap();
+    cluster.open(gateway).unwrap();
     assert!(drain_and_attach(&mut cluster));
     cluster.order(Event::Swept { disk, generation: cluster.disk("d1").generation }).unwrap();
     assert!(!drain_and_attach(&mut cluster));
 }
 
 #[test]
-fn a_claim_counts_only_for_its_own_migration_and_process() {
+fn a_switch_over_counts_only_for_its_own_migration_and_process() {
     let mut cluster = Cluster::new(3, 3);
     cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
-    let (by, disk) = (hello(&mut cluster, "g1", 1), cluster.disk("d1").id);
+    let (by, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
     let migrate = |cluster: &mut Cluster| {
+        cluster.command(Command::Migrate { disk, to: None }).unwrap();
+        cluster.list_clients(by, &[]).unwrap();
         cluster.command(Command::Migrate { disk, to: Some(by.gateway) }).unwrap();
-        Event::Claim { disk, by, since: cluster.state.position() }
+        cluster.list_clients(by, &[1]).unwrap();
+        cluster.switch_over(by)
     };
     let (earlier, claim) = (migrate(&mut cluster), migrate(&mut cluster));
     assert_eq!(cluster.order(earlier), Err(Refusal::Stale));
     cluster.order(claim.clone()).unwrap();
-    assert!(cluster.state.is_claimed(cluster.disk("d1")));
+    assert!(cluster.state.is_switching_over(cluster.disk("d1")));
     cluster.order_all(vec![claim, Event::GatewayHello { name: "g1".into(), session: Session(2) }]);
-    assert!(!cluster.state.is_claimed(cluster.disk("d1")));
+    assert!(!cluster.state.is_switching_over(cluster.disk("d1")));
 }
 
 fn set_access(cluster: &mut Cluster, access: Access) -> Outcome {
@@ -126,14 +121,15 @@ fn set_access(cluster: &mut Cluster, access: Access) -> Outcome {
 #[test]
 fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_is_gone() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let (first, second) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
+    let (first, second) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
     set_access(&mut cluster, Access::Only(first.gateway)).unwrap();
-    attach(&mut cluster, first).unwrap();
+    cluster.open(first).unwrap();
     assert!(matches!(set_access(&mut cluster, Access::Nobody), Err(Refusal::InUse { .. })));
 
-    let since = cluster.state.gateway(first.gateway).unwrap().since;
-    cluster.order(Event::GatewayGone { gateway: first.gateway, since }).unwrap();
-    assert!(attach(&mut cluster, second).is_err());
+    cluster.report_gone(first);
+    assert!(matches!(set_access(&mut cluster, Access::Nobody), Err(Refusal::Held { .. })));
+    cluster.run_for(seconds(122));
+    assert!(cluster.open(second).is_err());
     let elsewhere = set_access(&mut cluster, Access::Only(second.gateway));
     assert!(matches!(elsewhere, Err(Refusal::AttachedElsewhere { .. })));
 
@@ -141,16 +137,16 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
     let generation = cluster.disk("d1").generation;
     set_access(&mut cluster, Access::Nobody).unwrap();
     assert!(cluster.disk("d1").generation > generation && cluster.disk("d1").unswept);
-    assert!(attach(&mut cluster, first).is_err() && attach(&mut cluster, second).is_err());
+    assert!(cluster.open(first).is_err() && cluster.open(second).is_err());
     set_access(&mut cluster, Access::Only(second.gateway)).unwrap();
-    attach(&mut cluster, second).unwrap();
+    cluster.open(second).unwrap();
 }
 
 #[test]
 fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_opened_it() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let (owner, stranger) = (hello(&mut cluster, "g1", 1), hello(&mut cluster, "g2", 1));
-    attach(&mut cluster, owner).unwrap();
+    let (owner, stranger) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
+    cluster.open(owner).unwrap();
     cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap();
     set_access(&mut cluster, Access::Only(owner.gateway)).unwrap();
 
@@ -164,18 +160,20 @@ fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_op
 #[test]
 fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_next() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let [source, destination, next] = ["g1", "g2", "g3"].map(|name| hello(&mut cluster, name, 1));
+    let [source, destination, next] = ["g1", "g2", "g3"].map(|name| cluster.hello(name, 1));
     let disk = cluster.disk("d1").id;
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
-    attach(&mut cluster, source).unwrap();
+    cluster.open(source).unwrap();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
-    let claim = Event::Claim { disk, by: destination, since: cluster.state.position() };
+    cluster.list_clients(destination, &[1]).unwrap();
+    let claim = cluster.switch_over(destination);
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
     assert!(cluster.disk("d1").is_open_to(destination.gateway), "repeating a command changes nothing");
 
+    cluster.list_clients(destination, &[]).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     set_access(&mut cluster, Access::Only(next.gateway)).unwrap();
-    attach(&mut cluster, next).unwrap();
+    cluster.open(next).unwrap();
     assert_eq!(cluster.order(claim), Err(Refusal::Stale));
     assert!(!cluster.disk("d1").is_open_to(destination.gateway));
 }
@@ -183,16 +181,17 @@ fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_
 #[test]
 fn a_caretaker_that_replaces_its_attachment_gets_no_disk_that_was_detached_meanwhile() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let (disk, guest) = (cluster.disk("d1").id, hello(&mut cluster, "g1", 1));
-    attach(&mut cluster, guest).unwrap();
+    let (disk, guest) = (cluster.disk("d1").id, cluster.hello("g1", 1));
+    cluster.open(guest).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.command(Command::Snapshot { disk, name: "daily".into() }).unwrap();
     let caretaker = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
     cluster.order(Event::Adopt { disk, to: caretaker, replaces: cluster.disk("d1").generation }).unwrap();
 
     set_access(&mut cluster, Access::Nobody).unwrap();
-    attach(&mut cluster, caretaker).unwrap();
-    assert!(cluster.disk("d1").caretaken);
+    cluster.attach(caretaker).unwrap();
+    assert!(cluster.list_clients(caretaker, &[1]).is_err());
+    assert_eq!(cluster.disk("d1").ownership, Ownership::Free);
 }
 
 #[test]

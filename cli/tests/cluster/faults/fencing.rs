@@ -62,7 +62,7 @@ fn a_paused_gateway_that_wakes_after_a_takeover_writes_nothing() {
 
 #[test]
 fn the_disks_of_a_dead_host_open_on_another_without_an_operator() {
-    let rig = Rig::with(&Options { gateways: 2, ..rig::options() });
+    let rig = Rig::with(&Options { gateways: 2, hold: Duration::from_secs(2), ..rig::options() });
     let mut disks = rig.filled_disks(DISKS);
     let load = disks.start(&crowded()).unwrap();
     keeps_writing(&load);
@@ -71,6 +71,7 @@ fn the_disks_of_a_dead_host_open_on_another_without_an_operator() {
     let report = load.stop();
     assert!(report.violations.is_empty(), "{report}");
 
+    rig::until("the hold is over", || rig.admin().disks().unwrap().iter().all(|disk| !disk.in_use));
     disks.move_to(&Address::Unix(rig.process("g2").socket));
     disks.read_back().unwrap().assert_clean();
     let load = disks.start(&crowded()).unwrap();

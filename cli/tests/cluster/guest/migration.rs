@@ -73,9 +73,12 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(Errno::IO))));
     assert!(matches!(Client::open(&old_side, PATIENCE), Err(Error::Refused { .. })));
 
-    // The guest never writes to its boot disk, which follows once the old QEMU has gone.
+    // The guest never writes to its boot disk, which can be told to follow once the old QEMU has gone.
     drop(source);
     for (disk, _) in DISKS {
+        until("the old QEMU has closed", || {
+            rig.attempt(&format!("disk migrate {disk} --finish")).status.success()
+        });
         until("the disk has moved", || {
             let disk: Disk = rig.json(&format!("disk info {disk}"));
             disk.attached_to.as_deref() == Some(to) && disk.migrating_to.is_none() && !disk.unswept

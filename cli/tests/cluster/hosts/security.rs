@@ -112,6 +112,7 @@ fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
         site.refusal("", &format!("credential renew g1/gateway.pem --issuer {}", site.founder))
             .contains("Revoked")
     );
+    site.run("gateway evict g1 --yes");
     assert_eq!(site.client("n2", "web-1").read(0, 6).unwrap(), b"monday");
     assert!(site.run("credential revoked").starts_with("gateway g1"));
 }

@@ -2,6 +2,7 @@
 
 mod hostile;
 mod limits;
+pub(crate) mod qemu_io;
 pub(crate) mod raw;
 mod remote;
 mod restart;

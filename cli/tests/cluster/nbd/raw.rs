@@ -23,12 +23,12 @@ pub(super) fn ask_for(rig: &Rig, disk: &str) -> UnixStream {
     stream
 }
 
-pub(super) fn export_name(disk: &str) -> Vec<u8> {
+pub(crate) fn export_name(disk: &str) -> Vec<u8> {
     let length = u32::try_from(disk.len()).unwrap().to_be_bytes();
     [b"\0\0\0\x03IHAVEOPT\0\0\0\x01", &length[..], disk.as_bytes()].concat()
 }
 
-pub(super) fn await_export(stream: &mut impl Read) {
+pub(crate) fn await_export(stream: &mut impl Read) {
     stream.read_exact(&mut [0; 18 + 10]).unwrap();
 }
 

@@ -92,15 +92,17 @@ impl Claimant {
     ) -> Decision {
         let (name, host) = (self.name.clone(), cx.me.gateway);
         let Some(disk) = disk else { return opening.refuse_patiently(cx, OpenError::NotFound { name }) };
-        let obstacle = cx.view.obstacle(disk, host);
-        let is_barred = barred_clients(cx, &name).contains(&identity);
-        if obstacle == Some(Obstacle::Barred) || (is_barred && self.stays_barred(identity)) {
-            return opening.refuse_patiently(cx, OpenError::Barred { name, host: cx.view.host_name(host) });
-        }
-        match obstacle {
-            Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
-            Some(_) => return opening.refuse_patiently(cx, OpenError::NotAttachedHere { name }),
-            None => opening.knocked = None,
+        let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(identity);
+        match (cx.view.obstacle(disk, host), is_barred) {
+            (Some(Obstacle::NotAttached), _) => {
+                return opening.refuse_patiently(cx, OpenError::NotAttachedHere { name });
+            }
+            (Some(Obstacle::Barred), _) | (_, true) => {
+                return opening
+                    .refuse_patiently(cx, OpenError::Barred { name, host: cx.view.host_name(host) });
+            }
+            (Some(Obstacle::Claimed(claim)), false) => return decide_on_claimed(cx, disk, claim, opening),
+            (None, false) => opening.knocked = None,
         }
         let may_serve = disk.attachment == Some(cx.me) || disk.ownership.is_destination(host);
         match disk.ownership.claim_of(host) {

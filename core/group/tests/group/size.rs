@@ -1,7 +1,7 @@
 //! What grows with the years and with the number of nodes, and what must not.
 
 use paddock_group::Tuning;
-use paddock_membership::{Attachment, Event};
+use paddock_membership::{Attachment, ClientIdentity, ClientList, Event};
 use paddock_types::GatewayId;
 
 use crate::cluster::Cluster;
@@ -44,6 +44,15 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     let gateway = GatewayId::of(&cluster.hosts[host].name);
     let to = Attachment { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
     let view = cluster.newest.clone();
+    for disk in view.disks() {
+        let clients = Box::new([ClientIdentity::Process { boot: u32::MAX, pid: 1 << 20 }]);
+        let (disk, replaces) = (disk.id, disk.ownership_changed);
+        let list = ClientList { disk, by: to, replaces, serial: 1, clients, has_connections: true };
+        cluster.tell(host, |process, now| process.control.propose(now, Event::Clients(Box::new(list))));
+    }
+    cluster.wait(seconds(1), "all are claimed", |cluster| {
+        cluster.newest.disks().all(|disk| disk.ownership.is_owned_by(to))
+    });
     for disk in view.disks() {
         let attach = Event::Attach { disk: disk.id, to, replaces: disk.generation };
         cluster.tell(host, |process, now| process.control.propose(now, attach));

@@ -71,6 +71,8 @@ codes! {
     Drained = "DRAINED", Ok, "remove them, or put them back in service";
     Upgrading = "UPGRADING", Ok, "upgrade or start them, or take `hold_format` out of their configuration";
     Maintenance = "MAINTENANCE", Ok, "paddock maintenance end, when they are back";
+    DisksHeld = "DISKS_HELD", Ok, "nothing if their VMs still run; if their host is dead, paddock gateway evict HOST";
+    HostsBarred = "HOSTS_BARRED", Ok, "stop their old VMs, then paddock gateway readmit HOST";
 }
 
 impl fmt::Display for Code {
@@ -91,6 +93,7 @@ pub(super) fn find(
     found.in_drives(reports);
     found.in_blocks();
     found.in_guests(reports, health);
+    found.in_ownership();
     found.in_members();
     found.in_space(reports, space, findings);
     found.in_formats(reports);
@@ -180,6 +183,15 @@ impl Found<'_> {
         let names = waiting.filter_map(|(disk, _)| Some(self.state.disk(disk)?.name.clone()));
         let unexplained = names.filter(|name| health.stalled_disks.binary_search(name).is_err());
         self.names(Code::DisksWaiting, "a request has waited over a second on", unexplained.collect());
+    }
+
+    fn in_ownership(&mut self) {
+        let state = self.state;
+        let held = BTreeSet::from_iter(state.held_disks().map(|disk| disk.name.clone()));
+        self.names(Code::DisksHeld, "held for a client that may reconnect", held.into_iter().collect());
+        let barred = BTreeSet::from_iter(state.host_bars().map(|(_, host)| host));
+        let names = barred.into_iter().map(|host| state.host_name(host)).collect();
+        self.names(Code::HostsBarred, "barred from disks that were taken from them", names);
     }
 
     fn in_members(&mut self) {

@@ -172,6 +172,50 @@ impl Cluster {
         unfilled.into_iter().map(notice).collect()
     }
 
+    pub fn hello(&mut self, name: &str, session: u64) -> Attachment {
+        self.order(Event::GatewayHello { name: name.into(), session: Session(session) }).unwrap();
+        Attachment { gateway: GatewayId::of(name), session: Session(session) }
+    }
+
+    pub fn report_gone(&mut self, process: Attachment) {
+        let since = self.state.gateway(process.gateway).unwrap().since;
+        self.order(Event::GatewayGone { gateway: process.gateway, since }).unwrap();
+    }
+
+    /// The event by which a gateway says that these processes are connected to d1.
+    pub fn client_list(&self, by: Attachment, pids: &[u32]) -> Event {
+        let disk = self.disk("d1");
+        Event::Clients(Box::new(ClientList {
+            disk: disk.id,
+            by,
+            replaces: disk.ownership_changed,
+            serial: 1,
+            clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: 1, pid }).collect(),
+            has_connections: !pids.is_empty(),
+        }))
+    }
+
+    pub fn list_clients(&mut self, by: Attachment, pids: &[u32]) -> Outcome {
+        self.order(self.client_list(by, pids))
+    }
+
+    pub fn attach(&mut self, to: Attachment) -> Outcome {
+        let disk = self.disk("d1");
+        self.order(Event::Attach { disk: disk.id, to, replaces: disk.generation })
+    }
+
+    /// Claims and attaches d1, as a gateway does for a client that opens it.
+    pub fn open(&mut self, by: Attachment) -> Outcome {
+        self.list_clients(by, &[1])?;
+        self.attach(by)
+    }
+
+    /// The event by which d1's destination says that it has a write waiting.
+    pub fn switch_over(&self, by: Attachment) -> Event {
+        let disk = self.disk("d1");
+        Event::SwitchOver { disk: disk.id, by, since: disk.ownership.destination().unwrap().since }
+    }
+
     pub fn elect(&mut self) {
         self.steward = Steward::new(Tuning::default());
     }

@@ -1,0 +1,268 @@
+//! A disk belongs to a host. The guests here are QEMU's own client, which reconnects and repeats its writes.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::Duration;
+
+use paddock_api::types::{Disk, Gateway};
+use paddock_dev::Options;
+use paddock_load::{Client, Uri};
+use rustix::process::Signal;
+
+use crate::nbd::qemu_io::QemuIo;
+use crate::nbd::{raw, reconfigure};
+use crate::rig::{self, PATIENCE, Rig, until};
+
+/// Longer than any test.
+const LONG_HOLD: Duration = Duration::from_secs(3600);
+const SHORT_HOLD: Duration = Duration::from_secs(1);
+/// For a guest that must carry on, and for one that is expected to be refused until it gives up.
+const PATIENT: u32 = 120;
+const IMPATIENT: u32 = 3;
+
+fn two_hosts(hold: Duration) -> Rig {
+    let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold, ..rig::options() });
+    rig.run("disk create vm 16M");
+    rig
+}
+
+impl Rig {
+    fn open_at(&self, gateway: &str) -> Result<Client, String> {
+        Client::open(&Uri::unix(self.process(gateway).socket, "vm"), PATIENCE)
+            .map_err(|error| error.to_string())
+    }
+
+    #[track_caller]
+    fn refusal_at(&self, gateway: &str) -> String {
+        self.open_at(gateway).err().expect("the disk was opened")
+    }
+
+    fn vm(&self) -> Disk {
+        self.json("disk info vm")
+    }
+
+    fn start_gateway(&self, name: &str) {
+        self.start(&[name]).unwrap();
+        self.await_service().unwrap();
+    }
+
+    /// Neither a command nor another host can change the disk.
+    #[track_caller]
+    fn assert_protected(&self) {
+        for command in ["disk roll-back vm@before --yes", "disk detach vm", "disk attach vm --to g2"] {
+            assert_eq!(self.attempt(command).status.code(), Some(6), "{command}");
+        }
+        let refusal = self.refusal_at("g2");
+        assert!(refusal.contains("in use on gateway g1"), "{refusal}");
+    }
+}
+
+#[track_caller]
+fn assert_fails(guest: &mut QemuIo, command: &str) {
+    guest.begin(command);
+    let complaint = guest.complaint();
+    assert!(complaint.contains("failed: Input/output error"), "{command}: {complaint:?}");
+}
+
+#[test]
+fn a_disk_stays_as_it_is_under_its_guest_while_the_gateway_stops_dies_or_hangs() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    rig.run("disk create bare 4M");
+    let (mut guest, _bare) =
+        (QemuIo::open(&rig, "g1", "vm", PATIENT), QemuIo::open(&rig, "g1", "bare", PATIENT));
+
+    for (byte, fault) in (1..).zip(["stop", "kill", "pause"]) {
+        guest.run(&format!("write -q -P {byte} 0 4k"));
+        rig.run(&format!("dev {fault} --dir {} g1", rig.dir().display()));
+        until("the disk is held", || rig.vm().held);
+        rig.assert_protected();
+        assert_eq!(rig.attempt("disk remove bare --yes").status.code(), Some(6));
+        assert!(rig.status().exceptions.iter().any(|exception| exception.code == "DISKS_HELD"));
+
+        if fault == "pause" {
+            rig.resume(&["g1"]).unwrap()
+        } else {
+            rig.start_gateway("g1")
+        }
+        guest.run(&format!("read -q -P {byte} 0 4k"));
+    }
+
+    drop(guest);
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [3]);
+    rig.open_at("g1").expect("a host whose client closed is not barred");
+}
+
+#[test]
+fn a_look_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    guest.run("write -q -P 1 0 4k");
+    guest.signal(Signal::STOP);
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+
+    assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [1]);
+    until("the look has closed", || rig.vm().held);
+    rig.assert_protected();
+
+    guest.signal(Signal::CONT);
+    guest.run("read -q -P 1 0 4k");
+}
+
+#[test]
+fn a_guest_that_died_with_its_gateway_does_not_keep_its_successor_s_disk_from_being_released() {
+    let rig = two_hosts(LONG_HOLD);
+    let guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    rig.kill(&["g1"]).unwrap();
+    drop(guest);
+    rig.start_gateway("g1");
+
+    QemuIo::open(&rig, "g1", "vm", PATIENT).run("write -q -P 1 0 4k");
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
+}
+
+#[test]
+fn a_host_that_was_taken_over_or_evicted_repeats_no_write_until_an_admin_readmits_it() {
+    let rig = two_hosts(LONG_HOLD);
+    for command in ["disk take-over vm --yes", "gateway evict g1 --yes"] {
+        let mut old_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+        rig.pause(&["g1"]).unwrap();
+        old_guest.begin("write -q -P 1 0 4k");
+        rig.run(command);
+        rig.open_at("g2").unwrap().write(0, &[2]).unwrap();
+        until("the new guest has closed", || !rig.vm().in_use);
+
+        rig.kill(&["g1"]).unwrap();
+        rig.start_gateway("g1");
+        assert!(old_guest.complaint().contains("failed"));
+        assert_fails(&mut old_guest, "write -q -P 1 0 4k");
+        assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [2]);
+        assert_eq!(rig.vm().barred_hosts, ["g1"]);
+        assert!(rig.status().exceptions.iter().any(|exception| exception.code == "HOSTS_BARRED"));
+
+        drop(old_guest);
+        let refusal = rig.refusal_at("g1");
+        let remedy =
+            refusal.split('`').nth(1).and_then(|line| line.strip_prefix("paddock ")).expect(&refusal);
+        assert!(rig.json::<Gateway>(remedy).barred_from.is_empty());
+        assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [2]);
+    }
+}
+
+#[test]
+fn once_the_hold_is_over_a_guest_either_carries_on_or_gets_an_error() {
+    let takings: [fn(&Rig); 3] = [
+        |rig| rig.open_at("g2").unwrap().write(0, &[2]).unwrap(),
+        |rig| _ = rig.run("disk roll-back vm@before --yes"),
+        |rig| {
+            for command in ["disk remove vm@before --yes", "disk remove vm --yes", "disk create vm 16M"] {
+                rig.run(command);
+            }
+        },
+    ];
+    let rig = two_hosts(SHORT_HOLD);
+    rig.run("disk snapshot vm before");
+    let outlast_the_hold = || {
+        rig.stop(&["g1"]).unwrap();
+        until("the hold is over", || !rig.vm().in_use);
+    };
+    for take in takings {
+        let mut guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+        guest.run("write -q -P 1 0 4k");
+        outlast_the_hold();
+        rig.start_gateway("g1");
+        guest.run("read -q -P 1 0 4k");
+
+        outlast_the_hold();
+        take(&rig);
+        until("nobody has the disk", || !rig.vm().in_use);
+        rig.start_gateway("g1");
+        assert_fails(&mut guest, "read -q 0 4k");
+        drop(guest);
+        rig.run("gateway readmit g1");
+    }
+}
+
+#[test]
+fn a_guest_whose_disk_was_removed_by_force_never_reconnects_to_the_next_of_that_name() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut old_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    rig.run("disk remove vm --force --yes");
+    rig.run("disk create vm 16M");
+    let mut new_guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    new_guest.run("write -q -P 2 0 4k");
+
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    assert_fails(&mut old_guest, "write -q -P 1 0 4k");
+    new_guest.run("read -q -P 2 0 4k");
+}
+
+#[test]
+fn a_destination_that_only_reads_leaves_the_disk_with_a_source_that_restarts() {
+    let rig = two_hosts(SHORT_HOLD);
+    let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    guest.run("write -q -P 1 0 4k");
+    rig.run("disk migrate vm --to g2");
+    rig.stop(&["g1"]).unwrap();
+    until("the hold is over", || !rig.vm().in_use);
+
+    let mut destination = QemuIo::open(&rig, "g2", "vm", IMPATIENT);
+    destination.run("read -q -P 1 0 4k");
+    rig.run("disk migrate vm --cancel");
+    assert_fails(&mut destination, "write -q -P 9 0 4k");
+    rig.start_gateway("g1");
+    guest.run("read -q -P 1 0 4k");
+    guest.run("write -q -P 2 0 4k");
+}
+
+#[test]
+fn a_migration_s_source_cannot_reconnect_and_write_but_the_guest_can_come_back() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut source = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    rig.run("disk migrate vm --to g2");
+    let mut destination = QemuIo::open(&rig, "g2", "vm", PATIENT);
+    destination.run("write -q -P 2 0 4k");
+    assert_eq!(rig.attempt("disk migrate vm --cancel").status.code(), Some(6));
+
+    rig.run("disk migrate vm --to g1");
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    assert_fails(&mut source, "write -q -P 1 0 4k");
+    let mut back = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    back.run("read -q -P 2 0 4k");
+
+    // The guest has written nothing since it came back, so only an admin can say that it has moved.
+    assert_eq!(rig.attempt("disk migrate vm --finish").status.code(), Some(6));
+    drop(destination);
+    until("the second source has closed", || rig.vm().attached_to.is_none());
+    assert!(rig.vm().in_use && rig.refusal_at("g2").contains("in use on gateway g1"));
+    assert_eq!(rig.json::<Disk>("disk migrate vm --finish").attached_to.as_deref(), Some("g1"));
+    back.run("write -q -P 3 0 4k");
+}
+
+#[test]
+fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases_it() {
+    let rig = two_hosts(LONG_HOLD);
+    rig.run("disk snapshot vm before");
+    let address = format!("{}:10809", rig.process("g1").address);
+    reconfigure(&rig, &format!("listen = '{address}'"));
+    let uri: Uri = format!("nbd://{address}/vm").parse().unwrap();
+
+    let mut connection = TcpStream::connect(&address).unwrap();
+    connection.write_all(&raw::export_name("vm")).unwrap();
+    raw::await_export(&mut connection);
+    rustix::net::sockopt::set_socket_linger(&connection, Some(Duration::ZERO)).unwrap();
+    drop(connection);
+    until("the disk is held", || rig.vm().held);
+
+    // A client from the same address may be another, until it writes.
+    Client::open(&uri, PATIENCE).unwrap().read(0, 1).unwrap();
+    until("the look has closed", || rig.vm().held);
+    rig.assert_protected();
+
+    Client::open(&uri, PATIENCE).unwrap().write(0, &[1]).unwrap();
+    assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
+}

@@ -1,0 +1,202 @@
+//! A disk belongs to a host: claims, holds, bars and migration.
+
+mod cluster;
+
+use cluster::*;
+use paddock_membership::*;
+use paddock_types::*;
+
+/// A disk with a snapshot, which a guest on the first of three hosts has open.
+fn running_guest() -> (Cluster, DiskId, [Attachment; 3]) {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let disk = cluster.disk("d1").id;
+    cluster.command(Command::Snapshot { disk, name: "monday".into() }).unwrap();
+    let hosts = ["g1", "g2", "g3"].map(|name| cluster.hello(name, 1));
+    cluster.open(hosts[0]).unwrap();
+    (cluster, disk, hosts)
+}
+
+fn roll_back(cluster: &mut Cluster) -> Outcome {
+    cluster.command(Command::RollBack { disk: cluster.disk("d1").id, snapshot: "monday".into() })
+}
+
+fn remove(cluster: &mut Cluster, force: bool) -> Outcome {
+    let disk = cluster.disk("d1").id;
+    _ = cluster.command(Command::RemoveSnapshot { disk, name: "monday".into() });
+    cluster.command(Command::RemoveDisk { disk, force })
+}
+
+fn is_barred(cluster: &Cluster, host: Attachment) -> bool {
+    cluster.state.bar("d1", host.gateway) == Some(&Bar::Host)
+}
+
+fn owner(cluster: &Cluster) -> Option<GatewayId> {
+    cluster.disk("d1").ownership.owner().map(Claim::host)
+}
+
+#[test]
+fn the_last_client_to_close_releases_the_disk_and_no_late_list_claims_it_again() {
+    let (mut cluster, _, [first, second, _]) = running_guest();
+    let late = cluster.client_list(first, &[1, 2]);
+    cluster.order(late.clone()).unwrap();
+    cluster.list_clients(first, &[2]).unwrap();
+    assert!(cluster.open(second).is_err());
+
+    cluster.list_clients(first, &[]).unwrap();
+    assert_eq!(cluster.order(late), Err(Refusal::Stale));
+    cluster.open(second).unwrap();
+    assert!(!is_barred(&cluster, first));
+}
+
+#[test]
+fn an_absent_gateway_keeps_its_disk_for_the_whole_hold_whoever_leads() {
+    let (mut cluster, _, [first, second, _]) = running_guest();
+    cluster.report_gone(first);
+    cluster.run_for(seconds(60));
+    cluster.elect();
+    cluster.run_for(seconds(59));
+    assert!(cluster.open(second).is_err());
+    for refused in [roll_back(&mut cluster), remove(&mut cluster, false)] {
+        assert!(matches!(refused, Err(Refusal::Held { .. })), "{refused:?}");
+    }
+
+    // An election loses at most the part that had not been logged.
+    cluster.run_for(seconds(12));
+    cluster.open(second).unwrap();
+}
+
+#[test]
+fn time_alone_bars_nobody() {
+    let (mut cluster, _, [first, second, _]) = running_guest();
+    let since = cluster.disk("d1").ownership.owner().unwrap().since;
+    cluster.report_gone(first);
+    cluster.run_for(seconds(3600));
+
+    let restarted = cluster.hello("g1", 2);
+    cluster.open(restarted).unwrap();
+    assert_eq!(cluster.disk("d1").ownership.owner().unwrap().since, since);
+    assert!(cluster.open(second).is_err());
+}
+
+#[test]
+fn a_gateway_that_keeps_restarting_gets_no_new_hold_until_a_client_reconnects() {
+    let (mut cluster, _, [_, second, _]) = running_guest();
+    for session in 2..7 {
+        cluster.hello("g1", session);
+        cluster.run_for(seconds(25));
+    }
+    cluster.open(second).unwrap();
+}
+
+#[test]
+fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
+    let takings: [fn(&mut Cluster, [Attachment; 3]); 6] = [
+        |cluster, _| cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap(),
+        |cluster, [first, ..]| cluster.command(Command::Evict { host: first.gateway }).unwrap(),
+        |cluster, [_, second, _]| {
+            cluster.run_for(seconds(122));
+            cluster.open(second).unwrap();
+            cluster.list_clients(second, &[]).unwrap();
+        },
+        |cluster, _| {
+            cluster.run_for(seconds(122));
+            roll_back(cluster).unwrap();
+        },
+        |cluster, _| {
+            cluster.run_for(seconds(122));
+            remove(cluster, false).unwrap();
+            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+        },
+        |cluster, _| {
+            remove(cluster, true).unwrap();
+            cluster.command(Command::CreateDisk { name: "d1".into(), size: GIB }).unwrap();
+        },
+    ];
+    for take in takings {
+        let (mut cluster, _, hosts @ [first, ..]) = running_guest();
+        cluster.report_gone(first);
+        take(&mut cluster, hosts);
+        assert_ne!(
+            cluster.disk("d1").attachment,
+            Some(first),
+            "a host that is only cut off could still write"
+        );
+
+        let restarted = cluster.hello("g1", 2);
+        assert!(is_barred(&cluster, first) && cluster.open(restarted).is_err());
+        let migration = Command::Migrate { disk: cluster.disk("d1").id, to: Some(first.gateway) };
+        assert!(matches!(cluster.command(migration), Err(Refusal::Barred { .. })));
+
+        cluster.command(Command::Readmit { host: first.gateway, disk: Some("another".into()) }).unwrap();
+        assert!(is_barred(&cluster, first));
+        cluster.command(Command::Readmit { host: first.gateway, disk: None }).unwrap();
+        cluster.open(restarted).unwrap();
+    }
+}
+
+#[test]
+fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_absent() {
+    let (mut cluster, disk, [source, destination, _]) = running_guest();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.report_gone(source);
+    cluster.run_for(seconds(122));
+    cluster.list_clients(destination, &[1]).unwrap();
+    assert!(cluster.attach(destination).is_err());
+
+    cluster.command(Command::Migrate { disk, to: None }).unwrap();
+    assert_eq!(owner(&cluster), Some(source.gateway));
+    assert!(matches!(cluster.state.bar("d1", destination.gateway), Some(Bar::Clients { .. })));
+    let restarted = cluster.hello("g1", 2);
+    cluster.open(restarted).unwrap();
+}
+
+#[test]
+fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_they_close() {
+    let (mut cluster, disk, [source, destination, _]) = running_guest();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.list_clients(destination, &[1]).unwrap();
+    cluster.order(cluster.switch_over(destination)).unwrap();
+    assert!(cluster.attach(destination).is_err(), "the source has not drained");
+
+    cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
+    assert!(cluster.attach(source).is_err());
+    cluster.attach(destination).unwrap();
+    assert_eq!((owner(&cluster), cluster.disk("d1").unswept), (Some(destination.gateway), false));
+    let cancelled = cluster.command(Command::Migrate { disk, to: None });
+    assert!(matches!(cancelled, Err(Refusal::AlreadyMigrated { .. })));
+
+    let Some(&Bar::Clients { since, ref clients, .. }) = cluster.state.bar("d1", source.gateway) else {
+        panic!()
+    };
+    let closed =
+        Event::BarredClientClosed { name: "d1".into(), host: source.gateway, since, client: clients[0] };
+    cluster.order(closed).unwrap();
+    assert_eq!(cluster.state.bar("d1", source.gateway), None);
+}
+
+#[test]
+fn a_guest_that_has_moved_and_not_written_yet_is_protected_and_can_move_on() {
+    let (mut cluster, disk, [source, destination, third]) = running_guest();
+    cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();
+    cluster.list_clients(destination, &[1]).unwrap();
+    assert!(matches!(cluster.command(Command::FinishMigration { disk }), Err(Refusal::InUse { .. })));
+    cluster.list_clients(source, &[]).unwrap();
+    assert!(cluster.open(source).is_err() && cluster.open(third).is_err());
+    assert!(matches!(roll_back(&mut cluster), Err(Refusal::InUse { .. })));
+
+    cluster.command(Command::Migrate { disk, to: Some(third.gateway) }).unwrap();
+    assert_eq!(owner(&cluster), Some(destination.gateway));
+    cluster.attach(destination).unwrap();
+}
+
+#[test]
+fn claims_holds_and_bars_survive_the_state_s_encoding() {
+    let (mut cluster, disk, [_, second, _]) = running_guest();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    cluster.open(second).unwrap();
+    cluster.report_gone(second);
+    cluster.run_for(seconds(30));
+
+    let bytes = postcard::to_stdvec(&cluster.state).unwrap();
+    assert_eq!(postcard::from_bytes::<State>(&bytes).unwrap(), cluster.state);
+}
