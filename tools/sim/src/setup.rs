@@ -98,7 +98,12 @@ impl Setup {
             nodes,
             zones: dice.pick(&[0, 3, 3, 4]),
             gateways: dice.pick(&[0, 1, 2, 2]),
-            settings: Settings { lease, grace: lease * dice.pick(&[1, 3, 3, 12]), ..Settings::default() },
+            settings: Settings {
+                lease,
+                grace: lease * dice.pick(&[1, 3, 3, 12]),
+                hold: lease * dice.pick(&[1, 1, 2, 4, 8]) / 2,
+                ..Settings::default()
+            },
             tunings: Tunings::draw(dice, lease),
             weather,
             disk_delay: lease / dice.pick(&[u32::MAX, 2000, 200, 40]),

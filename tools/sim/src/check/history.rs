@@ -21,7 +21,7 @@ pub(crate) struct History {
     reader: Generation,
 }
 
-/// An operation's place in the order: by the generation in which its guest opened the disk, then by submission.
+/// An operation's place in the order: by when its gateway process came to own the disk, then by submission.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub(crate) generation: Generation,

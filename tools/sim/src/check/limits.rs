@@ -30,13 +30,16 @@ struct Meter {
 impl Meters {
     pub(crate) fn watch(&mut self, now: Time, state: &State, input: &ToGateway) {
         match *input {
-            ToGateway::Open(client, ref export) => {
+            ToGateway::Open(client, ref export, _) => {
                 self.0.insert(client, Meter::new(export.clone(), limits_of(state, export)));
             }
-            ToGateway::Close(client) => self.close(client),
+            ToGateway::Close(client, _) => self.close(client),
             ToGateway::Install(_) => self.install(state),
             ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
-            ToGateway::Reply(..) | ToGateway::Disconnected(_) => {}
+            ToGateway::ConfirmAlive { .. }
+            | ToGateway::ForgetExited { .. }
+            | ToGateway::Reply(..)
+            | ToGateway::Disconnected(_) => {}
         }
     }
 

@@ -138,10 +138,8 @@ impl World {
 }
 
 fn check_access(state: &State) -> Result<(), Violation> {
-    let has_stranger = |disk: &&Disk| {
-        let guest = disk.attachment.filter(|_| !disk.caretaken).or(*disk.displaced);
-        guest.is_some_and(|guest| !disk.access.allows(guest.gateway))
-    };
+    let has_stranger =
+        |disk: &&Disk| disk.ownership.owner().is_some_and(|owner| !disk.access.allows(owner.host()));
     state.disks().find(has_stranger).map_or(Ok(()), |disk| Err(Violation::Stranger { disk: disk.id }))
 }
 

@@ -11,7 +11,7 @@ use paddock_types::{DiskId, Epoch, Generation};
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
 use crate::check::{History, Rank, Violation};
-use crate::host::HostId;
+use crate::host::{Admission, HostId};
 
 pub(crate) struct Guests {
     pub(crate) sectors: Sectors,
@@ -28,7 +28,7 @@ pub(crate) struct Client {
     pub(crate) host: HostId,
     pub(crate) disk: DiskId,
     /// `None` until the disk is open.
-    pub(crate) generation: Option<Generation>,
+    pub(crate) admission: Option<Admission>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,17 +38,12 @@ pub(crate) struct Operation {
     pub(crate) disk: DiskId,
     pub(crate) kind: Kind,
     pub(crate) sectors: Range<u64>,
+    pub(crate) admission: Admission,
     /// The newest as it began.
     pub(crate) epoch: Epoch,
     pub(crate) rank: Rank,
     /// For a read, each sector's floor as it began.
     floors: Vec<Rank>,
-}
-
-impl Operation {
-    pub(crate) fn generation(&self) -> Generation {
-        self.rank.generation
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +67,7 @@ impl Guests {
 
     pub(crate) fn open(&mut self, host: HostId, disk: DiskId) -> ClientId {
         let client = ClientId(self.draw_tag());
-        self.clients.insert(client, Client { host, disk, generation: None });
+        self.clients.insert(client, Client { host, disk, admission: None });
         client
     }
 
@@ -84,9 +79,10 @@ impl Guests {
         sectors: Range<u64>,
         epoch: Epoch,
     ) -> (u64, Io) {
-        let Client { host, disk, generation } = self.clients[&client];
+        let Client { host, disk, admission } = self.clients[&client];
         let tag = self.draw_tag();
-        let rank = Rank { generation: generation.expect("the disk is open"), tag };
+        let admission = admission.expect("the disk is open");
+        let rank = Rank { generation: Generation(admission.seen_at.0), tag };
         let mut floors = Vec::new();
         for sector in sectors.clone() {
             let history = self.histories.entry((disk, sector)).or_default();
@@ -104,7 +100,8 @@ impl Guests {
             Kind::Zero => Io::Zero { offset, length },
             Kind::Status => Io::Status { offset, length },
         };
-        self.pending.insert(tag, Operation { client, host, disk, kind, sectors, epoch, rank, floors });
+        self.pending
+            .insert(tag, Operation { client, host, disk, kind, sectors, admission, epoch, rank, floors });
         (tag, io)
     }
 

@@ -1,11 +1,12 @@
 //! What goes into the threads of a process, and what comes out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paddock_gateway::{ClientId, Export, Io, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
 use paddock_group::{Beat, Census, Exit, Message, News, Notice, Write};
-use paddock_membership::{Entry, Event, View};
+use paddock_membership::{ClientIdentity, Entry, Event, View};
 use paddock_replica::Caller;
 use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Position, SlotId, Time};
 use paddock_wire::{Reply, Request};
@@ -73,9 +74,18 @@ pub(crate) enum ToData {
 #[derive(Clone, Debug)]
 pub(crate) enum ToGateway {
     Install(Arc<View>),
-    Open(ClientId, String),
+    Open(ClientId, String, ClientIdentity),
     Submit(ClientId, u64, Io),
-    Close(ClientId),
+    Close(ClientId, Ending),
+    ConfirmAlive {
+        client: ClientId,
+        raised_by: ClientId,
+    },
+    /// Every client process that is not among these has ended.
+    ForgetExited {
+        client: ClientId,
+        running: BTreeSet<ClientIdentity>,
+    },
     Reply(NodeId, Reply),
     Disconnected(NodeId),
 }
@@ -110,6 +120,10 @@ pub(crate) enum Effect {
     Census(Arc<Census>),
     Opened(ClientId, Result<Export, OpenError>),
     Done(u64, Result<Outcome, IoError>),
+    Doubt {
+        client: ClientId,
+        raised_by: ClientId,
+    },
     /// A request under limits has succeeded.
     Metered {
         tag: u64,

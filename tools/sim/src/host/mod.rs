@@ -11,7 +11,7 @@ use paddock_types::{GatewayId, NodeId, Peer};
 pub use self::mail::Thread;
 pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
 pub(crate) use self::media::{Inspection, Media, locate};
-pub(crate) use self::process::Process;
+pub(crate) use self::process::{Admission, Process};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HostId(pub(crate) usize);
@@ -45,6 +45,10 @@ impl Host {
             Peer::Node(node) => Some(node),
             Peer::Gateway(_) => None,
         }
+    }
+
+    pub(crate) fn gateway(&self) -> GatewayId {
+        GatewayId::of(&self.name)
     }
 
     /// Counts the processes that have run here, and so names the latest.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use paddock_gateway::{self as gateway, Gateway};
 use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
-use paddock_membership::{Attachment, Disk, Event, Report, View};
+use paddock_membership::{Attachment, ClientIdentity, Disk, Event, Report, View};
 use paddock_replica::{self as replica, Replica};
 use paddock_store::{MemoryDevice, Store};
-use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Time};
+use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Position, Time};
 
 use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
 use crate::check::Meters;
@@ -19,7 +19,7 @@ use crate::setup::Tunings;
 pub(crate) struct Process {
     host: HostId,
     pub(crate) life: usize,
-    attachment: Attachment,
+    pub(crate) attachment: Attachment,
     tunings: Tunings,
     pub(crate) clock: Clock,
     pub(crate) threads: [Schedule; 4],
@@ -35,6 +35,8 @@ pub(crate) struct Process {
     meters: Meters,
     /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
     pub(crate) generations: BTreeMap<DiskId, Generation>,
+    /// The latest claim that this process has had on each disk.
+    pub(crate) admissions: BTreeMap<DiskId, Admission>,
     /// By the process's own clock.
     pub(crate) lease: Time,
     /// When the process last had no lease, in true time.
@@ -51,6 +53,15 @@ pub(crate) struct Process {
     pub(crate) is_leaving: bool,
     /// Peers with an open link of the group layer, which need no address.
     pub(crate) linked: BTreeSet<(Peer, Lane)>,
+}
+
+/// The claim under which a gateway process admits a disk's clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Admission {
+    /// Where the host's claim began, which may have been under an earlier process.
+    pub(crate) claim: Position,
+    /// Where this process first saw the claim as its own. Its writes come after those of every earlier one.
+    pub(crate) seen_at: Position,
 }
 
 /// When a thread runs, in true time.
@@ -89,6 +100,7 @@ impl Process {
             gateway_view: None,
             meters: Meters::default(),
             generations: BTreeMap::new(),
+            admissions: BTreeMap::new(),
             lease: Time::ZERO,
             unleased_at: now,
             marks_sent: VecDeque::new(),
@@ -103,6 +115,11 @@ impl Process {
     /// Whether the disk is attached to this process, and has been without a break since that generation.
     pub(crate) fn holds(&self, disk: &Disk, since: Option<Generation>) -> bool {
         disk.attachment == Some(self.attachment) && self.generations.get(&disk.id).copied() == since
+    }
+
+    /// Whether this process still has the claim under which it admitted a client.
+    pub(crate) fn has_claim(&self, disk: &Disk, admission: Admission) -> bool {
+        disk.ownership.claims().any(|claim| claim.by == self.attachment && claim.since == admission.claim)
     }
 
     pub(crate) fn schedule(&mut self, thread: Thread) -> &mut Schedule {
@@ -298,6 +315,15 @@ impl Process {
                 .disks()
                 .filter(|disk| disk.attachment == Some(self.attachment) && was_mine(disk.id).is_none());
             self.generations.extend(taken.map(|disk| (disk.id, disk.generation)));
+            for disk in view.disks() {
+                let Some(claim) = disk.ownership.claims().find(|claim| claim.by == self.attachment) else {
+                    continue;
+                };
+                if self.admissions.get(&disk.id).is_none_or(|admission| admission.claim != claim.since) {
+                    self.admissions
+                        .insert(disk.id, Admission { claim: claim.since, seen_at: view.position() });
+                }
+            }
             self.gateway_view = Some(Arc::clone(view));
             self.gateway.get_or_insert_with(|| {
                 Gateway::new(self.attachment, Arc::clone(view), self.tunings.gateway.clone())
@@ -317,9 +343,13 @@ impl Process {
                     .flat_map(|(node, _)| view.transfers_of(node))
                     .for_each(|disk| gateway.transfer(now, disk.id));
             }
-            ToGateway::Open(client, name) => gateway.open(now, client, &name),
+            ToGateway::Open(client, name, identity) => gateway.open(now, client, &name, identity),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
-            ToGateway::Close(client) => gateway.close(now, client),
+            ToGateway::Close(client, ending) => gateway.close(now, client, ending),
+            ToGateway::ConfirmAlive { client, raised_by } => gateway.confirm_alive(now, client, raised_by),
+            ToGateway::ForgetExited { client, running } => gateway.forget_exited(now, client, |identity| {
+                matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)
+            }),
             ToGateway::Reply(from, reply) => {
                 if reply.epoch == view.epoch() && !reply.answer.is_refusal() {
                     let seen = self.marks_seen.entry(from).or_default();
@@ -349,6 +379,7 @@ impl Process {
                 gateway::Output::Behind { position, hint } => {
                     to_control(ToControl::Behind(position, Some(hint)))
                 }
+                gateway::Output::Doubt { client, raised_by } => Effect::Doubt { client, raised_by },
                 gateway::Output::Opened { client, result } => Effect::Opened(client, result),
                 gateway::Output::Done { tag, result, .. } => Effect::Done(tag, result),
             });

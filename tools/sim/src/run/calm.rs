@@ -45,7 +45,7 @@ impl Run {
         self.read_everything()?;
         self.read_archive()?;
         self.workload.pace = Pace::Closed;
-        self.settle(|run| run.attached().or_else(|| unrest(&run.world)))?;
+        self.settle(|run| run.attached().or_else(|| run.world.unreleased()).or_else(|| unrest(&run.world)))?;
         self.settle(Self::misreported_damage)?;
         self.world.check_records()?;
         self.check_seats()?;
@@ -236,7 +236,8 @@ impl Run {
         self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
         self.settle(|run| {
             let restricted = run.world.head().disks().find(|disk| disk.access != Access::Anyone);
-            restricted.map(|disk| format!("{} is not freed", disk.name))
+            let held = run.world.head().held_disks().next();
+            restricted.or(held).map(|disk| format!("{} is not freed", disk.name))
         })?;
         for (export, place) in everything {
             for _ in 0..VISIT {
@@ -442,7 +443,9 @@ impl Run {
         self.world
             .head()
             .disks()
-            .find(|disk| !disk.caretaken && disk.attachment.is_some_and(|to| is_running(to.session)))
+            .find(|disk| {
+                !disk.history.needs_upkeep() && disk.attachment.is_some_and(|to| is_running(to.session))
+            })
             .map(|disk| format!("{} is still attached", disk.name))
     }
 }

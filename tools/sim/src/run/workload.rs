@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, IoError};
-use paddock_membership::{Command, Limits};
+use paddock_membership::{Command, Hold, Limits};
 use paddock_types::{BLOCK_BYTES, DiskId, OBJECT_BLOCKS, OBJECT_BYTES, Time};
 
 use crate::agenda::Agenda;
@@ -103,14 +103,15 @@ impl Workload {
         (0..self.disks.len()).all(|disk| self.client(world, disk).is_some())
     }
 
-    /// The client of the disk's latest attachment, if that has one.
+    /// The client of the disk's present claim, if that has one.
     pub(super) fn client(&self, world: &World, disk: usize) -> Option<ClientId> {
         let disk = world.head().disk(self.disks[disk].id?)?;
         let is_current = |client: &Client| {
             let process = world.host(client.host).process.as_ref();
             client.disk == disk.id
-                && client.generation.is_some()
-                && process.is_some_and(|process| process.holds(disk, client.generation))
+                && process
+                    .zip(client.admission)
+                    .is_some_and(|(process, admission)| process.has_claim(disk, admission))
         };
         world.guests.clients.iter().rev().find(|(_, client)| is_current(client)).map(|(&id, _)| id)
     }
@@ -158,7 +159,7 @@ impl Workload {
 
     /// Starts one operation, if the client still has its disk open.
     pub(super) fn issue(&mut self, world: &mut World, id: ClientId, kind: Kind) -> Option<Range<u64>> {
-        let client = world.guests.clients.get(&id).filter(|client| client.generation.is_some())?;
+        let client = world.guests.clients.get(&id).filter(|client| client.admission.is_some())?;
         let plan = self.disks.iter_mut().find(|plan| plan.id == Some(client.disk))?;
         if let Some(next) = plan.stream.as_mut().filter(|_| kind == Kind::Write && !self.dice.one_in(12)) {
             let end = (*next + self.dice.pick(&[16, 200, 256, 512])).min(OBJECT_BLOCKS.into());
@@ -223,21 +224,35 @@ impl Workload {
         };
         let current = self.client(world, at);
         let clients = || world.guests.clients.iter().filter(|(_, client)| client.disk == id);
-        let opening = clients().any(|(_, client)| client.generation.is_none());
+        let opening = clients().any(|(_, client)| client.admission.is_none());
         if self.pace != Pace::Busy {
             let unwanted = |&(&id, client): &(&ClientId, &Client)| {
                 self.pace == Pace::Closed
-                    || Some(id) != current && (client.generation.is_some() || current.is_some())
+                    || Some(id) != current && (client.admission.is_some() || current.is_some())
             };
             Vec::from_iter(clients().filter(unwanted).map(|(&id, _)| id))
                 .into_iter()
                 .for_each(|id| world.close(id));
         }
+        self.operate(world, at, id, current.is_some());
         if current.is_none()
             && !opening
             && let Some(host) = self.dice.any(world.running())
         {
             self.open(world, at, host);
+        }
+    }
+
+    /// The operator readmits a barred host, and in the storm does not always wait for the hold on a disk with no guest.
+    fn operate(&mut self, world: &mut World, at: usize, disk: DiskId, has_guest: bool) {
+        let name = &self.disks[at].name;
+        if let Some(host) = self.dice.any(world.head().barred_hosts(name)) {
+            world.command_anywhere(Command::Readmit { host, disk: Some(name.clone()) });
+        }
+        let owner = world.head().disk(disk).and_then(|disk| disk.ownership.owner());
+        let is_held = owner.is_some_and(|owner| matches!(owner.hold, Hold::Running(_)));
+        if is_held && !has_guest && self.pace == Pace::Busy && self.dice.one_in(2) {
+            world.command_anywhere(Command::TakeOver { disk });
         }
     }
 

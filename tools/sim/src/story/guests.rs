@@ -53,9 +53,19 @@ impl Cluster {
     pub fn take_over(&mut self, gateway: HostId, block: Block) -> Guest {
         self.command(Command::TakeOver { disk: block.disk });
         self.wait_until(|cluster| {
-            cluster.state().disk(block.disk).is_some_and(|disk| disk.attachment.is_none())
+            cluster.state().disk(block.disk).is_some_and(|disk| disk.ownership.owner().is_none())
         });
+        self.readmit(gateway, block);
         self.open(gateway, block)
+    }
+
+    /// Lifts the gateway's bar on the disk, if it has one.
+    pub fn readmit(&mut self, gateway: HostId, block: Block) {
+        let (host, name) = (self.world.host(gateway).gateway(), self.disk(block).name.clone());
+        if self.state().bar(&name, host).is_some() {
+            self.command(Command::Readmit { host, disk: Some(name.clone()) });
+            self.wait_until(|cluster| cluster.state().bar(&name, host).is_none());
+        }
     }
 
     /// Returns the same block of the clone. That must not have been written since the snapshot.

@@ -26,9 +26,9 @@ use std::time::Duration;
 use clap::ValueEnum;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_group::Census;
-use paddock_membership::{Command, Health, Heard, Member, Slot, State};
+use paddock_membership::{Command, Disk, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
-use paddock_types::{BLOCK_BYTES, DiskId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
+use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
 
 pub use self::faults::{Backup, Hold};
 pub use self::guests::{Guest, Pending};
@@ -199,6 +199,14 @@ impl Cluster {
     /// The size of the file in which the node keeps the events and the epochs.
     pub fn log_bytes(&self, node: HostId) -> usize {
         self.world.host(node).media.file.len()
+    }
+
+    pub fn disk(&self, block: Block) -> &Disk {
+        self.state().disk(block.disk).expect("the disk exists")
+    }
+
+    pub fn gateway_id(&self, host: HostId) -> GatewayId {
+        self.world.host(host).gateway()
     }
 
     pub fn slot_id(&self, block: Block) -> SlotId {

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
 use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
-use paddock_types::GatewayId;
 
 use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, World};
 use crate::check::Violation;
-use crate::guest::{Kind, Operation};
+use crate::guest::{Client, Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
 
 use crate::totals::{Fault, Work};
@@ -17,6 +16,9 @@ use crate::trace::{summary, trace};
 
 impl World {
     pub(super) fn carry_out(&mut self, host: HostId, effect: Effect) -> Result<(), Violation> {
+        if let Effect::Opened(client, result) = &effect {
+            self.note_opened(host, *client, result.is_ok());
+        }
         match effect {
             Effect::Hand(input) => self.hand_past_dams(host, input),
             Effect::Send(peer, packet) => self.send(host, peer, packet),
@@ -56,6 +58,7 @@ impl World {
             }
             Effect::Opened(client, result) => self.opened(client, result),
             Effect::Done(tag, result) => self.done(tag, &result)?,
+            Effect::Doubt { client, raised_by } => self.probe_connection(client, raised_by),
             Effect::Metered { kept_to_limits: true, .. } => self.totals.did(Work::RequestsUnderLimits, 1),
             Effect::Metered { tag, .. } => return Err(Violation::OverLimit { tag }),
             Effect::Exit(exit) => self.exit(host, &exit)?,
@@ -127,19 +130,23 @@ impl World {
     }
 
     fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
-        let Some(client) = self.guests.clients.get_mut(&id) else { return };
+        let Some(&client) = self.guests.clients.get(&id) else { return };
         let Some(disk) = self.order.head().disk(client.disk) else {
             // The name may be another disk's by now.
             return self.close(id);
         };
-        let host = &self.hosts[client.host.0];
+        let host = self.host(client.host);
         let process = host.process.as_ref().expect("it has just answered");
-        let is_visit = disk.migration.is_some_and(|migration| migration.to == GatewayId::of(&host.name));
-        client.generation = result
-            .is_ok()
-            .then(|| if is_visit { disk.generation } else { process.generations[&client.disk] });
-        let client = *client;
-        trace!(self, Events, "client {} is answered: {:?}", id.0, result.as_ref().map(|_| client.generation));
+        let mut admission = result.is_ok().then(|| process.admissions[&client.disk]);
+        if let Some(admission) = admission.as_mut().filter(|_| disk.ownership.is_destination(host.gateway()))
+        {
+            // A migration's destination is the same guest as its source.
+            let earlier = self.guests.clients.values().filter(|other| other.disk == client.disk);
+            admission.seen_at =
+                earlier.filter_map(|it| Some(it.admission?.seen_at)).max().unwrap_or(admission.seen_at);
+        }
+        self.guests.clients.insert(id, Client { admission, ..client });
+        trace!(self, Events, "client {} is answered: {:?}", id.0, result.as_ref().map(|_| admission));
         match result {
             Ok(_) => self.totals.did(Work::Opens, 1),
             Err(_) => drop(self.guests.clients.remove(&id)),
@@ -183,7 +190,8 @@ impl World {
     /// No fault of a node or of the network may reach a guest as an error.
     fn excuse(&self, operation: &Operation, error: IoError) -> Option<Work> {
         let disk = self.head().disk(operation.disk);
-        let generation = disk.map(|disk| disk.generation);
+        let process = self.host(operation.host).process.as_ref();
+        let has_claim = process.zip(disk).is_some_and(|(it, disk)| it.has_claim(disk, operation.admission));
         // Rot cannot reach what was written after it.
         let is_rotten = |sector| {
             let written =
@@ -197,7 +205,7 @@ impl World {
             Kind::Read | Kind::Status => false,
         };
         match error {
-            IoError::Fenced if generation != Some(operation.generation()) => Some(Work::FailedAsFenced),
+            IoError::Fenced if !has_claim => Some(Work::FailedAsFenced),
             IoError::NoSpace if needs_space && self.totals.has(Fault::SmallStores) => {
                 Some(Work::FailedAsFull)
             }

@@ -3,6 +3,7 @@
 //! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
 //! whoever drives it: a seeded [`run`](mod@crate::run), or a [`crate::story`].
 
+mod connections;
 mod dams;
 mod effects;
 mod losses;
@@ -21,6 +22,8 @@ use paddock_membership::{Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, Time};
 use paddock_wire::Reply;
 
+use self::connections::Connections;
+pub(crate) use self::connections::process_identity;
 pub(crate) use self::dams::Dam;
 pub use self::dams::Traffic;
 use self::losses::Loss;
@@ -62,6 +65,7 @@ pub(crate) struct World {
     pub(crate) retired: Vec<HostId>,
     agenda: Agenda<Happening>,
     by_peer: BTreeMap<Peer, HostId>,
+    connections: Connections,
     fences: Fences,
     losses: Vec<Loss>,
     exposures: Vec<Exposure>,
@@ -120,6 +124,7 @@ impl World {
             retired: Vec::new(),
             agenda: Agenda::new(),
             by_peer: BTreeMap::new(),
+            connections: Connections::default(),
             fences: Fences::default(),
             losses: Vec::new(),
             exposures: Vec::new(),
@@ -210,6 +215,15 @@ impl World {
         self.hand(through, Input::Control(ToControl::Propose(Event::Command(command))));
     }
 
+    /// The same, through any node that runs.
+    pub(crate) fn command_anywhere(&mut self, command: Command) {
+        let nodes =
+            Vec::from_iter(self.nodes().map(|(host, _)| host).filter(|&host| self.takes_guests(host)));
+        if let Some(through) = self.dice.any(nodes) {
+            self.command(through, command);
+        }
+    }
+
     /// Whether the host has a gateway that a guest can reach.
     pub(crate) fn takes_guests(&self, host: HostId) -> bool {
         self.host(host).process.as_ref().is_some_and(|process| {
@@ -220,7 +234,7 @@ impl World {
     pub(crate) fn open(&mut self, host: HostId, disk: DiskId, name: &str) -> ClientId {
         let client = self.guests.open(host, disk);
         trace!(self, Events, "client {} opens {name} on {}", client.0, self.host(host).name);
-        self.hand(host, Input::Gateway(ToGateway::Open(client, name.into())));
+        self.connect(host, client, name, process_identity(client.0));
         client
     }
 
@@ -232,9 +246,9 @@ impl World {
     }
 
     pub(crate) fn close(&mut self, client: ClientId) {
-        if let Some(Client { host, .. }) = self.guests.clients.remove(&client) {
+        if self.guests.clients.remove(&client).is_some() {
             trace!(self, Events, "client {} closes", client.0);
-            self.hand(host, Input::Gateway(ToGateway::Close(client)));
+            self.close_connection(client);
         }
     }
 

@@ -7,7 +7,7 @@ use paddock_membership::Session;
 use paddock_store::{OpenError, Owner, Room, Settings, Store};
 use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
 
-use super::{Sighting, World};
+use super::{Sighting, World, process_identity};
 use crate::check::Violation;
 use crate::clock::Clock;
 use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl};
@@ -89,8 +89,12 @@ impl World {
         if ending == Ending::Kill {
             self.close_links(id);
         }
-        let dropped = self.guests.lose_host(id).into_iter().map(|(_, client)| Sighting::Dropped(client));
-        self.sightings.extend(dropped.chain([Sighting::Stopped(id)]));
+        self.lose_connections(id);
+        for (client, dropped) in self.guests.lose_host(id) {
+            self.end_client(process_identity(client.0));
+            self.sightings.push_back(Sighting::Dropped(dropped));
+        }
+        self.sightings.push_back(Sighting::Stopped(id));
     }
 
     /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].

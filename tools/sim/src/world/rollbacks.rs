@@ -41,7 +41,7 @@ impl World {
         for gateway in self.running() {
             let process = self.host(gateway).process.as_ref().expect("it runs");
             if process.marks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
-                for disk in head.disks().filter(|disk| !disk.caretaken) {
+                for disk in head.disks().filter(|disk| disk.ownership.is_owned_by(process.attachment)) {
                     let generation = process.generations.get(&disk.id).copied();
                     guarded
                         .extend(process.holds(disk, generation).then_some((disk.id, (gateway, generation))));
@@ -137,7 +137,10 @@ impl World {
         let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
         let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
         let was_folded = lost.any(|(object, _)| self.head().layer(object.layer).is_none());
-        keeps_disk && !was_folded && disk.migration.is_none() && !self.totals.has(Fault::SecondLoss)
+        keeps_disk
+            && !was_folded
+            && disk.ownership.migration().is_none()
+            && !self.totals.has(Fault::SecondLoss)
     }
 
     fn is_a_guest_s(&self, slot: SlotId) -> bool {

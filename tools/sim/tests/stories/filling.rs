@@ -111,7 +111,7 @@ fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_
     cluster.wait_for_copy(roomy, stranded, "lost");
     cluster.stop(old.gateway, Ending::PowerLoss);
     cluster.run_for(minutes(1));
-    let new = cluster.open(cluster.gateway(2), block);
+    let new = cluster.take_over(cluster.gateway(2), block);
     fill(&mut cluster, new, block);
 
     assert_eq!(cluster.read(new, stranded), "lost");
@@ -157,7 +157,7 @@ fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_res
     }
     cluster.stop(old.gateway, Ending::PowerLoss);
     cluster.run_for(minutes(1));
-    let new = cluster.open(cluster.gateway(2), block);
+    let new = cluster.take_over(cluster.gateway(2), block);
     fill(&mut cluster, new, block);
     // Reads keep the others until the reserve is gone.
     assert!(others.into_iter().any(|other| cluster.read(new, other).is_empty()));

@@ -39,6 +39,7 @@ fn a_guest_that_comes_to_a_gateway_which_is_cut_off_is_not_fenced_with_those_bef
     cluster.write(elsewhere, block, "tuesday");
     cluster.close(elsewhere);
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+    cluster.readmit(old.gateway, block);
 
     let new = cluster.begin_open(old.gateway, block);
     cluster.run_for(cluster.lease());
@@ -58,19 +59,22 @@ fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
     cluster.wait_until(|cluster| !is_live(cluster));
     let proposals = cluster.hold(Traffic::Events, &[old.gateway], &everyone);
     cluster.command(Command::Snapshot { disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.state().disk(disk).unwrap().displaced.is_some());
+    cluster.wait_until(|cluster| {
+        cluster.disk(block).attachment.is_none_or(|held| held.gateway != GatewayId::of("g1"))
+    });
     cluster.lose(heartbeats);
     let write = cluster.begin_write(old, block, "stale");
     assert!(cluster.stalls(write));
 
     // The gateway hears of all this at once.
     let news = cluster.hold(Traffic::Events, &everyone, &[old.gateway]);
-    let new = cluster.open(cluster.gateway(2), block);
+    let new = cluster.take_over(cluster.gateway(2), block);
     cluster.write(new, block, "tuesday");
     cluster.release(proposals);
     cluster.wait_until(is_live);
+    cluster.readmit(old.gateway, block);
     cluster.command(Command::Migrate { disk, to: Some(GatewayId::of("g1")) });
-    cluster.wait_until(|cluster| cluster.state().disk(disk).unwrap().migration.is_some());
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
     cluster.lose(news);
 
     assert_eq!(cluster.finish(write), Err(IoError::Fenced));

@@ -127,7 +127,7 @@ fn a_write_is_acknowledged_only_once_it_is_durable() {
     assert_eq!(cluster.finish(write), Ok(""));
     cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
-    let guest = cluster.open(cluster.gateway(2), block);
+    let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 

@@ -19,7 +19,7 @@ use crate::dice::Dice;
 use crate::host::{HostId, Input, ToGateway};
 use crate::totals::Work;
 use crate::trace::trace;
-use crate::world::{ARCHIVE_TAGS, Sighting, World};
+use crate::world::{ARCHIVE_TAGS, Sighting, World, process_identity};
 
 /// Offsets and lengths: a whole block, two halves of one, and a block that only a grown disk has.
 const PLACES: [(u64, u32); 4] = [(0, 4096), (BLOCK, 2048), (BLOCK + 2048, 2048), (2 * OBJECT_BYTES, 4096)];
@@ -139,7 +139,7 @@ impl Archive {
         if of_export().any(|(_, client)| !client.is_open || client.operation.is_some()) {
             return false;
         }
-        let migration = self.followed.disk_named(export).and_then(|disk| *disk.migration);
+        let migration = self.followed.disk_named(export).and_then(|disk| disk.ownership.migration());
         let is_destination =
             |&host: &HostId| migration.is_some_and(|to| to.to == GatewayId::of(&world.host(host).name));
         let unopened = world
@@ -185,7 +185,11 @@ impl Archive {
                 self.clients.get_mut(&id).into_iter().for_each(|client| client.is_open = true)
             }
             Sighting::ArchiveOpened(id, false) => drop(self.clients.remove(&id)),
-            Sighting::Stopped(host) => self.clients.retain(|_, client| client.host != host),
+            Sighting::Stopped(host) => {
+                for (id, _) in self.clients.extract_if(.., |_, client| client.host == host) {
+                    world.end_client(process_identity(id.0));
+                }
+            }
             Sighting::ArchiveDone(tag, ref result) => self.judge(world, tag, result)?,
             _ => {}
         }
@@ -246,7 +250,7 @@ impl Archive {
         let id = ClientId(self.draw_tag());
         trace!(world, Events, "the archive opens {export} on {}", world.host(host).name);
         self.clients.insert(id, Client { export: export.into(), host, is_open: false, operation: None });
-        world.hand(host, Input::Gateway(ToGateway::Open(id, export.into())));
+        world.connect(host, id, export, process_identity(id.0));
         id
     }
 
@@ -257,8 +261,8 @@ impl Archive {
     }
 
     pub(super) fn close(&mut self, world: &mut World, id: ClientId) {
-        if let Some(client) = self.clients.remove(&id) {
-            world.hand(client.host, Input::Gateway(ToGateway::Close(id)));
+        if self.clients.remove(&id).is_some() {
+            world.close_connection(id);
         }
     }
 

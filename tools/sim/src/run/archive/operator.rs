@@ -33,7 +33,7 @@ impl Archive {
         let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
         // The other guests' disks get snapshots too, under their overlapping I/O, but are not rewound or copied.
         let is_ours = self.contents.contains_key(&disk.name);
-        Some(match self.dice.below(if is_ours { 18 } else { 8 }) {
+        Some(match self.dice.below(if is_ours { 20 } else { 8 }) {
             0..5 if disk.history.snapshots.len() < MOST_SNAPSHOTS => {
                 if let Some(contents) = self.contents.get(&disk.name) {
                     self.pending.insert(format!("{}@{name}", disk.name), contents.clone());
@@ -47,6 +47,10 @@ impl Archive {
             12 | 13 => Command::RollBack { disk: id, snapshot: snapshot? },
             14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
             15 => Command::Migrate { disk: id, to: self.any_gateway(world) },
+            16 | 17 => Command::Readmit {
+                host: self.dice.any(world.head().barred_hosts(&disk.name))?,
+                disk: Some(disk.name.clone()),
+            },
             _ => {
                 let only = Access::Only(self.any_gateway(world)?);
                 Command::SetAccess {
@@ -75,11 +79,13 @@ impl Archive {
     }
 
     pub(super) fn free(&mut self, world: &mut World, disk: &Disk) {
-        let nodes = world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host));
-        if disk.access != Access::Anyone
-            && let Some(through) = self.dice.any(nodes)
-        {
-            world.command(through, Command::SetAccess { disk: disk.id, access: Access::Anyone });
+        if disk.access != Access::Anyone {
+            world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
+        }
+        if self.contents.contains_key(&disk.name) {
+            for host in Vec::from_iter(world.head().barred_hosts(&disk.name)) {
+                world.command_anywhere(Command::Readmit { host, disk: Some(disk.name.clone()) });
+            }
         }
     }
 
@@ -142,7 +148,7 @@ impl Archive {
             // Every snapshot is reconciled, which would hide it if no seed ever folded or flattened.
             Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}
             Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
-            Event::Claim { .. } => world.totals.did(Work::Migrations, 1),
+            Event::SwitchOver { .. } => world.totals.did(Work::Migrations, 1),
             _ => {}
         }
     }

@@ -1,0 +1,118 @@
+//! What a gateway's front end knows of its clients: which connections are alive, and which processes still run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_gateway::{ClientId, Ending};
+use paddock_membership::{Bar, ClientIdentity};
+
+use super::World;
+use crate::host::{HostId, Input, ToGateway};
+
+#[derive(Debug, Default)]
+pub(crate) struct Connections {
+    by_id: BTreeMap<ClientId, Connection>,
+    running: BTreeSet<ClientIdentity>,
+    /// Processes that closed an open disk and ended, each with the gateway process that saw it.
+    closed: BTreeMap<ClientIdentity, (HostId, usize)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Connection {
+    host: HostId,
+    identity: ClientIdentity,
+    state: State,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Opening,
+    Open,
+}
+
+/// A process of its own, named after the number that the simulator knows it by.
+pub(crate) fn process_identity(number: u64) -> ClientIdentity {
+    ClientIdentity::Process { boot: 0, pid: number.try_into().expect("runs are short") }
+}
+
+impl World {
+    pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, identity: ClientIdentity) {
+        self.connections.by_id.insert(id, Connection { host, identity, state: State::Opening });
+        self.connections.running.insert(identity);
+        self.hand(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
+    }
+
+    /// The client closes its connection, and its process ends.
+    pub(crate) fn close_connection(&mut self, id: ClientId) {
+        let Some(&Connection { host, identity, state }) = self.connections.by_id.get(&id) else { return };
+        if state == State::Open && self.host(host).process.as_ref().is_some_and(|it| !it.is_leaving) {
+            self.connections.closed.insert(identity, (host, self.host(host).life()));
+        }
+        self.end_client(identity);
+        // As in the daemon, an open that is withdrawn counts as a lost connection.
+        self.end_connection(id, if state == State::Open { Ending::Closed } else { Ending::Lost });
+    }
+
+    /// The gateway learns that a connection is over.
+    pub(crate) fn end_connection(&mut self, id: ClientId, ending: Ending) {
+        if let Some(Connection { host, .. }) = self.connections.by_id.remove(&id) {
+            self.forget_exited(host, id);
+            self.hand(host, Input::Gateway(ToGateway::Close(id, ending)));
+        }
+    }
+
+    pub(crate) fn end_client(&mut self, identity: ClientIdentity) {
+        self.connections.running.remove(&identity);
+    }
+
+    pub(super) fn note_opened(&mut self, host: HostId, id: ClientId, is_admitted: bool) {
+        let Some(connection) = self.connections.by_id.get_mut(&id) else { return };
+        if !is_admitted {
+            return self.end_connection(id, Ending::Lost);
+        }
+        if connection.state == State::Opening {
+            connection.state = State::Open;
+        }
+        self.forget_exited(host, id);
+    }
+
+    /// The front end probes a connection that the gateway doubts.
+    pub(super) fn probe_connection(&mut self, id: ClientId, raised_by: ClientId) {
+        if let Some(&Connection { host, .. }) = self.connections.by_id.get(&id) {
+            self.hand(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
+        }
+    }
+
+    pub(super) fn lose_connections(&mut self, host: HostId) {
+        self.connections.by_id.retain(|_, connection| connection.host != host);
+    }
+
+    /// A client that has closed is still in a claim or a bar, although the gateway that saw it close still runs.
+    pub(crate) fn unreleased(&self) -> Option<String> {
+        let head = self.head();
+        let has_closed = |client: &&ClientIdentity| {
+            let closed = self
+                .connections
+                .closed
+                .get(client)
+                .filter(|_| matches!(client, ClientIdentity::Process { .. }));
+            closed.is_some_and(|&(host, life)| self.host(host).is_running() && self.host(host).life() == life)
+        };
+        for disk in head.disks() {
+            let mut listed = Vec::from_iter(disk.ownership.claims().flat_map(|claim| &claim.clients));
+            for host in &self.hosts {
+                if let Some(Bar::Clients { clients, .. }) = head.bar(&disk.name, host.gateway()) {
+                    listed.extend(clients);
+                }
+            }
+            if let Some(client) = listed.into_iter().find(has_closed) {
+                return Some(format!("{} still lists {client:?}, which has closed it", disk.name));
+            }
+        }
+        None
+    }
+
+    fn forget_exited(&mut self, host: HostId, client: ClientId) {
+        let running = self.connections.running.clone();
+        self.hand(host, Input::Gateway(ToGateway::ForgetExited { client, running }));
+    }
+}
