@@ -50,6 +50,9 @@ Barring the whole host is right when an admin gives it up, or when its gateway i
 need an admin for every move back. Lifting the bar at the next `migrate --to` would let a forgotten source QEMU in as the
 destination, and its first write would take the disk. So a running gateway's clients are barred one by one, until they close.
 
+The same goes for a snapshot that is removed while it is being read, and whose name is used again. Snapshots first had a path of
+their own through the gateway, with no event. They now share the disks' path, so opening one needs a quorum of voters too.
+
 ## The hold
 
 The leader times it as it times grace, and logs its readings, so an election neither restarts nor shortens it. Holds that

@@ -201,6 +201,26 @@ fn a_guest_whose_disk_was_removed_by_force_never_reconnects_to_the_next_of_that_
 }
 
 #[test]
+fn a_reader_of_a_snapshot_survives_a_restart_but_never_reconnects_to_the_next_of_that_name() {
+    let rig = two_hosts(LONG_HOLD);
+    let mut guest = rig.open_at("g2").unwrap();
+    guest.write(0, &[1]).unwrap();
+    rig.run("disk snapshot vm nightly");
+    let mut backup = QemuIo::open(&rig, "g1", "vm@nightly", IMPATIENT);
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    backup.run("read -q -P 1 0 1");
+
+    rig.kill(&["g1"]).unwrap();
+    rig.run("disk remove vm@nightly --yes");
+    guest.write(0, &[2]).unwrap();
+    rig.run("disk snapshot vm nightly");
+    rig.start_gateway("g1");
+    assert_fails(&mut backup, "read -q 0 1");
+    QemuIo::open(&rig, "g1", "vm@nightly", IMPATIENT).run("read -q -P 2 0 1");
+}
+
+#[test]
 fn a_destination_that_only_reads_leaves_the_disk_with_a_source_that_restarts() {
     let rig = two_hosts(SHORT_HOLD);
     let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);

@@ -154,7 +154,12 @@ pub enum OpenError {
         "disk {name} was taken from gateway {host}, which is barred from it; once the old VM there has been \
          stopped, an admin lets it back in with `paddock gateway readmit {host} --disk {name}`"
     )]
-    Barred { name: String, host: String },
-    #[error("disk {name} has too many clients on this gateway; close some")]
+    HostBarred { name: String, host: String },
+    #[error(
+        "{name} has moved to another host or was removed since this client opened it, so it may not reconnect; \
+         start a new client, or have an admin let this one back in with `paddock gateway readmit {host} --disk {name}`"
+    )]
+    ClientBarred { name: String, host: String },
+    #[error("this gateway has too many clients to open {name}; close some")]
     TooManyClients { name: String },
 }

@@ -177,7 +177,9 @@ impl Event {
             Self::Clients(list) => {
                 list.by.gateway == proposer && list.clients.len() <= crate::Claim::MAX_CLIENTS
             }
-            Self::BarredClientClosed { name, host, .. } => *host == proposer && is_plain_name(name),
+            Self::BarredClientClosed { name, host, .. } => {
+                *host == proposer && name.splitn(2, '@').all(is_plain_name)
+            }
             Self::Drained { .. } => true,
             Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
             _ => false,

@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use paddock_types::{DiskId, GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Disk, Refusal, Session, State};
+use crate::{Attachment, Disk, Refusal, Session, SnapshotId, State};
 
 /// What a client is known by when it reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -98,8 +98,10 @@ pub(crate) type Bars = BTreeMap<GatewayId, Bar>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClientList {
     pub disk: DiskId,
+    /// The clients read this snapshot, and not the disk itself.
+    pub snapshot: Option<SnapshotId>,
     pub by: Attachment,
-    /// The [`Disk::ownership_changed`] that the list was drawn up under. It is void after any other change.
+    /// The [version](crate::ExportStatus::version) that the list was drawn up under. It is void after any other change.
     pub replaces: Position,
     /// Grows with each connection. Seeing it in the state tells the gateway that the list was ordered after
     /// that connection arrived, and so that its view of the disk is fresh enough to admit the connection.
@@ -116,6 +118,8 @@ pub enum Obstacle<'a> {
     NotAttached,
     Barred,
     Claimed(&'a Claim),
+    /// The host has as many snapshots open as it may.
+    TooManySnapshots,
 }
 
 impl Claim {

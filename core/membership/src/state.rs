@@ -6,6 +6,7 @@ use paddock_placement::Placement;
 use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
+use crate::export::SnapshotClaims;
 use crate::ownership::Bars;
 use crate::tables::{Claims, Disks, Layers, Members, Outcomes, Slots};
 use crate::{
@@ -36,7 +37,8 @@ pub struct State {
     pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
     pub(crate) claims: Claims,
-    /// By the name of a disk, which may have been removed since.
+    pub(crate) snapshot_claims: OrdMap<GatewayId, SnapshotClaims>,
+    /// By the name of a disk or snapshot, which may have been removed since.
     pub(crate) bars: OrdMap<String, Bars>,
     pub(crate) layers: Layers,
     /// The disks whose history needs a gateway's work.
@@ -107,6 +109,7 @@ impl State {
             crowded: OrdSet::new(),
             disks: Disks::default(),
             claims: Claims::default(),
+            snapshot_claims: OrdMap::new(),
             bars: OrdMap::new(),
             layers: Layers::default(),
             upkeep: OrdSet::new(),

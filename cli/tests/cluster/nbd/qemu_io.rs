@@ -19,7 +19,8 @@ impl QemuIo {
         let socket = rig.process(gateway).socket;
         let server = format!("server.type=unix,server.path={}", socket.display());
         let options = format!("driver=nbd,{server},export={disk},reconnect-delay={reconnect_seconds}");
-        let mut command = tool(&format!("qemu-io --image-opts {options}"));
+        let mode = if disk.contains('@') { "--read-only" } else { "" };
+        let mut command = tool(&format!("qemu-io {mode} --image-opts {options}"));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut qemu = Self { output: BufReader::new(child.stdout.take().unwrap()), child };
         qemu.complaint();

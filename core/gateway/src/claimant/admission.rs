@@ -1,13 +1,14 @@
 //! Decides whether a connection that asks for a disk is admitted, is refused, or goes on waiting.
 
-use std::sync::Arc;
+use paddock_membership::{Claim, ClientIdentity, Disk, Event, ExportStatus, Hold, Obstacle, SnapshotId};
+use paddock_types::{DiskId, Generation, Position, Time};
 
-use paddock_membership::{Claim, ClientIdentity, Disk, Event, Hold, Obstacle};
-use paddock_types::{DiskId, Generation, Time};
-
-use super::{Claimant, ConnectionState, barred_clients};
+use super::{Claimant, Connection, ConnectionState, barred_clients};
 use crate::context::Context;
 use crate::{ClientId, OpenError};
+
+/// A disk, or a snapshot of it.
+pub(crate) type Target = (DiskId, Option<SnapshotId>);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Opening {
@@ -18,14 +19,15 @@ pub(super) struct Opening {
 }
 
 enum Decision {
-    Admit(ConnectionState),
+    /// Under the claim that began at this position.
+    Admit(Target, Position),
     Refuse(OpenError),
     /// Until the view changes, or else until this time.
     Wait(Option<Time>),
 }
 
 pub(crate) struct Answers {
-    pub opened: Vec<(ClientId, Result<DiskId, OpenError>)>,
+    pub opened: Vec<(ClientId, Result<Target, OpenError>)>,
     /// When to decide again on the connections that wait.
     pub deadline: Option<Time>,
 }
@@ -44,25 +46,22 @@ impl Opening {
 
 impl Claimant {
     pub(crate) fn answer_openings(&mut self, cx: &Context) -> Answers {
-        let view = Arc::clone(&cx.view);
         let mut answers = Answers { opened: Vec::new(), deadline: None };
         let mut index = 0;
-        while let Some(connection) = self.connections.get(index) {
-            let (id, identity) = (connection.id, connection.identity);
-            let ConnectionState::Opening(mut opening) = connection.state else {
+        while let Some(Connection { id, identity, state }) = self.connections.get(index) {
+            let (id, identity) = (*id, *identity);
+            let ConnectionState::Opening(mut opening) = *state else {
                 index += 1;
                 continue;
             };
             let knocked_before = opening.knocked;
-            match self.decide(cx, view.disk_named(&self.name), identity, &mut opening) {
-                Decision::Admit(state) => {
-                    if let ConnectionState::Open(disk, _) = state {
-                        answers.opened.push((id, Ok(disk)));
-                    }
-                    if matches!(identity, ClientIdentity::Process { .. }) {
+            match self.decide(cx, identity, &mut opening) {
+                Decision::Admit(target, claim_since) => {
+                    answers.opened.push((id, Ok(target)));
+                    if matches!(identity, ClientIdentity::Process { .. }) || target.1.is_some() {
                         self.awaited.remove(&identity);
                     }
-                    self.connections[index].state = state;
+                    self.connections[index].state = ConnectionState::Open(claim_since);
                 }
                 Decision::Refuse(error) => {
                     answers.opened.push((id, Err(error)));
@@ -83,43 +82,36 @@ impl Claimant {
         answers
     }
 
-    fn decide(
-        &self,
-        cx: &Context,
-        disk: Option<&Disk>,
-        identity: ClientIdentity,
-        opening: &mut Opening,
-    ) -> Decision {
-        let (name, host) = (self.name.clone(), cx.me.gateway);
-        let Some(disk) = disk else { return opening.refuse_patiently(cx, OpenError::NotFound { name }) };
+    fn decide(&self, cx: &Context, identity: ClientIdentity, opening: &mut Opening) -> Decision {
+        let name = self.name.clone();
+        let Some(ExportStatus { disk, snapshot, claim, obstacle, .. }) = self.status(cx) else {
+            return opening.refuse_patiently(cx, OpenError::NotFound { name });
+        };
+        let host = || cx.view.host_name(cx.me.gateway);
         let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(identity);
-        match (cx.view.obstacle(disk, host), is_barred) {
-            (Some(Obstacle::NotAttached), _) => {
-                return opening.refuse_patiently(cx, OpenError::NotAttachedHere { name });
+        let error = match obstacle {
+            Some(Obstacle::NotAttached) => Some(OpenError::NotAttachedHere { name: disk.name.clone() }),
+            Some(Obstacle::Barred) => Some(OpenError::HostBarred { name, host: host() }),
+            _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
+            Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
+            Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
+            None if self.client_list(cx).is_some_and(|list| list.clients.len() > Claim::MAX_CLIENTS) => {
+                return Decision::Refuse(OpenError::TooManyClients { name });
             }
-            (Some(Obstacle::Barred), _) | (_, true) => {
-                return opening
-                    .refuse_patiently(cx, OpenError::Barred { name, host: cx.view.host_name(host) });
-            }
-            (Some(Obstacle::Claimed(claim)), false) => return decide_on_claimed(cx, disk, claim, opening),
-            (None, false) => opening.knocked = None,
+            None => None,
+        };
+        opening.knocked = None;
+        if let Some(error) = error {
+            return opening.refuse_patiently(cx, error);
         }
-        let may_serve = disk.attachment == Some(cx.me) || disk.ownership.is_destination(host);
-        match disk.ownership.claim_of(host) {
-            // A gateway that is behind may have lost the disk without knowing. The serial shows that it is not.
-            Some(claim)
-                if claim.by == cx.me
-                    && claim.serial >= opening.serial
-                    && claim.clients.contains(&identity) =>
-            {
-                if may_serve {
-                    Decision::Admit(ConnectionState::Open(disk.id, claim.since))
-                } else {
-                    Decision::Wait(None)
-                }
-            }
-            _ if self.client_list(cx).is_some_and(|list| list.clients.len() > Claim::MAX_CLIENTS) => {
-                Decision::Refuse(OpenError::TooManyClients { name })
+        // A gateway that is behind may have lost the disk without knowing. The serial shows that it is not behind.
+        let is_listed = |claim: &&Claim| {
+            claim.by == cx.me && claim.serial >= opening.serial && claim.clients.contains(&identity)
+        };
+        let needs_attachment = snapshot.is_none() && !disk.ownership.is_destination(cx.me.gateway);
+        match claim.filter(is_listed) {
+            Some(claim) if !needs_attachment || disk.attachment == Some(cx.me) => {
+                Decision::Admit((disk.id, snapshot), claim.since)
             }
             _ => Decision::Wait(None),
         }

@@ -1,17 +1,20 @@
 //! This host's side of one disk's [`Ownership`](paddock_membership::Ownership): it keeps the host's claim in
 //! step with the gateway's connections, admits and refuses them, and fences them when the claim is lost.
 //!
-//! It goes by the disk's name, because that is what a client reconnects to, and because a removed disk's
+//! A snapshot that is being read has a claimant too.
+//!
+//! It goes by the export's name, because that is what a client reconnects to, and because a removed disk's
 //! clients stay barred from the next disk of that name.
 
 mod admission;
 
 use std::collections::BTreeSet;
 
-use paddock_membership::{Bar, Claim, ClientIdentity, ClientList, Disk, Event, View};
+use paddock_membership::{Bar, ClientIdentity, ClientList, Event, ExportStatus, SnapshotId, View};
 use paddock_types::{DiskId, Position, Time};
 
 use self::admission::Opening;
+pub(crate) use self::admission::Target;
 use crate::context::Context;
 use crate::proposals::Proposals;
 use crate::{ClientId, Ending};
@@ -26,9 +29,9 @@ pub(crate) struct Claimant {
     exited: BTreeSet<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
-    /// The disk and the version of its ownership that a list was last proposed for. That list may be ordered at
+    /// The export and its version that a list was last proposed for. That list may be ordered at
     /// any time until the version changes, and would then leave a claim that nobody releases.
-    listed_under: Option<(DiskId, Position)>,
+    listed_under: Option<(DiskId, Option<SnapshotId>, Position)>,
     proposals: Proposals,
 }
 
@@ -43,7 +46,7 @@ struct Connection {
 enum ConnectionState {
     Opening(Opening),
     /// Admitted under the claim that began at this position.
-    Open(DiskId, Position),
+    Open(Position),
     /// That claim has ended. Every request fails until the client closes.
     Fenced,
 }
@@ -62,7 +65,9 @@ impl Claimant {
     /// This process has no connection to the disk yet, so every client that the state names is awaited.
     pub(crate) fn new(cx: &Context, name: String) -> Self {
         let mut awaited = BTreeSet::from_iter(barred_clients(cx, &name).iter().copied());
-        awaited.extend(own_claim(cx, &name).into_iter().flat_map(|(_, claim)| &claim.clients));
+        if let Some(claim) = cx.view.export_status(&name, cx.me.gateway).and_then(|status| status.claim) {
+            awaited.extend(&claim.clients);
+        }
         let (connections, exited, proposals) = Default::default();
         Self { name, connections, awaited, exited, serial: 0, listed_under: None, proposals }
     }
@@ -113,28 +118,29 @@ impl Claimant {
         self.connections.is_empty() && self.client_list(cx).is_none() && self.proposals.is_empty()
     }
 
+    /// For a claimant that is steady.
     pub(crate) fn has_news(&self, cx: &Context, earlier: &View) -> bool {
         let (name, host) = (&self.name, cx.me.gateway);
-        earlier.disk_named(name) != cx.view.disk_named(name)
-            || earlier.bar(name, host) != cx.view.bar(name, host)
+        let version =
+            |view: &View| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
+        version(earlier) != version(&cx.view) || earlier.bar(name, host) != cx.view.bar(name, host)
     }
 
     /// Takes in what the view says of the host's claim. Returns the connections that are fenced by it.
-    pub(crate) fn observe(&mut self, cx: &Context) -> Vec<(ClientId, DiskId)> {
-        let claim = own_claim(cx, &self.name);
-        let current =
-            claim.filter(|(_, claim)| claim.by == cx.me).map(|(disk, claim)| (disk.id, claim.since));
+    pub(crate) fn observe(&mut self, cx: &Context) -> Vec<ClientId> {
+        let claim = self.status(cx).and_then(|status| status.claim);
+        let current = claim.filter(|claim| claim.by == cx.me).map(|claim| claim.since);
         let mut fenced = Vec::new();
         for connection in &mut self.connections {
-            if let ConnectionState::Open(disk, since) = connection.state
-                && current != Some((disk, since))
+            if let ConnectionState::Open(since) = connection.state
+                && current != Some(since)
             {
                 connection.state = ConnectionState::Fenced;
-                fenced.push((connection.id, disk));
+                fenced.push(connection.id);
             }
         }
         // Another process of this host listed these clients. This one has never seen them close.
-        let claimed = claim.map_or(&[][..], |(_, claim)| &claim.clients);
+        let claimed = claim.map_or(&[][..], |claim| &claim.clients);
         if current.is_none() {
             self.awaited.extend(claimed.iter().filter(|client| !self.exited.contains(client)));
         }
@@ -150,7 +156,7 @@ impl Claimant {
     }
 
     pub(crate) fn demand(&self, cx: &Context) -> Demand {
-        let may_claim = cx.view.disk_named(&self.name).is_some_and(|disk| may_claim(cx, disk));
+        let may_claim = self.status(cx).is_some_and(|status| status.obstacle.is_none());
         let demands = self.listed_connections(cx).map(|connection| match connection.state {
             ConnectionState::Open(..) => Demand::Open,
             _ if may_claim => Demand::Opening,
@@ -165,7 +171,7 @@ impl Claimant {
     pub(crate) fn propose(&mut self, cx: &mut Context, has_drained: bool) -> Option<Time> {
         let list = self.client_list(cx).filter(|list| has_drained || !list.clients.is_empty());
         if let Some(list) = &list {
-            self.listed_under = Some((list.disk, list.replaces));
+            self.listed_under = Some((list.disk, list.snapshot, list.replaces));
         }
         let mut events = Vec::from_iter(list.map(|list| Event::Clients(Box::new(list))));
         events.extend(self.closed_barred_clients(cx));
@@ -176,8 +182,9 @@ impl Claimant {
 
     /// The list that the host's claim should have, unless it has that already.
     fn client_list(&self, cx: &Context) -> Option<ClientList> {
-        let disk = cx.view.disk_named(&self.name).filter(|disk| may_claim(cx, disk))?;
-        let claim = disk.ownership.claim_of(cx.me.gateway);
+        let ExportStatus { disk, snapshot, version, claim, obstacle: None } = self.status(cx)? else {
+            return None;
+        };
         let claimed = claim.map_or(&[][..], |claim| &claim.clients);
         let mut clients = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
         let has_connections = !clients.is_empty();
@@ -190,18 +197,23 @@ impl Claimant {
             Some(claim) => !claim.has_connections || claim.by != cx.me || cx.is_stopping,
             None => true,
         };
-        let is_settled = self.listed_under != Some((disk.id, disk.ownership_changed));
+        let is_settled = self.listed_under != Some((disk.id, snapshot, version));
         if is_current && is_settled && clients.iter().eq(claimed) {
             return None;
         }
         Some(ClientList {
             disk: disk.id,
+            snapshot,
             by: cx.me,
-            replaces: disk.ownership_changed,
+            replaces: version,
             serial: self.serial,
             clients: clients.into_iter().collect(),
             has_connections,
         })
+    }
+
+    fn status<'a>(&self, cx: &'a Context) -> Option<ExportStatus<'a>> {
+        cx.view.export_status(&self.name, cx.me.gateway)
     }
 
     /// The connections that belong in the host's claim.
@@ -234,15 +246,6 @@ impl Claimant {
             && states.any(|state| matches!(state, ConnectionState::Opening(_)));
         self.awaited.contains(&client) || (is_fenced && !opens_anew)
     }
-}
-
-fn may_claim(cx: &Context, disk: &Disk) -> bool {
-    cx.view.obstacle(disk, cx.me.gateway).is_none()
-}
-
-fn own_claim<'a>(cx: &'a Context, name: &str) -> Option<(&'a Disk, &'a Claim)> {
-    let disk = cx.view.disk_named(name)?;
-    Some((disk, disk.ownership.claim_of(cx.me.gateway)?))
 }
 
 fn barred_clients<'a>(cx: &'a Context, name: &str) -> &'a [ClientIdentity] {

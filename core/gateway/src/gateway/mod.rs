@@ -41,12 +41,10 @@ pub struct Gateway {
     copiers_begun: u64,
     reconciliation_pace: ReconciliationPace,
     clients: BTreeMap<ClientId, Client>,
-    /// By the name of the disk.
+    /// By the name of the disk or snapshot.
     claimants: BTreeMap<String, Claimant>,
     /// When each claimant next needs [`Gateway::review_claim`].
     claim_timers: BTreeSet<(Time, String)>,
-    /// Clients that named a snapshot which this gateway cannot read yet, and when they came.
-    snapshot_openings: Vec<(ClientId, Time)>,
     requests: Numbered<GuestRequest>,
     scheduler: Scheduler<Ticket>,
     /// When each disk next needs [`Gateway::tend`], or its transfer can go on.
@@ -102,7 +100,6 @@ impl Gateway {
             clients: BTreeMap::new(),
             claimants: BTreeMap::new(),
             claim_timers: BTreeSet::new(),
-            snapshot_openings: Vec::new(),
             requests: Numbered::default(),
             timers: BTreeSet::new(),
             submitted: 0,
@@ -161,7 +158,6 @@ impl Gateway {
             self.operations.enter_epoch(&mut self.cx, &mut self.links);
         }
         self.review_transfers();
-        self.open_snapshots();
     }
 
     pub fn reply(&mut self, now: Time, from: NodeId, mut reply: Reply) {
@@ -210,8 +206,7 @@ impl Gateway {
     }
 
     pub fn deadline(&self) -> Time {
-        let timers = (self.snapshot_openings.iter().map(|&(_, arrived)| arrived + self.cx.tuning.patience))
-            .chain(self.claim_timers.first().map(|&(at, _)| at))
+        let timers = (self.claim_timers.first().map(|&(at, _)| at).into_iter())
             .chain(self.timers.first().map(|&(at, _)| at))
             .chain([self.scheduler.deadline()]);
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
@@ -264,7 +259,6 @@ impl Gateway {
 
     fn tick(&mut self) {
         self.links.tick(&mut self.cx);
-        self.open_snapshots();
         while self.claim_timers.first().is_some_and(|&(at, _)| at <= self.cx.now)
             && let Some((_, name)) = self.claim_timers.pop_first()
         {

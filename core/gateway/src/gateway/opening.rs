@@ -1,22 +1,19 @@
 //! Opening and closing disks and snapshots.
 
-use std::mem;
-use std::sync::Arc;
-
-use paddock_membership::{ClientIdentity, SnapshotId};
-use paddock_types::{DiskId, Time};
+use paddock_membership::ClientIdentity;
+use paddock_types::Time;
 
 use super::reconnection::Liveness;
 use super::{Gateway, Output, limits_of};
 use crate::attachment::Attached;
-use crate::claimant::{Claimant, Demand};
+use crate::claimant::{Claimant, Demand, Target};
 use crate::{ClientId, Ending, Export, OpenError};
 
 #[derive(Debug)]
 pub(super) struct Client {
     pub(super) export: String,
     /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once it is fenced.
-    pub(super) target: Option<(DiskId, Option<SnapshotId>)>,
+    pub(super) target: Option<Target>,
     pub(super) liveness: Liveness,
 }
 
@@ -30,15 +27,10 @@ impl Gateway {
             client,
             Client { export: export.to_owned(), target: None, liveness: Liveness::default() },
         );
-        if export.contains('@') {
-            self.snapshot_openings.push((client, now));
-            self.open_snapshots();
-        } else {
-            let claimant = self.claimants.entry(export.to_owned());
-            let claimant = claimant.or_insert_with_key(|name| Claimant::new(&self.cx, name.clone()));
-            claimant.connect(&mut self.cx, client, identity);
-            self.review_claim(export);
-        }
+        let claimant = self.claimants.entry(export.to_owned());
+        let claimant = claimant.or_insert_with_key(|name| Claimant::new(&self.cx, name.clone()));
+        claimant.connect(&mut self.cx, client, identity);
+        self.review_claim(export);
     }
 
     /// Also withdraws an open that has not been answered.
@@ -46,7 +38,6 @@ impl Gateway {
         self.abandon_withheld(client);
         self.start_leftovers(now, client);
         self.scheduler.leave(client);
-        self.snapshot_openings.retain(|&(other, _)| other != client);
         if let Some(Client { export, .. }) = self.clients.remove(&client)
             && let Some(claimant) = self.claimants.get_mut(&export)
         {
@@ -81,9 +72,11 @@ impl Gateway {
     /// Brings the connections to one disk, the host's claim on it and its attachment into line with the view.
     pub(super) fn review_claim(&mut self, name: &str) {
         let Some(claimant) = self.claimants.get_mut(name) else { return };
-        for (client, disk) in claimant.observe(&self.cx) {
-            self.clients.get_mut(&client).expect("a connection is a client").target = None;
-            if let Some(attached) = self.disks.get_mut(&disk) {
+        for client in claimant.observe(&self.cx) {
+            let target = self.clients.get_mut(&client).expect("a connection is a client").target.take();
+            if let Some((disk, None)) = target
+                && let Some(attached) = self.disks.get_mut(&disk)
+            {
                 attached.fence_requests_through(self.submitted);
                 attached.demand = Demand::None;
             }
@@ -91,8 +84,8 @@ impl Gateway {
         let answers = claimant.answer_openings(&self.cx);
         let demand = claimant.demand(&self.cx);
         self.claim_timers.extend(answers.deadline.map(|at| (at, name.to_owned())));
-        for (client, disk) in answers.opened {
-            self.answer_open(client, disk.map(|disk| (disk, None)));
+        for (client, target) in answers.opened {
+            self.answer_open(client, target);
         }
         let disk = self.cx.view.disk_named(name).map(|disk| disk.id);
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
@@ -115,28 +108,7 @@ impl Gateway {
         }
     }
 
-    /// A snapshot never changes, so reading one claims nothing. A refusal waits a little, because a client may
-    /// follow on the heels of the event that lets it in.
-    pub(super) fn open_snapshots(&mut self) {
-        let view = Arc::clone(&self.cx.view);
-        for (client, arrived) in mem::take(&mut self.snapshot_openings) {
-            let name = &self.clients[&client].export;
-            let target = match view.snapshot_named(name) {
-                Some((disk, snapshot)) if view.may_read(self.cx.me.gateway, disk) => {
-                    Ok((disk.id, Some(snapshot.id)))
-                }
-                Some((disk, _)) => Err(OpenError::NotAttachedHere { name: disk.name.clone() }),
-                None => Err(OpenError::NotFound { name: name.clone() }),
-            };
-            if target.is_ok() || self.cx.now - arrived >= self.cx.tuning.patience {
-                self.answer_open(client, target);
-            } else {
-                self.snapshot_openings.push((client, arrived));
-            }
-        }
-    }
-
-    fn answer_open(&mut self, client: ClientId, target: Result<(DiskId, Option<SnapshotId>), OpenError>) {
+    fn answer_open(&mut self, client: ClientId, target: Result<Target, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
         let result = target.map(|target| {
             record.target = Some(target);

@@ -66,6 +66,7 @@ impl Change<'_> {
             if let Some(clone) = self.state.clones_of(layer).next() {
                 return Err(Refusal::HasClones { name: full_name, clone: clone.name.clone() });
             }
+            self.dispossess_readers(&full_name, self.named_snapshot(id, name)?.id);
             self.disk_mut(id).history.snapshots.retain(|snapshot| snapshot.name != name);
             self.causes.name(full_name, "removed");
         }

@@ -6,7 +6,9 @@ use std::mem;
 use paddock_types::{DiskId, GatewayId, Position};
 
 use super::{Change, Outcome, require};
-use crate::{Access, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal};
+use crate::{
+    Access, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal, SnapshotId,
+};
 
 /// Whom to bar when a claim is ended against its clients' will.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,16 +22,28 @@ pub(super) enum Barring {
 impl Change<'_> {
     pub(super) fn list_clients(&mut self, list: &ClientList) -> Outcome {
         let (id, host, disk) = (list.disk, list.by.gateway, self.disk(list.disk)?);
-        require(disk.ownership_changed == list.replaces && list.replaces != self.state.position)?;
-        require(list.clients.len() <= Claim::MAX_CLIENTS && self.state.obstacle(disk, host).is_none())?;
+        require(list.snapshot.is_none_or(|snapshot| disk.history.snapshot(snapshot).is_some()))?;
+        let status = self.state.status_of(disk, list.snapshot, host);
+        require(status.version == list.replaces && list.replaces != self.state.position)?;
+        require(list.clients.len() <= Claim::MAX_CLIENTS && status.obstacle.is_none())?;
         let claim = (!list.clients.is_empty()).then(|| Claim {
             by: list.by,
-            since: disk.ownership.claim_of(host).map_or(self.state.position, |claim| claim.since),
+            since: status.claim.map_or(self.state.position, |claim| claim.since),
             serial: list.serial,
             clients: list.clients.clone(),
             has_connections: list.has_connections,
-            hold: disk.ownership.claim_of(host).map_or(Hold::Unneeded, |claim| claim.hold),
+            hold: status.claim.map_or(Hold::Unneeded, |claim| claim.hold),
         });
+        if let Some(snapshot) = list.snapshot {
+            let of_host = self.state.snapshot_claims.entry(host).or_default();
+            if let Some(claim) = claim {
+                of_host.claims.insert(snapshot, (claim, self.state.position));
+            } else {
+                of_host.claims.remove(&snapshot);
+                of_host.last_release = self.state.position;
+            }
+            return Ok(());
+        }
         if disk.ownership.is_destination(host) {
             self.change_migration(id, |migration| {
                 if claim.is_none() {
@@ -222,10 +236,25 @@ impl Change<'_> {
         }
     }
 
+    /// Bars the readers of a snapshot that is being removed.
+    pub(super) fn dispossess_readers(&mut self, name: &str, snapshot: SnapshotId) {
+        let readers = self.state.snapshot_claims.iter().filter(|(_, it)| it.claims.contains_key(&snapshot));
+        for host in Vec::from_iter(readers.map(|(&host, _)| host)) {
+            if let Some((claim, _)) = self.state.snapshot_claims[&host].claims.remove(&snapshot) {
+                self.bar_from(name, claim, Barring::ClientsIfConnected);
+            }
+        }
+    }
+
     pub(super) fn bar(&mut self, id: DiskId, claim: Claim, barring: Barring) {
-        let (name, host) = (self.disk_mut(id).name.clone(), claim.host());
+        let name = self.disk_mut(id).name.clone();
+        self.bar_from(&name, claim, barring);
+    }
+
+    fn bar_from(&mut self, name: &str, claim: Claim, barring: Barring) {
+        let host = claim.host();
         let mut clients = claim.clients.into_vec();
-        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(&name, host) {
+        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(name, host) {
             clients.extend(earlier.iter());
             clients.sort_unstable();
             clients.dedup();
@@ -239,7 +268,7 @@ impl Change<'_> {
         } else {
             Bar::Host
         };
-        self.set_bar(&name, host, Some(bar));
+        self.set_bar(name, host, Some(bar));
     }
 
     fn set_bar(&mut self, name: &str, host: GatewayId, bar: Option<Bar>) {

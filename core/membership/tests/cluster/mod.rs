@@ -187,6 +187,7 @@ impl Cluster {
         let disk = self.disk("d1");
         Event::Clients(Box::new(ClientList {
             disk: disk.id,
+            snapshot: None,
             by,
             replaces: disk.ownership_changed,
             serial: 1,

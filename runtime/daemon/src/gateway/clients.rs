@@ -230,7 +230,7 @@ impl Clients {
                 Err(error) => self.hang_up(now, core, key, &error.into()),
             },
             Err(error) => {
-                if matches!(error, OpenError::Barred { .. }) {
+                if matches!(error, OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }) {
                     tracing::warn!(disk = name, "refused a client: {error}");
                 } else {
                     tracing::info!(disk = name, "refused a client: {error}");

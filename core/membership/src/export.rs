@@ -1,0 +1,71 @@
+//! What a name that clients open means to one host: a disk, or a snapshot of one.
+//!
+//! Any number of hosts may read a snapshot, and their claims protect nothing. They are recorded so that the
+//! readers of a removed snapshot can be barred: otherwise one could reconnect to the next snapshot of that
+//! name, and a backup would silently be made of two different moments.
+
+use imbl::OrdMap;
+use paddock_types::{GatewayId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{Bar, Claim, Disk, Obstacle, SnapshotId, State};
+
+/// Bounds the state that one host can add.
+const MAX_SNAPSHOTS_OPEN: usize = 4096;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ExportStatus<'a> {
+    pub disk: &'a Disk,
+    pub snapshot: Option<SnapshotId>,
+    /// What the host's next [`ClientList`](crate::ClientList) must name as the version that it replaces.
+    pub version: Position,
+    pub claim: Option<&'a Claim>,
+    pub obstacle: Option<Obstacle<'a>>,
+}
+
+/// One host's claims on snapshots. They need no hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotClaims {
+    /// Each claim with its version.
+    pub(crate) claims: OrdMap<SnapshotId, (Claim, Position)>,
+    /// The version of every snapshot that the host has no claim on.
+    pub(crate) last_release: Position,
+}
+
+impl State {
+    /// `name` is `DISK` or `DISK@SNAPSHOT`.
+    pub fn export_status(&self, name: &str, host: GatewayId) -> Option<ExportStatus<'_>> {
+        match self.snapshot_named(name) {
+            Some((disk, snapshot)) => Some(self.status_of(disk, Some(snapshot.id), host)),
+            None => Some(self.status_of(self.disk_named(name)?, None, host)),
+        }
+    }
+
+    pub(crate) fn status_of<'a>(
+        &'a self,
+        disk: &'a Disk,
+        snapshot: Option<SnapshotId>,
+        host: GatewayId,
+    ) -> ExportStatus<'a> {
+        let Some(id) = snapshot else {
+            let (claim, obstacle) = (disk.ownership.claim_of(host), self.obstacle(disk, host));
+            return ExportStatus { disk, snapshot, version: disk.ownership_changed, claim, obstacle };
+        };
+        let of_host = self.snapshot_claims.get(&host);
+        let (claim, version) = match of_host.and_then(|it| it.claims.get(&id)) {
+            Some((claim, version)) => (Some(claim), *version),
+            None => (None, of_host.map_or(Position(0), |it| it.last_release)),
+        };
+        let name = disk.history.snapshot(id).map_or("", |snapshot| &snapshot.name);
+        let obstacle = if !self.may_read(host, disk) {
+            Some(Obstacle::NotAttached)
+        } else if self.bar(&format!("{}@{name}", disk.name), host) == Some(&Bar::Host) {
+            Some(Obstacle::Barred)
+        } else if claim.is_none() && of_host.is_some_and(|it| it.claims.len() >= MAX_SNAPSHOTS_OPEN) {
+            Some(Obstacle::TooManySnapshots)
+        } else {
+            None
+        };
+        ExportStatus { disk, snapshot, version, claim, obstacle }
+    }
+}
