@@ -264,6 +264,19 @@ fn a_migration_s_source_cannot_reconnect_and_write_but_the_guest_can_come_back()
 }
 
 #[test]
+fn a_migration_s_source_cannot_come_back_on_a_second_connection_until_its_first_has_closed() {
+    let rig = two_hosts(LONG_HOLD);
+    let source = rig.open_at("g1").unwrap();
+    rig.run("disk migrate vm --to g2");
+    rig.open_at("g2").unwrap().write(0, &[2]).unwrap();
+    until("the destination has closed", || !rig.vm().in_use);
+    assert!(rig.refusal_at("g1").contains("may not reconnect"));
+
+    drop(source);
+    assert_eq!(rig.open_at("g1").unwrap().read(0, 1).unwrap(), [2]);
+}
+
+#[test]
 fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases_it() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");

@@ -88,7 +88,7 @@ impl Claimant {
             return opening.refuse_patiently(cx, OpenError::NotFound { name });
         };
         let host = || cx.view.host_name(cx.me.gateway);
-        let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(identity);
+        let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(cx, identity);
         let error = match obstacle {
             Some(Obstacle::NotAttached) => Some(OpenError::NotAttachedHere { name: disk.name.clone() }),
             Some(Obstacle::Barred) => Some(OpenError::HostBarred { name, host: host() }),

@@ -231,18 +231,22 @@ impl Claimant {
         let Some(&Bar::Clients { since, ref clients, .. }) = cx.view.bar(&self.name, host) else {
             return Vec::new();
         };
-        let closed = clients.iter().filter(|&&client| !self.stays_barred(client));
+        let closed = clients.iter().filter(|&&client| !self.stays_barred(cx, client));
         closed
             .map(|&client| Event::BarredClientClosed { name: self.name.clone(), host, since, client })
             .collect()
     }
 
-    /// A barred client stays so for as long as it could reconnect. A process that opens the disk again while its
-    /// fenced connection is still there is not reconnecting: it means to open whatever the disk now is.
-    fn stays_barred(&self, client: ClientIdentity) -> bool {
+    /// A barred client stays so for as long as it could reconnect, which a client with several connections can do
+    /// while one of them is still open. But if an admin is migrating the disk back here, a process that opens it
+    /// beside its fenced connection is the intended destination, as a storage daemon for several VMs would be.
+    fn stays_barred(&self, cx: &Context, client: ClientIdentity) -> bool {
+        let is_destination =
+            cx.view.disk_named(&self.name).is_some_and(|it| it.ownership.is_destination(cx.me.gateway));
         let mut states = self.connections.iter().filter(|it| it.identity == client).map(|it| &it.state);
         let is_fenced = states.clone().any(|state| matches!(state, ConnectionState::Fenced));
-        let opens_anew = matches!(client, ClientIdentity::Process { .. })
+        let opens_anew = is_destination
+            && matches!(client, ClientIdentity::Process { .. })
             && states.any(|state| matches!(state, ConnectionState::Opening(_)));
         self.awaited.contains(&client) || (is_fenced && !opens_anew)
     }
