@@ -280,6 +280,40 @@ fn a_fold_copies_an_object_that_one_holder_has_never_heard_of() {
 }
 
 #[test]
+fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
+    let (mut cluster, _, image) = monday(Sim::new().nodes(9));
+    take_snapshot(&mut cluster, image, "clean");
+    // No disk shares a holder with its base, so that one flattening can be held up while the other goes on.
+    let mut names = (2..).map(|number| format!("web-{number}"));
+    let mut clone_apart = |cluster: &mut Cluster, of: Block| loop {
+        let name = names.next().unwrap();
+        cluster.command(Command::Clone { disk: of.disk, snapshot: "clean".into(), name: name.clone() });
+        cluster.wait_until(|cluster| cluster.state().disk_named(&name).is_some());
+        let clone = Block { disk: cluster.state().disk_named(&name).unwrap().id, ..of };
+        if !cluster.holders(clone).iter().any(|node| cluster.holders(of).contains(node)) {
+            break clone;
+        }
+    };
+    let middle = clone_apart(&mut cluster, image);
+    take_snapshot(&mut cluster, middle, "clean");
+    let clone = clone_apart(&mut cluster, middle);
+    finish_transfers(&mut cluster);
+
+    let listing = cluster.hold(Traffic::Io, &cluster.holders(clone), &cluster.holders(image));
+    cluster.command(Command::Flatten { disk: clone.disk });
+    cluster.wait_until(|cluster| cluster.is_holding(listing));
+    cluster.command(Command::Flatten { disk: middle.disk });
+    cluster
+        .wait_until(|cluster| cluster.state().base(cluster.state().disk(middle.disk).unwrap().top).is_none());
+    cluster.lose(listing);
+    finish_transfers(&mut cluster);
+
+    let top = cluster.state().disk(clone.disk).unwrap().top;
+    assert_eq!(cluster.state().base(top), None);
+    cluster.wait_for_copy(cluster.holders(clone)[0], clone, "monday");
+}
+
+#[test]
 fn flattening_and_folding_read_only_the_objects_that_exist() {
     let mut cluster = Sim::new().start();
     let size = 256 << 30;
