@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::path::Path;
 
 use paddock_api::types::{Disk, Kind, Problem};
+use paddock_diff::{self as diff, Check, Header, Record};
 use paddock_load::nbd::Map;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::diff::{self, Check, DiffError, Header, Record};
-use super::{Copier, HOLE_BYTES, about, copy, create, gateway};
+use super::{Copier, HOLE_BYTES, about, bad_diff, copy, create, gateway};
 use crate::commands::history::{SnapshotName, take_snapshot};
 use crate::context::{Outcome, progress_bar};
 
@@ -50,15 +50,17 @@ impl Copier<'_> {
     pub(super) fn apply(&self, path: &Path, name: &str) -> Outcome<u64> {
         let open = || File::open(path).map(BufReader::new).map_err(about(path));
         let mut changes = Vec::<Range<u64>>::new();
-        let header = diff::read::<DiffError>(open()?, |change| {
+        let mut diff = diff::Reader::new(open()?).map_err(bad_diff)?;
+        while let Some(change) = diff.next_change().map_err(bad_diff)? {
             changes.push(change.range());
-            Ok(())
-        })?;
+        }
+        let header = diff.header().clone();
         if header.size > self.check_fit(name, &header, &changes)?.size {
             self.admin.grow_disk(name, header.size)?;
         }
         let (mut disk, bar, mut bytes) = (self.open(name)?, progress_bar(changes.len() as u64), 0);
-        diff::read(open()?, |change| {
+        let mut diff = diff::Reader::new(open()?).map_err(bad_diff)?;
+        while let Some(change) = diff.next_change().map_err(bad_diff)? {
             bar.inc(1);
             match change {
                 Record::Data { offset, data } => {
@@ -67,8 +69,8 @@ impl Copier<'_> {
                 Record::Zeroes { offset, length } => disk.zero(offset, length),
                 Record::Header(_) | Record::End { .. } => unreachable!("only changes are handed over"),
             }
-            .map_err(gateway)
-        })?;
+            .map_err(gateway)?;
+        }
         take_snapshot(self.admin, &SnapshotName { disk: name.to_owned(), snapshot: header.to })
             .map(|()| bytes)
     }

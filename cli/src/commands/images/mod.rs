@@ -1,7 +1,6 @@
 //! The `disk` commands that move images in and out. The data goes through this host's gateway.
 
 mod backup;
-mod diff;
 mod interrupt;
 
 use std::fs::File;
@@ -14,17 +13,17 @@ use std::time::{Duration, Instant};
 
 use paddock_api::Client;
 use paddock_api::types::{Disk, Kind, Problem};
+use paddock_diff::{Check, DiffError};
 use paddock_load::Uri;
 use paddock_load::nbd::{self, Errno, Map, Mapper};
 use serde_json::json;
 
-use self::diff::{Check, DiffError};
 use super::history::SnapshotName;
 use crate::context::{Context, Outcome, failed, progress_bar};
 use crate::words::size;
 
 /// Large enough that one request at a time keeps several nodes busy.
-const PIECE_BYTES: u32 = 16 << 20;
+const PIECE_BYTES: u32 = paddock_diff::MAX_RECORD_BYTES;
 const HOLE_BYTES: usize = 4096;
 const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
 /// Without a quorum, I/O waits. So does a copy.
@@ -263,8 +262,6 @@ fn gateway(error: nbd::Error) -> Problem {
     }
 }
 
-impl From<DiffError> for Problem {
-    fn from(error: DiffError) -> Self {
-        Self::from_error(Kind::Invalid, "bad_diff", &error)
-    }
+fn bad_diff(error: DiffError) -> Problem {
+    Problem::from_error(Kind::Invalid, "bad_diff", &error)
 }

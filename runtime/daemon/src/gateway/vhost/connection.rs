@@ -107,12 +107,12 @@ impl Connection {
     }
 
     fn take_requests(&mut self, port: &mut dyn Port) -> Result<Appetite, VhostError> {
-        let Device { rings, memory, export, log, .. } = &mut *lock(&self.device);
+        let Device { queues, memory, export, log, .. } = &mut *lock(&self.device);
         let (mut requests, mut bytes) = (0, 0);
-        for _ in 0..rings.len() {
+        for _ in 0..queues.len() {
             let index = self.next_ring;
-            self.next_ring = (index + 1) % rings.len();
-            let ring = &mut rings[index];
+            self.next_ring = (index + 1) % queues.len();
+            let ring = &mut queues[index].ring;
             loop {
                 let request = match ring.next(memory, *export) {
                     Ok(Some(request)) => request,
@@ -169,8 +169,8 @@ impl Front for Connection {
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
         let InFlight { ring, number, .. } = self.in_flight[tag];
-        let Device { rings, log, .. } = &mut *lock(&self.device);
-        let next = rings[ring].proceed(number, result, log);
+        let Device { queues, log, .. } = &mut *lock(&self.device);
+        let next = queues[ring].ring.proceed(number, result, log).map_err(VhostError::from);
         match mapping::check().and(next) {
             Ok(Some(io)) => return Some(io),
             Ok(None) => {}
@@ -182,10 +182,10 @@ impl Front for Connection {
 
     fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
         port.release(mem::take(&mut self.freed_bytes));
-        let Device { rings, memory, log, .. } = &mut *lock(&self.device);
-        let left = rings
+        let Device { queues, memory, log, .. } = &mut *lock(&self.device);
+        let left = queues
             .iter_mut()
-            .try_fold(ANSWERS_PER_TURN, |left, ring| Ok(left - ring.publish(memory, log, left)?));
+            .try_fold(ANSWERS_PER_TURN, |left, queue| Ok(left - queue.publish(memory, log, left)?));
         let left = mapping::check().and(left)?;
         self.fault.take().map_or(Ok(left == 0), |fault| Err(fault.into()))
     }

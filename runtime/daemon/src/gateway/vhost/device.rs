@@ -9,6 +9,7 @@ use mio::{Registry, Token};
 use paddock_gateway::Export;
 use paddock_nbd::MAX_PAYLOAD_BYTES;
 use paddock_types::BLOCK_BYTES;
+use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
 use vhost::vhost_user::message::*;
 use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut};
@@ -18,10 +19,8 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::QueueT;
 use vm_memory::{GuestAddress, GuestRegionMmap};
 
-use super::dirty_log::DirtyLog;
-use super::request::{MAX_ZERO_SECTORS, SECTOR_BYTES};
-use super::ring::{Kick, MAX_SEGMENTS, Ring};
-use super::{Memory, mapping};
+use super::mapping;
+use super::queue::{Kick, Queue};
 
 /// QEMU asks for one for each of the guest's processors. Only those in use cost anything.
 const MAX_QUEUES: u16 = 256;
@@ -30,7 +29,7 @@ const MAX_REGIONS: usize = 256;
 pub(super) struct Device {
     pub(super) export: Export,
     pub(super) memory: Memory,
-    pub(super) rings: Vec<Ring>,
+    pub(super) queues: Vec<Queue>,
     pub(super) log: DirtyLog,
     /// The hypervisor names the rings by its own addresses.
     regions: Vec<VhostUserMemoryRegion>,
@@ -44,7 +43,7 @@ impl Device {
         Self {
             export,
             memory: Memory::default(),
-            rings: Vec::new(),
+            queues: Vec::new(),
             log: DirtyLog::default(),
             regions: Vec::new(),
             features: 0,
@@ -53,13 +52,13 @@ impl Device {
         }
     }
 
-    fn ring(&mut self, index: u32) -> Result<&mut Ring> {
+    fn queue(&mut self, index: u32) -> Result<&mut Queue> {
         if index >= MAX_QUEUES.into() {
             return Err(Error::InvalidParam);
         }
         let index = index as usize;
-        self.rings.resize_with(self.rings.len().max(index + 1), Ring::new);
-        Ok(&mut self.rings[index])
+        self.queues.resize_with(self.queues.len().max(index + 1), Queue::default);
+        Ok(&mut self.queues[index])
     }
 
     fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> Result<()> {
@@ -125,7 +124,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn reset_owner(&mut self) -> Result<()> {
-        self.rings.iter_mut().for_each(|ring| _ = ring.stop());
+        self.queues.iter_mut().for_each(|queue| _ = queue.stop());
         Ok(())
     }
 
@@ -210,7 +209,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
-        self.ring(index)?.queue.try_set_size(size.try_into().map_err(unusable)?).map_err(unusable)
+        self.queue(index)?.ring.queue.try_set_size(size.try_into().map_err(unusable)?).map_err(unusable)
     }
 
     fn set_vring_addr(
@@ -224,7 +223,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     ) -> Result<()> {
         let [descriptors, used, available] =
             [descriptors, used, available].map(|theirs| self.guest_address(theirs));
-        let queue = &mut self.ring(index)?.queue;
+        let queue = &mut self.queue(index)?.ring.queue;
         queue.try_set_desc_table_address(descriptors?).map_err(unusable)?;
         queue.try_set_used_ring_address(used?).map_err(unusable)?;
         queue.try_set_avail_ring_address(available?).map_err(unusable)
@@ -236,23 +235,23 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_vring_base(&mut self, index: u32) -> Result<VhostUserVringState> {
-        Ok(VhostUserVringState::new(index, self.ring(index)?.stop().into()))
+        Ok(VhostUserVringState::new(index, self.queue(index)?.stop().into()))
     }
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
         let kick = Kick::watch(file, self.registry.clone(), self.kicked).map_err(Error::ReqHandlerError)?;
         let (memory, features) = (self.memory.clone(), self.features);
-        let ring = self.ring(index.into())?;
-        ring.queue.set_event_idx(features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
-        ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
-        ring.start(&memory, kick).map_err(unusable)
+        let queue = self.queue(index.into())?;
+        queue.ring.queue.set_event_idx(features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
+        queue.ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
+        queue.start(&memory, kick).map_err(unusable)
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
         // It should be an eventfd, but nothing that it could be may block the worker.
         file.iter().try_for_each(|file| rustix::io::ioctl_fionbio(file, true)).map_err(unusable)?;
-        self.ring(index.into())?.call = file;
+        self.queue(index.into())?.call = file;
         Ok(())
     }
 
@@ -261,7 +260,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_vring_enable(&mut self, index: u32, enabled: bool) -> Result<()> {
-        self.ring(index)?.enabled = enabled;
+        self.queue(index)?.ring.enabled = enabled;
         Ok(())
     }
 

@@ -4,34 +4,25 @@
 //! gateway that was restarted, or a queue that was stopped, starts again from there and needs no record.
 
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsRawFd;
-use std::sync::Arc;
+use std::mem;
 use std::sync::atomic::Ordering;
 
-use mio::unix::SourceFd;
-use mio::{Interest, Registry, Token};
 use paddock_gateway::{Export, Io, IoError, Outcome};
 use virtio_queue::{Error, Queue, QueueOwnedT, QueueT};
 use vm_memory::GuestAddress;
 
-use super::chain::Chain;
-use super::dirty_log::DirtyLog;
-use super::request::{Progress, Request};
-use super::{Memory, VhostError};
+use crate::chain::Chain;
+use crate::dirty_log::DirtyLog;
+use crate::request::{Progress, Request};
+use crate::{Memory, QueueError};
 
 const MAX_SIZE: u16 = 1024;
 /// With its header and status, a request then fits the smallest queue that QEMU makes by default.
-pub(super) const MAX_SEGMENTS: u16 = 126;
+pub const MAX_SEGMENTS: u16 = 126;
 
-pub(super) struct Ring {
-    pub(super) queue: Queue,
-    pub(super) enabled: bool,
-    /// Interrupts the guest.
-    pub(super) call: Option<File>,
-    /// Set while the ring runs.
-    kick: Option<Kick>,
+pub struct Ring {
+    pub queue: Queue,
+    pub enabled: bool,
     /// The guest has broken the ring's rules, so nothing more is taken until it is stopped and started.
     is_broken: bool,
     /// Read from the ring, but not admitted yet. Keeping it saves following its chain again in every turn.
@@ -52,20 +43,11 @@ enum Taken {
     },
 }
 
-/// What the guest signals when it has queued requests. Each signal is an edge, so it is never read.
-pub(super) struct Kick {
-    file: File,
-    registry: Arc<Registry>,
-}
-
-impl Ring {
-    pub(super) fn new() -> Self {
-        let queue = Queue::new(MAX_SIZE).expect("the size is a power of two");
+impl Default for Ring {
+    fn default() -> Self {
         Self {
-            queue,
+            queue: Queue::new(MAX_SIZE).expect("the size is a power of two"),
             enabled: false,
-            call: None,
-            kick: None,
             is_broken: false,
             waiting: None,
             taken: VecDeque::new(),
@@ -73,15 +55,13 @@ impl Ring {
             owes_interrupt: false,
         }
     }
+}
 
-    pub(super) fn start(&mut self, memory: &Memory, kick: Kick) -> Result<(), Error> {
-        // A running ring may be given another file to watch.
-        if self.kick.replace(kick).is_some() {
-            return Ok(());
-        }
+impl Ring {
+    pub fn start(&mut self, memory: &Memory) -> Result<(), QueueError> {
         self.queue.set_ready(true);
         if !self.queue.is_valid(memory.as_ref()) {
-            return Err(Error::QueueNotReady);
+            return Err(Error::QueueNotReady.into());
         }
         let finished = self.queue.used_idx(memory.as_ref(), Ordering::Acquire)?.0;
         self.queue.set_next_used(finished);
@@ -92,8 +72,8 @@ impl Ring {
     }
 
     /// Returns where to start again. The guest's memory is not touched for any request taken before.
-    pub(super) fn stop(&mut self) -> u16 {
-        (self.kick, self.is_broken, self.waiting) = (None, false, None);
+    pub fn stop(&mut self) -> u16 {
+        (self.is_broken, self.waiting) = (false, None);
         self.queue.set_ready(false);
         self.first_number += self.taken.drain(..).len() as u64;
         self.queue.next_used()
@@ -101,8 +81,8 @@ impl Ring {
 
     /// The next request. It must be [begun](Self::begin) or [put back](Self::put_back). After an error the
     /// ring yields no more, but still answers those that it has begun.
-    pub(super) fn next(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, VhostError> {
-        if self.kick.is_none() || !self.enabled || self.is_broken {
+    pub fn next(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, QueueError> {
+        if !self.queue.ready() || !self.enabled || self.is_broken {
             return Ok(None);
         }
         if self.waiting.is_some() {
@@ -113,7 +93,7 @@ impl Ring {
         request
     }
 
-    fn read_request(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, VhostError> {
+    fn read_request(&mut self, memory: &Memory, export: Export) -> Result<Option<Request>, QueueError> {
         // The specification allows no chain longer than the queue. Linux keeps only to the offered number of
         // segments, however small the queue is.
         let max_descriptors = self.queue.size().max(MAX_SEGMENTS + 2).into();
@@ -135,17 +115,17 @@ impl Ring {
         Err(Error::InvalidAvailRingIndex.into())
     }
 
-    pub(super) fn put_back(&mut self, request: Request) {
+    pub fn put_back(&mut self, request: Request) {
         self.waiting = Some(request);
     }
 
     /// Unless the request is answered on the spot, returns its number and what to submit for it.
-    pub(super) fn begin(
+    pub fn begin(
         &mut self,
         request: Request,
         name: &str,
         log: &DirtyLog,
-    ) -> Result<Option<(u64, Io)>, VhostError> {
+    ) -> Result<Option<(u64, Io)>, QueueError> {
         let number = self.first_number + self.taken.len() as u64;
         match request.begin(name, log)? {
             Progress::Submit(io) => {
@@ -160,12 +140,12 @@ impl Ring {
     }
 
     /// Takes the result of what was submitted for a request. Returns what to submit for it next, if anything.
-    pub(super) fn proceed(
+    pub fn proceed(
         &mut self,
         number: u64,
         result: Result<Outcome, IoError>,
         log: &DirtyLog,
-    ) -> Result<Option<Io>, VhostError> {
+    ) -> Result<Option<Io>, QueueError> {
         let index = number.checked_sub(self.first_number).and_then(|index| usize::try_from(index).ok());
         let Some(taken) = index.and_then(|index| self.taken.get_mut(index)) else { return Ok(None) };
         let Taken::Running(request) = taken else { panic!("a request was answered twice") };
@@ -178,13 +158,8 @@ impl Ring {
         }
     }
 
-    /// Hands back up to `most` requests, with one interrupt at most. Returns how many.
-    pub(super) fn publish(
-        &mut self,
-        memory: &Memory,
-        log: &DirtyLog,
-        most: usize,
-    ) -> Result<usize, VhostError> {
+    /// Hands back up to `most` requests. Returns how many.
+    pub fn publish(&mut self, memory: &Memory, log: &DirtyLog, most: usize) -> Result<usize, QueueError> {
         let mut published = 0;
         while published < most
             && let Some(&Taken::Answered { head, bytes }) = self.taken.front()
@@ -199,33 +174,20 @@ impl Ring {
             log.mark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
             self.owes_interrupt |= self.queue.needs_notification(memory.as_ref())?;
         }
-        if let Some(call) = self.call.as_mut().filter(|_| self.owes_interrupt) {
-            call.write_all(&1_u64.to_ne_bytes()).map_err(VhostError::Interrupt)?;
-            self.owes_interrupt = false;
-        }
         Ok(published)
     }
-}
 
-impl Kick {
-    pub(super) fn watch(file: File, registry: Arc<Registry>, token: Token) -> io::Result<Self> {
-        registry.register(&mut SourceFd(&file.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { file, registry })
-    }
-}
-
-impl Drop for Kick {
-    /// Closing would not do it: the hypervisor has the same file open.
-    fn drop(&mut self) {
-        let _ = self.registry.deregister(&mut SourceFd(&self.file.as_raw_fd()));
+    /// Whether the guest is to be interrupted. It says so once.
+    pub fn take_interrupt(&mut self) -> bool {
+        mem::take(&mut self.owes_interrupt)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use mio::Poll;
+    use std::sync::Arc;
+
     use rand::prelude::*;
-    use rustix::event::{EventfdFlags, eventfd};
     use vm_memory::{Bytes, GuestMemoryMmap};
 
     use super::*;
@@ -256,9 +218,7 @@ mod tests {
         ring.queue.set_avail_ring_address(Some(AVAILABLE), None);
         ring.queue.set_used_ring_address(Some(USED), None);
         ring.enabled = true;
-        let registry = Arc::new(Poll::new().unwrap().registry().try_clone().unwrap());
-        let kick = Kick::watch(eventfd(0, EventfdFlags::CLOEXEC).unwrap().into(), registry, Token(0));
-        ring.start(memory, kick.unwrap()).unwrap();
+        ring.start(memory).unwrap();
     }
 
     /// Returns the head and the number of each.
@@ -277,7 +237,8 @@ mod tests {
 
     #[test]
     fn a_successor_takes_up_exactly_what_the_guest_has_not_got_back() {
-        let (memory, mut first, mut second) = (guest_with_reads(&[4, 0, 2]), Ring::new(), Ring::new());
+        let (memory, mut first, mut second) =
+            (guest_with_reads(&[4, 0, 2]), Ring::default(), Ring::default());
         start(&mut first, &memory);
         assert_eq!(take_all(&mut first, &memory), [(4, 0), (0, 1), (2, 2)]);
         answer(&mut first, &memory, 2);
@@ -289,7 +250,7 @@ mod tests {
 
     #[test]
     fn an_answer_from_before_a_stop_is_not_taken_for_a_later_requests() {
-        let (memory, mut ring) = (guest_with_reads(&[0]), Ring::new());
+        let (memory, mut ring) = (guest_with_reads(&[0]), Ring::default());
         start(&mut ring, &memory);
         assert_eq!((take_all(&mut ring, &memory), ring.stop()), (vec![(0, 0)], 0));
         start(&mut ring, &memory);
@@ -300,7 +261,7 @@ mod tests {
 
     #[test]
     fn a_request_is_answered_as_it_was_read_whatever_the_guest_changes_afterwards() {
-        let (memory, mut ring, log) = (guest_with_reads(&[0]), Ring::new(), DirtyLog::default());
+        let (memory, mut ring, log) = (guest_with_reads(&[0]), Ring::default(), DirtyLog::default());
         start(&mut ring, &memory);
         let request = ring.next(&memory, DISK).unwrap().unwrap();
         ring.put_back(request);
@@ -316,7 +277,7 @@ mod tests {
 
     #[test]
     fn no_guest_can_make_a_ring_panic_or_reach_past_its_disk() {
-        let serve = |ring: &mut Ring, memory: &Memory, served: &mut u32| -> Result<(), VhostError> {
+        let serve = |ring: &mut Ring, memory: &Memory, served: &mut u32| -> Result<(), QueueError> {
             let log = DirtyLog::default();
             while let Some(request) = ring.next(memory, DISK)? {
                 if let Some((number, io)) = ring.begin(request, "vm", &log)? {
@@ -335,7 +296,7 @@ mod tests {
         let (mut served, mut refused) = (0, 0);
         for seed in 0..5000 {
             let (rng, memory, mut ring) =
-                (&mut StdRng::seed_from_u64(seed), guest_with_reads(&[0, 2, 4]), Ring::new());
+                (&mut StdRng::seed_from_u64(seed), guest_with_reads(&[0, 2, 4]), Ring::default());
             for _ in 0..rng.random_range(1..6) {
                 let (base, length) =
                     *[(0, 96), (AVAILABLE.into(), 10), (USED.into(), 4), (BUFFERS, 16)].choose(rng).unwrap();

@@ -9,14 +9,14 @@ const PAGE_BYTES: u64 = 4096;
 
 /// A bit for each page, in memory that the hypervisor shares while it migrates. Otherwise nothing.
 #[derive(Default)]
-pub(super) struct DirtyLog {
-    pub(super) bits: Option<Arc<MmapRegion>>,
-    pub(super) is_wanted: bool,
+pub struct DirtyLog {
+    pub bits: Option<Arc<MmapRegion>>,
+    pub is_wanted: bool,
 }
 
 impl DirtyLog {
     /// Call this after writing. Each range is a start and a length in bytes.
-    pub(super) fn mark(&self, ranges: impl IntoIterator<Item = (GuestAddress, u32)>) {
+    pub(crate) fn mark(&self, ranges: impl IntoIterator<Item = (GuestAddress, u32)>) {
         let Some(bits) = self.bits.as_ref().filter(|_| self.is_wanted) else { return };
         for (GuestAddress(start), bytes) in ranges {
             for page in start / PAGE_BYTES..start.saturating_add(bytes.into()).div_ceil(PAGE_BYTES) {

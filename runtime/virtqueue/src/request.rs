@@ -6,16 +6,16 @@ use paddock_gateway::{Export, Io, IoError, Outcome};
 use paddock_nbd::{Demand, MAX_PAYLOAD_BYTES};
 use virtio_bindings::virtio_blk::*;
 
-use super::VhostError;
-use super::chain::Chain;
-use super::dirty_log::DirtyLog;
+use crate::QueueError;
+use crate::chain::Chain;
+use crate::dirty_log::DirtyLog;
 
-pub(super) const SECTOR_BYTES: u64 = 512;
+pub const SECTOR_BYTES: u64 = 512;
 /// The most that one request may discard or zero: 1 GiB.
-pub(super) const MAX_ZERO_SECTORS: u32 = 1 << 21;
+pub const MAX_ZERO_SECTORS: u32 = 1 << 21;
 /// A larger read or write is done in parts of this size, one after another, because the worker serves
 /// nobody else while it copies.
-pub(super) const PART_BYTES: u32 = 2 << 20;
+pub const PART_BYTES: u32 = 2 << 20;
 /// A type, a priority and a sector.
 const HEADER_BYTES: u64 = 16;
 /// A sector, a count of sectors and flags.
@@ -23,7 +23,7 @@ const RANGE_BYTES: u64 = 16;
 /// What each descriptor is charged, as if it were data. Following one takes about as long as copying this much.
 const DESCRIPTOR_BYTES: usize = 256;
 
-pub(super) struct Request {
+pub struct Request {
     chain: Chain,
     wish: Wish,
     /// How much of a read or a write has been done.
@@ -51,7 +51,7 @@ enum Wish {
 }
 
 /// What a request needs next.
-pub(super) enum Progress {
+pub(crate) enum Progress {
     /// Submit this, and pass its result to [`Request::proceed`].
     Submit(Io),
     /// The answer is in the guest's memory, and has so many bytes.
@@ -59,15 +59,15 @@ pub(super) enum Progress {
 }
 
 impl Request {
-    pub(super) fn new(chain: Chain, export: Export) -> Result<Self, VhostError> {
+    pub(crate) fn new(chain: Chain, export: Export) -> Result<Self, QueueError> {
         Ok(Self { wish: Wish::of(&chain, export)?, chain, done_bytes: 0 })
     }
 
-    pub(super) fn head(&self) -> u16 {
+    pub(crate) fn head(&self) -> u16 {
         self.chain.head
     }
 
-    pub(super) fn demand(&self) -> Demand {
+    pub fn demand(&self) -> Demand {
         let mut demand = match self.wish {
             Wish::Read { length, .. } | Wish::Write { length, .. } => Demand::of_data(length.min(PART_BYTES)),
             Wish::Zero { length, .. } => Demand::of_stamps(length),
@@ -78,7 +78,7 @@ impl Request {
     }
 
     /// `name` is the disk's, which the guest sees as its serial number.
-    pub(super) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, VhostError> {
+    pub(crate) fn begin(&self, name: &str, log: &DirtyLog) -> Result<Progress, QueueError> {
         match self.wish {
             Wish::Read { offset, length } | Wish::Write { offset, length } => self.part(offset, length, log),
             Wish::Zero { offset, length } => Ok(Progress::Submit(Io::Zero { offset, length })),
@@ -92,11 +92,11 @@ impl Request {
         }
     }
 
-    pub(super) fn proceed(
+    pub(crate) fn proceed(
         &mut self,
         result: Result<Outcome, IoError>,
         log: &DirtyLog,
-    ) -> Result<Progress, VhostError> {
+    ) -> Result<Progress, QueueError> {
         let Ok(outcome) = result else { return self.answer(VIRTIO_BLK_S_IOERR, 0, log) };
         if let Outcome::Data(pieces) = outcome {
             self.put(self.done_bytes.into(), &pieces, log)?;
@@ -109,7 +109,7 @@ impl Request {
     }
 
     /// The next part of a read or a write of this range, or its answer if none is left.
-    fn part(&self, offset: u64, length: u32, log: &DirtyLog) -> Result<Progress, VhostError> {
+    fn part(&self, offset: u64, length: u32, log: &DirtyLog) -> Result<Progress, QueueError> {
         let is_read = matches!(self.wish, Wish::Read { .. });
         if self.done_bytes == length {
             return self.answer(VIRTIO_BLK_S_OK, if is_read { length } else { 0 }, log);
@@ -125,13 +125,13 @@ impl Request {
     }
 
     /// The status goes into the last writable byte, after `data_bytes` of data have been written.
-    fn answer(&self, status: u32, data_bytes: u32, log: &DirtyLog) -> Result<Progress, VhostError> {
+    fn answer(&self, status: u32, data_bytes: u32, log: &DirtyLog) -> Result<Progress, QueueError> {
         self.put(self.chain.writable.bytes() - 1, &[&status.to_le_bytes()[..1]], log)?;
         Ok(Progress::Answered(data_bytes + 1))
     }
 
     /// Logs only what it writes. A guest can offer gigabytes of room for an answer of one byte.
-    fn put<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P], log: &DirtyLog) -> Result<(), VhostError> {
+    fn put<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P], log: &DirtyLog) -> Result<(), QueueError> {
         let bytes = self.chain.writable.write(offset, pieces)?;
         log.mark(self.chain.writable.ranges(offset, bytes));
         Ok(())
@@ -139,8 +139,8 @@ impl Request {
 }
 
 impl Wish {
-    fn of(chain: &Chain, export: Export) -> Result<Self, VhostError> {
-        let room_bytes = chain.writable.bytes().checked_sub(1).ok_or(VhostError::ShortRequest)?;
+    fn of(chain: &Chain, export: Export) -> Result<Self, QueueError> {
+        let room_bytes = chain.writable.bytes().checked_sub(1).ok_or(QueueError::ShortRequest)?;
         let [[kind, _priority], sector] = read_words(chain, 0)?;
         let sent_bytes = chain.readable.bytes() - HEADER_BYTES;
         let place = |sector: [[u8; 4]; 2], bytes: u64, limit: u64| {
@@ -172,7 +172,7 @@ impl Wish {
 }
 
 /// Sixteen bytes of what the guest sends, as two pairs of words.
-fn read_words(chain: &Chain, offset: u64) -> Result<[[[u8; 4]; 2]; 2], VhostError> {
+fn read_words(chain: &Chain, offset: u64) -> Result<[[[u8; 4]; 2]; 2], QueueError> {
     let mut words = [[[0; 4]; 2]; 2];
     chain.readable.read(offset, words.as_flattened_mut().as_flattened_mut())?;
     Ok(words)

@@ -7,28 +7,28 @@ use smallvec::SmallVec;
 use virtio_queue::DescriptorChain;
 use vm_memory::{Bytes, GuestAddress, GuestMemory, Permissions};
 
-use super::{Memory, VhostError};
+use crate::{Memory, QueueError};
 
-pub(super) struct Chain {
-    pub(super) head: u16,
+pub(crate) struct Chain {
+    pub(crate) head: u16,
     /// What the guest sends, and where the answer goes.
-    pub(super) readable: Buffers,
-    pub(super) writable: Buffers,
+    pub(crate) readable: Buffers,
+    pub(crate) writable: Buffers,
 }
 
 /// Pieces of the guest's memory, addressed as if they lay end to end.
-pub(super) struct Buffers {
+pub(crate) struct Buffers {
     memory: Memory,
     segments: SmallVec<[(GuestAddress, u32); 2]>,
     bytes: u64,
 }
 
 impl Chain {
-    pub(super) fn copy(
+    pub(crate) fn copy(
         chain: DescriptorChain<Memory>,
         memory: &Memory,
         max_descriptors: usize,
-    ) -> Result<Self, VhostError> {
+    ) -> Result<Self, QueueError> {
         let (head, mut readable, mut writable) =
             (chain.head_index(), Buffers::new(memory), Buffers::new(memory));
         // The library ends a chain that loops, or leads nowhere, without saying so.
@@ -39,12 +39,12 @@ impl Chain {
             is_complete = !descriptor.has_next();
         }
         if !is_complete {
-            return Err(VhostError::EndlessChain { max_descriptors });
+            return Err(QueueError::EndlessChain { max_descriptors });
         }
         Ok(Self { head, readable, writable })
     }
 
-    pub(super) fn descriptors(&self) -> usize {
+    pub(crate) fn descriptors(&self) -> usize {
         self.readable.segments.len() + self.writable.segments.len()
     }
 }
@@ -54,41 +54,41 @@ impl Buffers {
         Self { memory: memory.clone(), segments: SmallVec::new(), bytes: 0 }
     }
 
-    fn push(&mut self, address: GuestAddress, length: u32) -> Result<(), VhostError> {
+    fn push(&mut self, address: GuestAddress, length: u32) -> Result<(), QueueError> {
         if !self.memory.check_range(address, length as usize, Permissions::ReadWrite) {
-            return Err(VhostError::OutsideMemory);
+            return Err(QueueError::OutsideMemory);
         }
         self.segments.push((address, length));
         self.bytes += u64::from(length);
         Ok(())
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.bytes
     }
 
     /// Fills `data` with the bytes from `offset` on.
-    pub(super) fn read(&self, offset: u64, mut data: &mut [u8]) -> Result<(), VhostError> {
+    pub(crate) fn read(&self, offset: u64, mut data: &mut [u8]) -> Result<(), QueueError> {
         for (address, length) in self.ranges(offset, data.len()) {
             let part = data.split_off_mut(..length as usize).expect("the ranges add up to the data at most");
-            self.memory.read_slice(part, address).map_err(|_| VhostError::OutsideMemory)?;
+            self.memory.read_slice(part, address).map_err(|_| QueueError::OutsideMemory)?;
         }
-        if data.is_empty() { Ok(()) } else { Err(VhostError::ShortRequest) }
+        if data.is_empty() { Ok(()) } else { Err(QueueError::ShortRequest) }
     }
 
     /// Writes the pieces one after another, from `offset` on. Returns how many bytes they have.
-    pub(super) fn write<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P]) -> Result<usize, VhostError> {
+    pub(crate) fn write<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P]) -> Result<usize, QueueError> {
         let total_bytes = pieces.iter().map(|piece| piece.as_ref().len()).sum();
         // One pass over both lists, since each can be long.
         let (mut ranges, mut room) = (self.ranges(offset, total_bytes), (GuestAddress(0), 0));
         for mut piece in pieces.iter().map(AsRef::as_ref) {
             while !piece.is_empty() {
                 if room.1 == 0 {
-                    let (address, length) = ranges.next().ok_or(VhostError::ShortRequest)?;
+                    let (address, length) = ranges.next().ok_or(QueueError::ShortRequest)?;
                     room = (address, length as usize);
                 }
                 let (part, rest) = piece.split_at(piece.len().min(room.1));
-                self.memory.write_slice(part, room.0).map_err(|_| VhostError::OutsideMemory)?;
+                self.memory.write_slice(part, room.0).map_err(|_| QueueError::OutsideMemory)?;
                 (piece, room) = (rest, (GuestAddress(room.0.0 + part.len() as u64), room.1 - part.len()));
             }
         }
@@ -96,7 +96,7 @@ impl Buffers {
     }
 
     /// Where so many bytes from `offset` on lie in the guest's memory. No range is empty.
-    pub(super) fn ranges(&self, offset: u64, bytes: usize) -> impl Iterator<Item = (GuestAddress, u32)> {
+    pub(crate) fn ranges(&self, offset: u64, bytes: usize) -> impl Iterator<Item = (GuestAddress, u32)> {
         let (mut to_skip, mut wanted) = (offset, bytes as u64);
         self.segments.iter().filter_map(move |&(GuestAddress(start), length)| {
             let skipped = to_skip.min(length.into());

@@ -9,12 +9,12 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::PIECE_BYTES;
-
+/// The most that one record changes.
+pub const MAX_RECORD_BYTES: u32 = 16 << 20;
 const MAGIC: &[u8] = b"paddock diff 2\n";
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Record<'a> {
+pub enum Record<'a> {
     Header(Header),
     Data { offset: u64, data: &'a [u8] },
     Zeroes { offset: u64, length: u32 },
@@ -22,7 +22,7 @@ pub(super) enum Record<'a> {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Header {
+pub struct Header {
     /// The disk that the snapshots were of.
     pub source: String,
     pub from: String,
@@ -34,7 +34,7 @@ pub(super) struct Header {
 
 /// How much of the snapshot `from` the header's digest covers. A name proves nothing: every disk has a monday.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) enum Check {
+pub enum Check {
     Whole,
     /// Only the blocks that the diff replaces.
     Replaced,
@@ -42,7 +42,7 @@ pub(super) enum Check {
 
 impl Record<'_> {
     /// The bytes that it changes.
-    pub(super) fn range(&self) -> Range<u64> {
+    pub fn range(&self) -> Range<u64> {
         match *self {
             Self::Data { offset, data } => offset..offset.saturating_add(data.len() as u64),
             Self::Zeroes { offset, length } => offset..offset.saturating_add(length.into()),
@@ -52,7 +52,7 @@ impl Record<'_> {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum DiffError {
+pub enum DiffError {
     #[error(
         "it is not a diff that this version can read\n  next:  make one with paddock disk export --since"
     )]
@@ -63,19 +63,19 @@ pub(super) enum DiffError {
     File(io::Error),
 }
 
-pub(super) struct Writer<W> {
+pub struct Writer<W> {
     file: W,
     records: u64,
 }
 
 impl<W: Write> Writer<W> {
-    pub(super) fn new(mut file: W, header: Header) -> io::Result<Self> {
+    pub fn new(mut file: W, header: Header) -> io::Result<Self> {
         file.write_all(MAGIC)?;
         let mut writer = Self { file, records: 0 };
         writer.push(&Record::Header(header)).map(|()| writer)
     }
 
-    pub(super) fn push(&mut self, record: &Record) -> io::Result<()> {
+    pub fn push(&mut self, record: &Record) -> io::Result<()> {
         let body = postcard::to_stdvec(record).expect("records are plain data");
         self.file.write_all(&(body.len() as u64).to_le_bytes())?;
         self.file.write_all(&xxh3_64(&body).to_le_bytes())?;
@@ -83,34 +83,54 @@ impl<W: Write> Writer<W> {
         self.file.write_all(&body)
     }
 
-    pub(super) fn finish(mut self) -> io::Result<()> {
+    pub fn finish(mut self) -> io::Result<()> {
         self.push(&Record::End { records: self.records })?;
         self.file.flush()
     }
 }
 
-/// Hands each change to `apply`, and returns the header once the whole file has proved sound.
-pub(super) fn read<E: From<DiffError>>(
-    mut file: impl Read,
-    mut apply: impl FnMut(Record) -> Result<(), E>,
-) -> Result<Header, E> {
-    if take(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
-        return Err(DiffError::Foreign.into());
-    }
-    let mut header = None;
-    for count in 0.. {
-        let (length, checksum) = (number(&mut file)?, number(&mut file)?);
-        let length = usize::try_from(length).ok().filter(|&length| length <= 2 * PIECE_BYTES as usize);
-        let body = take(&mut file, length.ok_or(DiffError::Damaged)?)?;
-        let record = postcard::from_bytes(&body).ok().filter(|_| xxh3_64(&body) == checksum);
-        match (record, &header) {
-            (Some(Record::Header(first)), None) => header = Some(first),
-            (Some(change @ (Record::Data { .. } | Record::Zeroes { .. })), Some(_)) => apply(change)?,
-            (Some(Record::End { records }), Some(header)) if records == count => return Ok(header.clone()),
-            _ => break,
+/// The file has proved sound only once [`next_change`](Self::next_change) has returned `None`.
+pub struct Reader<R> {
+    file: R,
+    header: Header,
+    records: u64,
+    body: Vec<u8>,
+}
+
+impl<R: Read> Reader<R> {
+    pub fn new(mut file: R) -> Result<Self, DiffError> {
+        if take(&mut file, MAGIC.len()).ok().as_deref() != Some(MAGIC) {
+            return Err(DiffError::Foreign);
+        }
+        match postcard::from_bytes(&checked_body(&mut file)?) {
+            Ok(Record::Header(header)) => Ok(Self { file, header, records: 1, body: Vec::new() }),
+            _ => Err(DiffError::Damaged),
         }
     }
-    Err(DiffError::Damaged.into())
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Only ever data or zeroes.
+    pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
+        self.body = checked_body(&mut self.file)?;
+        match postcard::from_bytes(&self.body) {
+            Ok(change @ (Record::Data { .. } | Record::Zeroes { .. })) => {
+                self.records += 1;
+                Ok(Some(change))
+            }
+            Ok(Record::End { records }) if records == self.records => Ok(None),
+            _ => Err(DiffError::Damaged),
+        }
+    }
+}
+
+fn checked_body(file: &mut impl Read) -> Result<Vec<u8>, DiffError> {
+    let (length, checksum) = (number(file)?, number(file)?);
+    let length = usize::try_from(length).ok().filter(|&length| length <= 2 * MAX_RECORD_BYTES as usize);
+    let body = take(file, length.ok_or(DiffError::Damaged)?)?;
+    if xxh3_64(&body) == checksum { Ok(body) } else { Err(DiffError::Damaged) }
 }
 
 fn number(file: &mut impl Read) -> Result<u64, DiffError> {
