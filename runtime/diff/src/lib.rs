@@ -6,6 +6,7 @@
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
+use paddock_types::is_plain_name;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +39,14 @@ pub enum Check {
     Whole,
     /// Only the blocks that the diff replaces.
     Replaced,
+}
+
+impl Header {
+    /// A change that the gateway would refuse must be found before the first is applied, or the disk is left
+    /// neither old nor new.
+    fn has_room_for(&self, range: Range<u64>) -> bool {
+        range.end <= self.size && (1..=MAX_RECORD_BYTES.into()).contains(&(range.end - range.start))
+    }
 }
 
 impl Record<'_> {
@@ -103,7 +112,9 @@ impl<R: Read> Reader<R> {
             return Err(DiffError::Foreign);
         }
         match postcard::from_bytes(&checked_body(&mut file)?) {
-            Ok(Record::Header(header)) => Ok(Self { file, header, records: 1, body: Vec::new() }),
+            Ok(Record::Header(header)) if is_plain_name(&header.to) => {
+                Ok(Self { file, header, records: 1, body: Vec::new() })
+            }
             _ => Err(DiffError::Damaged),
         }
     }
@@ -116,7 +127,9 @@ impl<R: Read> Reader<R> {
     pub fn next_change(&mut self) -> Result<Option<Record<'_>>, DiffError> {
         self.body = checked_body(&mut self.file)?;
         match postcard::from_bytes(&self.body) {
-            Ok(change @ (Record::Data { .. } | Record::Zeroes { .. })) => {
+            Ok(change @ (Record::Data { .. } | Record::Zeroes { .. }))
+                if self.header.has_room_for(change.range()) =>
+            {
                 self.records += 1;
                 Ok(Some(change))
             }
@@ -142,5 +155,32 @@ fn take(file: &mut impl Read, bytes: usize) -> Result<Vec<u8>, DiffError> {
     match file.read_exact(&mut buffer) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(DiffError::Damaged),
         result => result.map(|()| buffer).map_err(DiffError::File),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: u64 = 1 << 30;
+
+    fn read(to: &str, change: &Record) -> Result<(), DiffError> {
+        let (source, from, mut file) = ("vm".into(), "monday".into(), Vec::new());
+        let header = Header { source, from, to: to.into(), size: SIZE, check: Check::Whole, digest: 0 };
+        let mut writer = Writer::new(&mut file, header).unwrap();
+        writer.push(change).and_then(|()| writer.finish()).unwrap();
+        let mut reader = Reader::new(&file[..])?;
+        while reader.next_change()?.is_some() {}
+        Ok(())
+    }
+
+    #[test]
+    fn a_diff_that_could_be_applied_only_in_part_is_refused() {
+        let zeroes = |offset, length| Record::Zeroes { offset, length };
+        assert!(read("tuesday", &zeroes(SIZE - 1, 1)).is_ok());
+        assert!(read("no such/name", &zeroes(0, 1)).is_err());
+        for change in [zeroes(SIZE, 1), zeroes(0, 0), zeroes(0, MAX_RECORD_BYTES + 1), zeroes(u64::MAX, 1)] {
+            assert!(read("tuesday", &change).is_err(), "{change:?} was accepted");
+        }
     }
 }
