@@ -8,7 +8,7 @@ A guest queued flushes whose indirect tables had 65,535 descriptors. The gateway
 64 requests in each turn of its loop, and charged no limit. A neighbour on the same worker went from a median write of 0.29 ms
 to 1,423 ms. After the change the median stays under 0.5 ms.
 
-Reading the rest of the path with the same question found seven more ways. These were not timed.
+Reading the rest of the path with the same question found seven more ways.
 
 | A guest or an NBD client could | Now |
 | --- | --- |
@@ -19,6 +19,20 @@ Reading the rest of the path with the same question found seven more ways. These
 | take 64 shares of each turn with 64 connections | A disk is admitted 256 requests or 4 MiB in a turn. |
 | have 32 MiB copied at a stretch, or a million pages logged for a flush during a migration | Large requests go in parts of 2 MiB, and only written pages are logged. |
 | fill 256 queues with answers behind one slow request each, to be handed back all at once | A turn hands back 1,024. |
+
+A neighbour's median 4 KiB write, in ms, on the same worker of a three-node cluster in memory. One run of 2.5 s each, on a
+machine so busy that the tails say little. No limits were set.
+
+| The other disk | Before | After |
+| --- | --- | --- |
+| is idle | 0.31 | 0.36 |
+| floods flushes on 60 NBD connections | 10.2 | 0.27 |
+| floods reads of no length on 60 connections | 16.1 | 0.31 |
+| floods flushes of 1,024 descriptors on 256 queues | 15.2 | 0.29 |
+| floods reads of 1,022 single bytes on 256 queues | 3.2 | 0.52 |
+| floods block status, 4 GiB discards, 32 MiB reads or writes, or one hot block | 0.21 to 0.44 | 0.24 to 0.39 |
+
+The last row was a wrong guess: the scheduler already made those give way.
 
 ## Choices
 

@@ -13,8 +13,9 @@ use crate::order::{RaftMessage, SeatMark, Tip};
 use crate::witness::note::Note;
 use crate::witness::sightings::{LastWords, Sighting};
 
-/// From one [`Control`](crate::Control) to another.
-#[derive(Clone, Debug)]
+/// From one [`Control`](crate::Control) to another. It travels as [`encode`](Self::encode) writes it;
+/// `Deserialize` is for the fuzzer, which makes messages without knowing their kinds.
+#[derive(Clone, Debug, Deserialize)]
 pub struct Message {
     pub(crate) body: Body,
     /// The sender's last entry. It follows the body, where earlier programs neither put it nor look for it.

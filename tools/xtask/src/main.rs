@@ -1,5 +1,6 @@
 //! The project's own chores. `cargo xtask ci` is all that continuous integration runs.
 
+mod fuzz;
 mod tools;
 mod upgrade;
 
@@ -20,6 +21,8 @@ enum Task {
     Lint,
     /// Run every test
     Test,
+    /// Fuzz one target or all of them, guided by coverage
+    Fuzz(fuzz::Fuzz),
     /// Build the Debian package, into target/debian
     Deb,
     /// Roll a loaded cluster from an earlier commit's program to this tree's
@@ -48,6 +51,7 @@ fn run(task: &Task) -> Result<(), Box<dyn Error>> {
         }
         Task::Install => tools::install_missing(&shell),
         Task::Deb => deb(&shell),
+        Task::Fuzz(fuzz) => return fuzz.run(&shell),
         Task::Lint => lint(&shell),
         Task::Test => test(&shell),
         Task::UpgradeFrom(upgrade) => return upgrade.run(&shell),

@@ -42,6 +42,18 @@ pub(crate) fn install_missing(shell: &Shell) -> xshell::Result<()> {
     packages.into_iter().try_for_each(|package| install(shell, package))
 }
 
+pub(crate) fn install_fuzzing_tools(shell: &Shell) -> xshell::Result<()> {
+    // libFuzzer is written in C++.
+    if !is_installed("c++") {
+        apt_get(shell)?.arg("update").run()?;
+        install(shell, "build-essential")?;
+    }
+    if cmd!(shell, "cargo fuzz --version").quiet().output().is_err() {
+        cmd!(shell, "cargo install cargo-fuzz --locked").run()?;
+    }
+    Ok(())
+}
+
 fn is_installed(program: &str) -> bool {
     which::which(program).is_ok() || which::which_in(program, Some("/usr/sbin"), "/").is_ok()
 }

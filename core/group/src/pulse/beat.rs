@@ -8,7 +8,7 @@ use crate::codec::{self, FormatError};
 use crate::order::SeatMark;
 
 /// From one [`Pulse`](crate::Pulse) to another.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Beat(pub(super) Body);
 
 impl Beat {

@@ -1,0 +1,30 @@
+# Fuzzing
+
+**Question.** One well-formed frame of 18 bytes, with the largest possible position in it, ended any node. The tests of hostile
+input all stopped at the decoder. How do made-up messages get past the first check, and what do they find?
+
+## Making messages
+
+| Option | Verdict |
+| --- | --- |
+| Mutate encoded bytes. | Not tried. A request must name the current epoch, a disk and its generation to get anywhere, and ids are 64-bit hashes. |
+| Derive `Arbitrary` on every message. | Not tried. It puts a feature into five crates, and still knows no valid id. |
+| A hand-written list of variants. | It is out of date with the next event, and nothing says so. |
+| A serde `Deserializer` that is driven by the fuzzer's bytes, with a dictionary that a `Serializer` collects from the state. | Chosen. The events for disk ownership were added on the same day, and were fuzzed with no change to the generator. |
+
+The first generator took each number from near the record that it had last picked. That pairs a disk with its generation, but
+two layers of one record came out the same, so no fold was ever accepted. Now a struct that the state has is copied field by field.
+
+Coverage showed a second gap that a passing run hid: no slot ever moved and no loss was ever accepted, because both take many
+right steps. The `membership` target now starts from one of four states. That is also why each target has milestones that its test requires.
+
+The targets have small drivers of their own, and do not run inside the simulator. Its random delays would make every input look
+new to a fuzzer that is guided by coverage.
+
+## Does it find anything?
+
+With the fix for that frame taken out, the `replica` target found the overflow from an empty corpus in three runs of three:
+after 308, 364 and 3,450 inputs, which took 2, 2 and 13 s.
+
+It also found that `paddock disk apply` accepted a diff whose checksums were sound, but whose records lay outside the disk. Such
+a diff failed halfway, after it had changed the disk. The reader now refuses it first.

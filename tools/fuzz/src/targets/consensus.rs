@@ -1,0 +1,266 @@
+//! Messages and heartbeats from a gateway that is broken into, any command of an admin, and damage to a
+//! node's log file, in a cluster of three real voters.
+//!
+//! No process may panic or stop, all must install the same entries, and afterwards the cluster must still
+//! order a revocation. Nodes are trusted, so none of them lies here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use paddock_group::{
+    Beat, Config, Control, MAX_MESSAGE_BYTES, Message, Output, Pulse, PulseOutput, Role, Tuning, genesis,
+};
+use paddock_membership::{Command, Event, Health, Heard, ProposalId, Reports, Session, Settings, State};
+use paddock_types::{GatewayId, Losses, Mark, NodeId, Peer, Position, Time};
+
+use crate::Reached;
+use crate::input::Input;
+use crate::storage::{ATTACKER, NODES};
+use crate::values::Dictionary;
+
+pub const MILESTONES: &[&str] = &[
+    "a message is answered",
+    "a heartbeat is answered",
+    "the attacker's event is ordered",
+    "a damaged log is opened",
+];
+
+const MAX_ROUNDS: usize = 50_000;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    now: Time,
+    nodes: Vec<Node>,
+    /// The newest that any node has installed.
+    state: State,
+    /// What each position's state was found to be, by whoever installed it first.
+    digests: BTreeMap<Position, u64>,
+    ordered: BTreeSet<ProposalId>,
+    starts: u64,
+    reached: Reached,
+}
+
+struct Node {
+    id: NodeId,
+    control: Control,
+    pulse: Pulse,
+    file: Vec<u8>,
+    is_returning: bool,
+    has_returned: bool,
+}
+
+pub fn run(bytes: &[u8]) -> Reached {
+    let (input, mut cluster) = (&mut Input(bytes), Cluster::new());
+    let attacker = Peer::Gateway(GatewayId::of(ATTACKER));
+    let (mut dictionary, mut position) = (cluster.dictionary(), cluster.state.position());
+    // The voters allow for one damaged drive at a time.
+    let mut may_damage = true;
+    while !input.is_empty() {
+        if position != cluster.state.position() {
+            (dictionary, position) = (cluster.dictionary(), cluster.state.position());
+        }
+        let (now, step, index) = (cluster.now, input.byte(), input.below(NODES.len()));
+        match step {
+            0..144 => {
+                let mut frame = Vec::new();
+                dictionary.generate::<Message>(input).inspect(|message| message.encode(&mut frame));
+                if let Ok(message) = Message::decode(&frame)
+                    && frame.len() <= MAX_MESSAGE_BYTES
+                {
+                    cluster
+                        .nodes
+                        .iter_mut()
+                        .for_each(|node| node.control.receive(now, attacker, message.clone()));
+                }
+            }
+            144..208 => {
+                if let Some(beat) = dictionary.generate::<Beat>(input) {
+                    cluster.nodes.iter_mut().for_each(|node| node.pulse.receive(now, attacker, beat.clone()));
+                }
+            }
+            208..224 => {
+                if let Some(command) = dictionary.generate(input).filter(is_harmless) {
+                    cluster.nodes[index].control.propose(now, Event::Command(command));
+                }
+            }
+            224..232 => {
+                cluster.nodes[index].control.disconnected(now, attacker);
+                cluster.nodes[index].pulse.closed(now, attacker);
+            }
+            232..240 => cluster.nodes[index].control.request_census(now),
+            252.. if may_damage => {
+                may_damage = false;
+                cluster.damage_and_restart(index, input);
+            }
+            240.. => _ = cluster.run_until(Duration::from_millis(1 << input.below(14)), |_| false),
+        }
+        cluster.run_until(Duration::ZERO, |_| false);
+        if cluster.state.gateway(GatewayId::of(ATTACKER)).is_some() {
+            cluster.reached.insert("the attacker's event is ordered");
+        }
+    }
+    cluster.order(Command::Revoke { holder: format!("gateway {ATTACKER}"), through: u64::MAX });
+    cluster.reached
+}
+
+/// An admin may remove the voters, and may keep the cluster busy with huge disks. Neither is a defect.
+fn is_harmless(command: &Command) -> bool {
+    match command {
+        Command::SetIntent { .. } => false,
+        Command::CreateDisk { size, .. } | Command::GrowDisk { size, .. } => *size <= 1 << 36,
+        _ => true,
+    }
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let (now, nodes, digests, ordered, starts, reached) = Default::default();
+        let state = State::genesis(Settings::default());
+        let mut cluster = Self { now, nodes, state, digests, ordered, starts, reached };
+        for (index, name) in NODES.into_iter().enumerate() {
+            let file = if index == 0 { genesis(Settings::default(), NodeId::of(name)) } else { Vec::new() };
+            let node = cluster.start(name, file).expect("the file is sound");
+            cluster.nodes.push(node);
+        }
+        assert!(cluster.run_until(PATIENCE, |it| it.state.seats().len() == NODES.len()), "no cluster forms");
+        cluster.order(Command::CreateDisk { name: "own".into(), size: 4 << 20 });
+        cluster
+    }
+
+    fn dictionary(&self) -> Dictionary {
+        let mut dictionary = Dictionary::default();
+        dictionary.add(&(GatewayId::of(ATTACKER), ATTACKER, Session(1), self.now));
+        dictionary.add_state(&self.state);
+        dictionary
+    }
+
+    /// `None` if the node refuses to start with this file, and says why.
+    fn start(&mut self, name: &str, file: Vec<u8>) -> Option<Node> {
+        self.starts += 1;
+        // A short log, so that a run reaches snapshots and compaction.
+        let tuning = Tuning { log_entries: 8, log_bytes: 2048, batch_bytes: 256, ..Tuning::default() };
+        let role = Role::Node { zone: String::new(), weight: 1, address: name.into() };
+        let contacts = NODES.map(String::from).into();
+        let config = Config { name: name.into(), role, session: Session(self.starts), contacts, tuning };
+        let pulse = Pulse::new(&config, self.now);
+        let control = Control::new(config, &file, self.now).ok()?;
+        Some(Node { id: NodeId::of(name), control, pulse, file, is_returning: false, has_returned: false })
+    }
+
+    fn damage_and_restart(&mut self, index: usize, input: &mut Input<'_>) {
+        let (mut file, peer) = (self.nodes[index].file.clone(), Peer::Node(self.nodes[index].id));
+        let at = input.below(file.len().clamp(1, 1 << 16));
+        if input.one_in(4) {
+            file.truncate(at);
+        } else {
+            file.iter_mut().skip(at).zip(input.bytes(4)).for_each(|(byte, mask)| *byte ^= mask);
+        }
+        if let Some(node) = self.start(NODES[index], file) {
+            for other in &mut self.nodes {
+                other.control.disconnected(self.now, peer);
+                other.pulse.closed(self.now, peer);
+            }
+            self.nodes[index] = node;
+            self.reached.insert("a damaged log is opened");
+        }
+    }
+
+    fn order(&mut self, command: Command) {
+        let id = self.nodes[1].control.propose(self.now, Event::Command(command));
+        assert!(self.run_until(PATIENCE, |it| it.ordered.contains(&id)), "the cluster orders nothing");
+    }
+
+    /// Returns whether the condition came to hold.
+    fn run_until(&mut self, span: Duration, holds: impl Fn(&Self) -> bool) -> bool {
+        let end = self.now + span;
+        for _ in 0..MAX_ROUNDS {
+            if (0..self.nodes.len()).filter(|&index| self.drive(index)).count() > 0 {
+                continue;
+            }
+            if holds(self) || self.now == end {
+                return holds(self);
+            }
+            let deadlines = self.nodes.iter().map(|node| node.control.deadline().min(node.pulse.deadline()));
+            self.now = deadlines.fold(end, Time::min).max(self.now);
+        }
+        panic!("the cluster does not come to rest");
+    }
+
+    /// Returns whether the node had anything to say.
+    fn drive(&mut self, index: usize) -> bool {
+        let (now, from, mut is_busy) = (self.now, Peer::Node(self.nodes[index].id), false);
+        while let Some(output) = self.nodes[index].control.poll(now) {
+            self.hear(index, output);
+            is_busy = true;
+        }
+        while let Some(output) = self.nodes[index].pulse.poll(now) {
+            match output {
+                PulseOutput::Send { to, beat } => match self.node(to) {
+                    Some(node) => node.pulse.receive(now, from, beat),
+                    None => _ = self.reached.insert("a heartbeat is answered"),
+                },
+                PulseOutput::Control(news) => self.nodes[index].control.news(now, news),
+                PulseOutput::Lease(_) => {}
+            }
+            is_busy = true;
+        }
+        is_busy
+    }
+
+    fn hear(&mut self, index: usize, output: Output) {
+        let (now, node) = (self.now, &mut self.nodes[index]);
+        let from = Peer::Node(node.id);
+        match output {
+            Output::Send { to, message } => self.send(from, to, message),
+            Output::Contact { address, message } => {
+                self.send(from, Peer::Node(NodeId::of(&address)), message)
+            }
+            Output::Persist(write) => {
+                if write.replaces_file() {
+                    node.file.clear();
+                }
+                node.file.extend(write.to_bytes());
+                node.control.persisted(now);
+            }
+            Output::Encode(snapshot) => node.control.encoded(now, snapshot.encode()),
+            Output::Install(view) => {
+                // As its replica would.
+                let is_admitted = node.has_returned && view.is_present(node.id);
+                if !is_admitted && !node.is_returning {
+                    node.is_returning = true;
+                    node.control.request_return(now, Mark::default(), Losses::None);
+                }
+                let digest = view.epoch_record().digest;
+                assert_eq!(*self.digests.entry(view.position()).or_insert(digest), digest, "two histories");
+                if view.position() > self.state.position() {
+                    self.state = view.state().clone();
+                }
+            }
+            Output::Returned { .. } => (node.is_returning, node.has_returned) = (false, true),
+            Output::Ordered { id, .. } => _ = self.ordered.insert(id),
+            Output::Census(census) => {
+                let heard =
+                    |it: &paddock_group::Heard| (it.peer, Heard { age: now - it.at, report: it.report });
+                let health = Health::of(&self.state, &Reports::from_iter(census.heard.iter().map(heard)));
+                _ = health.eta();
+            }
+            Output::Pulse(notice) => node.pulse.notice(now, notice),
+            Output::Exit(exit) => panic!("a node stopped: {exit}"),
+        }
+    }
+
+    fn send(&mut self, from: Peer, to: Peer, message: Message) {
+        let now = self.now;
+        if let Some(node) = self.node(to) {
+            return node.control.receive(now, from, message);
+        }
+        let mut frame = Vec::new();
+        message.encode(&mut frame);
+        assert!(frame.len() <= MAX_MESSAGE_BYTES, "an answer is too long to be sent");
+        self.reached.insert("a message is answered");
+    }
+
+    fn node(&mut self, peer: Peer) -> Option<&mut Node> {
+        self.nodes.iter_mut().find(|node| Peer::Node(node.id) == peer)
+    }
+}

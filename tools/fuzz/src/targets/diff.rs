@@ -1,0 +1,61 @@
+//! A backup diff with sound checksums around any records, which is then perhaps damaged or cut short.
+//!
+//! A diff that the reader accepts must be whole, and must be one that can be applied to its end: `apply`
+//! changes the disk only after that, and a failure halfway would leave it neither old nor new.
+
+use paddock_diff::{Header, MAX_RECORD_BYTES, Reader, Record, Writer};
+use paddock_types::is_plain_name;
+
+use crate::Reached;
+use crate::input::Input;
+use crate::values::Dictionary;
+
+pub const MILESTONES: &[&str] = &["a change is accepted", "a damaged diff is refused"];
+
+pub fn run(bytes: &[u8]) -> Reached {
+    let (input, mut reached) = (&mut Input(bytes), Reached::new());
+    let Some(header) = Dictionary::default().generate::<Header>(input) else { return reached };
+    let mut file = Vec::new();
+    let mut writer = Writer::new(&mut file, header.clone()).expect("it writes to memory");
+    for _ in 0..input.below(4) {
+        let (offset, length) = (input.integer(), input.below(8));
+        let record = match input.byte() {
+            0..120 => Record::Data { offset, data: input.bytes(length) },
+            120..240 => Record::Zeroes { offset, length: input.integer() },
+            240..248 => Record::Header(header.clone()),
+            248.. => Record::End { records: offset },
+        };
+        writer.push(&record).expect("it writes to memory");
+    }
+    writer.finish().expect("it writes to memory");
+    let sound = changes(&file);
+    reached.extend(sound.as_ref().filter(|changes| !changes.is_empty()).map(|_| "a change is accepted"));
+
+    let at = input.below(file.len().min(1 << 16));
+    if input.one_in(2) {
+        file.truncate(at);
+    } else {
+        file[at] ^= input.byte();
+    }
+    match changes(&file) {
+        None => _ = reached.insert("a damaged diff is refused"),
+        damaged => assert_eq!(damaged, sound, "a damaged diff was taken for another"),
+    }
+    reached
+}
+
+/// `None` if the diff is refused.
+fn changes(file: &[u8]) -> Option<Vec<String>> {
+    let (mut reader, mut changes, mut ranges) = (Reader::new(file).ok()?, Vec::new(), Vec::new());
+    while let Some(change) = reader.next_change().ok()? {
+        ranges.push(change.range());
+        changes.push(format!("{change:?}"));
+    }
+    let header = reader.header();
+    assert!(is_plain_name(&header.to), "the snapshot that ends the diff cannot be taken: {header:?}");
+    for range in ranges {
+        assert!(!range.is_empty() && range.end <= header.size, "{range:?} is not part of {header:?}");
+        assert!(range.end - range.start <= MAX_RECORD_BYTES.into(), "{range:?} is too long for one request");
+    }
+    Some(changes)
+}

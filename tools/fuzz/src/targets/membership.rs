@@ -1,0 +1,152 @@
+//! Events from a gateway that is broken into, any command of an admin, and any event or report of a node,
+//! applied to the replicated state.
+//!
+//! Applying must not panic, since every process would, at every start. A gateway's event must change no disk
+//! that is not open to it, and no snapshot. The state must survive its encoding, and status must describe it.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use paddock_membership::{
+    Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report, Reports, Session,
+    State, Steward, StoreReport, Traffic, Tuning,
+};
+use paddock_types::{GatewayId, Losses, Mark, Peer, StoreId, Time};
+
+use crate::Reached;
+use crate::input::Input;
+use crate::storage::{ATTACKER, Cluster, arrival, attacker_may_propose};
+use crate::values::Dictionary;
+
+pub const MILESTONES: &[&str] = &[
+    "a gateway changes its disk",
+    "a command makes a disk",
+    "a node's event makes an epoch",
+    "a slot is handed over",
+    "a layer is folded",
+];
+
+/// More slots than this make a run slow, and show nothing new.
+const MAX_SLOTS: usize = 2000;
+
+/// States that take many right steps to reach: calm, with moves, with a fold, and with lost slots.
+static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
+    let mut state = Cluster::new().0.view.state().clone();
+    let join = |state: &mut State, name, store| {
+        let found = Mark { store: StoreId(store), ..Mark::default() };
+        let event = arrival(state, name, Session(state.position().0), found, Losses::None);
+        assert!(apply(state, [event]), "{name} is refused");
+    };
+    let (calm, mut lost) = (state.clone(), state.clone());
+    for name in ["n4", "n5"] {
+        join(&mut state, name, 0);
+    }
+    let (mut steward, reports) = (Steward::new(Tuning::default()), honest_reports(&state));
+    for seconds in 0..30 {
+        let events = steward.poll(Time::ZERO + Duration::from_secs(seconds), &state, &reports);
+        apply(&mut state, events);
+    }
+    let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
+    apply(&mut state, [Event::Command(Command::RemoveSnapshot { disk, name: "monday".into() })]);
+    for wiped in ["n1", "n2"] {
+        join(&mut lost, wiped, 1);
+    }
+    [calm, moving, state, lost]
+});
+
+fn honest_reports(state: &State) -> Reports {
+    let store = Some(StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() });
+    let heard = Heard { age: Duration::ZERO, report: Report { store, ..Report::default() } };
+    state.members().map(|(node, _)| (Peer::Node(node), heard)).collect()
+}
+
+pub fn run(bytes: &[u8]) -> Reached {
+    let (input, mut reached) = (&mut Input(bytes), Reached::new());
+    let mut state = input.choose(&*STARTS);
+    let (mut reports, mut now) = (honest_reports(&state), Time::ZERO);
+    let (mut dictionary, mut steward) = (Dictionary::of(&state), Steward::new(Tuning::default()));
+    while !input.is_empty() && state.slots().nth(MAX_SLOTS).is_none() {
+        let before = state.clone();
+        let is_accepted = match input.byte() {
+            0..80 => {
+                let event = dictionary.generate(input).filter(|event| attacker_may_propose(&state, event));
+                let is_accepted = apply(&mut state, event);
+                check_attacker_kept_to_its_disks(&before, &state, &mut reached);
+                is_accepted
+            }
+            80..144 => {
+                let command: Option<Command> = dictionary.generate(input);
+                if let Some(command) = command.as_ref().filter(|_| input.one_in(8)) {
+                    _ = Preview::of(&state, &reports, command);
+                }
+                let is_accepted = apply(&mut state, command.map(Event::Command));
+                reached.extend(
+                    (state.disks().count() > before.disks().count()).then_some("a command makes a disk"),
+                );
+                is_accepted
+            }
+            144..224 => {
+                let events: Vec<Event> = dictionary.generate(input).unwrap_or_default();
+                let is_accepted = apply(&mut state, events.into_iter().take(4));
+                reached.extend((state.epoch() > before.epoch()).then_some("a node's event makes an epoch"));
+                is_accepted
+            }
+            224..240 => {
+                now += Duration::from_secs(1 << input.below(12));
+                let events = steward.poll(now, &state, &reports);
+                apply(&mut state, events)
+            }
+            240.. => {
+                if let Some((peer, report)) = dictionary.generate::<(Peer, _)>(input) {
+                    reports.insert(peer, Heard { age: Duration::ZERO, report });
+                }
+                false
+            }
+        };
+        if is_accepted {
+            dictionary = Dictionary::of(&state);
+            let cause = &state.epoch_record().cause;
+            reached.extend(cause.contains("handed over").then_some("a slot is handed over"));
+            reached.extend(cause.contains("folded").then_some("a layer is folded"));
+        }
+    }
+    let health = Health::of(&state, &reports);
+    _ = (health.eta(), state.waves());
+    let traffic = reports.values().filter_map(|heard| heard.report.gateway.traffic).reduce(Traffic::plus);
+    _ = traffic.map(|traffic| traffic.latencies.quantile(0.99));
+    let encoded = postcard::to_stdvec(&state).expect("a state can be encoded");
+    assert!(postcard::from_bytes(&encoded) == Ok(state), "the state does not survive its encoding");
+    reached
+}
+
+/// As one entry. Returns whether any event was accepted.
+fn apply(state: &mut State, events: impl IntoIterator<Item = Event>) -> bool {
+    let position = state.position().next();
+    let ids = (u128::from(position.0) << 64..).map(ProposalId);
+    let proposals = Vec::from_iter(ids.zip(events).map(|(id, event)| Proposal { id, event }));
+    if proposals.is_empty() {
+        return false;
+    }
+    let applied = state.apply(&Entry { position, term: 1, proposals });
+    // An admin is shown each refusal.
+    let refusals = applied.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().err());
+    refusals.map(ToString::to_string).count() < applied.outcomes.len()
+}
+
+fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut Reached) {
+    assert_eq!(before.disks().count(), after.disks().count(), "a gateway made or removed a disk");
+    assert!(before.members().eq(after.members()), "a gateway changed a node");
+    for (old, new) in before.disks().zip(after.disks()).filter(|(old, new)| old != new) {
+        let attacker = GatewayId::of(ATTACKER);
+        if old.is_open_to(attacker) || old.attachment.is_some_and(|holder| holder.gateway == attacker) {
+            reached.insert("a gateway changes its disk");
+        } else {
+            // Any gateway may ask whether a disk is still in use, which is counted.
+            assert_eq!(*old, Disk { knocks: old.knocks, ..new.clone() }, "a gateway changed another's disk");
+        }
+        for snapshot in &old.history.snapshots {
+            let kept = new.history.snapshot(snapshot.id).map(|kept| (&kept.name, kept.size, kept.sealed));
+            assert_eq!(kept, Some((&snapshot.name, snapshot.size, snapshot.sealed)), "a snapshot changed");
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Requests from a gateway that is broken into, and requests and answers from other nodes, sent to real
+//! replicas on real stores. Beside them, a guest of the victim's own gateway asks for any range of its disk.
+//!
+//! The attacker must read nothing of the victim's disk. Afterwards the victim's disk and every snapshot,
+//! even the attacker's own, must read as before, and the victim must still be able to write.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use paddock_gateway::Io;
+use paddock_membership::{Command, Event, Limits};
+use paddock_types::{BLOCK_BYTES, Blocks, GatewayId, NodeId, OBJECT_BLOCKS, Peer};
+use paddock_wire::{Answer, Ask, MAX_FRAME_BYTES, Reply, Request, RequestId};
+
+use crate::Reached;
+use crate::input::Input;
+use crate::storage::{ATTACKER, Cluster, NODES, SECRET, attacker_may_propose};
+use crate::values::Dictionary;
+
+pub const MILESTONES: &[&str] = &[
+    "a write is stored",
+    "data is read",
+    "objects are listed",
+    "a merge is served",
+    "an answer is forged",
+    "a layer is folded",
+];
+
+pub fn run(bytes: &[u8]) -> Reached {
+    let (input, mut reached) = (&mut Input(bytes), Reached::new());
+    let (mut cluster, victim) = Cluster::new();
+    let guest = cluster.open_new_disk("guest");
+    let (mut dictionary, mut position) = (Dictionary::of(&cluster.view), cluster.view.position());
+    let mut has_node_lied = false;
+    while !input.is_empty() {
+        if position != cluster.view.position() {
+            (dictionary, position) = (Dictionary::of(&cluster.view), cluster.view.position());
+        }
+        match input.byte() {
+            step @ 0..208 => {
+                let peer = match step {
+                    0..176 => Peer::Gateway(GatewayId::of(ATTACKER)),
+                    _ => Peer::Node(NodeId::of(input.choose(&NODES))),
+                };
+                if let Some(request) = dictionary.generate(input).and_then(through_the_wire) {
+                    send(&mut cluster, input, peer, request, &mut reached);
+                }
+            }
+            208..216 => {
+                let (offset, length) = (input.integer(), input.integer());
+                let ios = [
+                    Io::Read { offset, length },
+                    Io::Write { offset, data: vec![0xee; length as usize % (1 << 16)].into() },
+                    Io::Zero { offset, length },
+                    Io::Status { offset, length },
+                ];
+                cluster.submit_unwatched(guest, input.choose(&ios));
+            }
+            216..232 => {
+                let event = dictionary.generate(input).filter(|it| attacker_may_propose(&cluster.view, it));
+                event.into_iter().for_each(|event| _ = cluster.order(event));
+            }
+            232..240 => {
+                let command = admin_command(&cluster, input);
+                _ = cluster.order(Event::Command(command));
+            }
+            240..247 => cluster.run_for(Duration::from_millis(1 << input.below(16))),
+            247 => cluster.scrub(),
+            248..254 => cluster.restart(input.below(NODES.len())),
+            254.. => {
+                cluster.forged_answer = dictionary.generate(input).and_then(well_formed);
+                has_node_lied |= cluster.forged_answer.is_some();
+            }
+        }
+    }
+    cluster.run_for(Duration::from_millis(500));
+    check_replies(&mut cluster, &mut reached);
+    // Nodes are trusted, so a lie may cost data. It is only required not to crash the node that hears it.
+    if has_node_lied {
+        reached.extend(cluster.forged_answer.is_none().then_some("an answer is forged"));
+        return reached;
+    }
+    reached.extend(cluster.view.epoch_record().cause.contains("folded").then_some("a layer is folded"));
+    cluster.write(victim, 2, SECRET);
+    assert_eq!(
+        cluster.contents(victim),
+        [(0, SECRET), (1, SECRET), (2, SECRET)],
+        "the victim's disk changed"
+    );
+    for (name, contents) in [("victim@monday", &[(0, SECRET)][..]), ("own@tuesday", &[(0, 1), (1, 1)])] {
+        let snapshot = cluster.open_snapshot(name);
+        assert_eq!(cluster.contents(snapshot), contents, "{name} changed");
+    }
+    reached
+}
+
+/// A gateway's request goes to one node or to all. One from a node is answered before anything else happens.
+fn send(
+    cluster: &mut Cluster,
+    input: &mut Input<'_>,
+    peer: Peer,
+    mut request: Request,
+    reached: &mut Reached,
+) {
+    request.id = match (peer, &request.ask) {
+        (Peer::Node(_), _) => NODE_REQUEST,
+        (_, Ask::Write { .. }) => WRITE,
+        _ => RequestId(0),
+    };
+    let choice = input.below(2 * NODES.len());
+    for node in (0..NODES.len()).filter(|&node| choice >= NODES.len() || choice == node) {
+        cluster.inject(node, peer, request.clone());
+    }
+    if !input.one_in(4) {
+        cluster.run_for(Duration::ZERO);
+        check_replies(cluster, reached);
+    }
+}
+
+/// An id says only what kind of request a reply belongs to.
+const WRITE: RequestId = RequestId(1);
+const NODE_REQUEST: RequestId = RequestId(2);
+
+fn check_replies(cluster: &mut Cluster, reached: &mut Reached) {
+    for reply in cluster.replies.drain(..) {
+        assert!(reply.frame_bytes() <= MAX_FRAME_BYTES, "a reply is too long to be sent");
+        reached.extend(match &reply.answer {
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) if reply.id != NODE_REQUEST => {
+                let has_secret = blocks.data.chunks(BLOCK_BYTES).any(|block| block[0] == SECRET);
+                assert!(!has_secret, "the attacker has read the victim's data");
+                (!blocks.data.is_empty()).then_some("data is read")
+            }
+            Answer::Objects(page) if !page.objects.is_empty() => Some("objects are listed"),
+            Answer::Summary(_) | Answer::Runs(_) => Some("a merge is served"),
+            answer if answer.is_done() && reply.id == WRITE => Some("a write is stored"),
+            _ => None,
+        });
+    }
+}
+
+/// Commands that give the attacker's gateway more to do, and so more that it could abuse, and numbers
+/// that the replicas and the gateways compute with.
+fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
+    let (own, copy) = (cluster.disk_id("own"), cluster.disk_id("copy"));
+    let limits: Limits = Dictionary::default().generate(input).unwrap_or_default();
+    let cap = input.integer();
+    input.choose(&[
+        Command::LimitDisk { disk: cluster.disk_id("guest"), limits },
+        Command::CapRecovery(Some(cap)),
+        Command::RemoveSnapshot { disk: own, name: "monday".into() },
+        Command::Flatten { disk: copy },
+        Command::Snapshot { disk: own, name: "wednesday".into() },
+        Command::GrowDisk { disk: copy, size: 1 << 30 },
+        Command::TakeOver { disk: copy },
+    ])
+}
+
+/// Only what a node's decoder lets through reaches its replica.
+fn through_the_wire(mut request: Request) -> Option<Request> {
+    if let Ask::Write { blocks, .. } = &mut request.ask {
+        attach_data(blocks);
+    }
+    let mut frame = Vec::new();
+    let data = request.encode(&mut frame);
+    frame.extend(data);
+    (frame.len() <= MAX_FRAME_BYTES).then(|| Request::decode(frame.into()).ok())?
+}
+
+fn well_formed(mut reply: Reply) -> Option<Answer> {
+    if let Answer::Blocks(blocks) | Answer::Unmerged(blocks) = &mut reply.answer {
+        attach_data(blocks);
+    }
+    let mut frame = Vec::new();
+    let data = reply.encode(&mut frame);
+    frame.extend(data);
+    Reply::decode(frame.into()).ok().map(|reply| reply.answer)
+}
+
+fn attach_data(blocks: &mut Blocks) {
+    let with_data = blocks.spans.iter().filter(|span| span.version.has_data());
+    let count: usize = with_data.map(|span| usize::from(span.count)).sum();
+    if count <= OBJECT_BLOCKS.into() {
+        blocks.data = Bytes::from(vec![0xee; count * BLOCK_BYTES]);
+    }
+}

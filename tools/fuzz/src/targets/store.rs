@@ -1,0 +1,225 @@
+//! A store that loses power at any point, on a drive that flips bits and loses, repeats or misplaces pages,
+//! in a file system that fills up.
+//!
+//! Recovery must never panic, and a read must never return other data than its stamp stands for. Until the
+//! drive has done damage, the store must open and have every write that it has acknowledged.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use paddock_store::{
+    Device, Done, Format, Inspection, MemoryDevice, Op, OpError, Owner, Room, Settings, Store,
+};
+use paddock_types::{
+    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId,
+    OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, StoreId, Time, Version,
+};
+
+use crate::Reached;
+use crate::input::Input;
+
+pub const MILESTONES: &[&str] =
+    &["a write survives", "a damaged block is reported", "lost stamps are reported"];
+
+/// Writes stay within so many blocks of an object, which keeps a run quick.
+const BLOCKS: u16 = 48;
+const SLOTS: u32 = 2;
+const TICK: Duration = Duration::from_millis(100);
+
+struct Bench {
+    device: MemoryDevice,
+    store: Store,
+    now: Time,
+    /// The stamp of each block's latest acknowledged write. `None` once the drive has done damage.
+    acknowledged: Option<BTreeMap<(ObjectId, u16), Stamp>>,
+    writes: Vec<(ObjectId, BlockRange, Stamp)>,
+}
+
+/// A file and a block device. Only a full object gets a shadow, but it makes a run several times slower.
+static DRIVES_WITH_A_FULL_OBJECT: LazyLock<[MemoryDevice; 2]> = LazyLock::new(|| {
+    [MemoryDevice::new(1), MemoryDevice::fixed(2, 1 << 30)].map(|device| {
+        let mut bench = Bench::on(device);
+        bench.submit(object(&mut Input(&[])), BlockRange::OBJECT, Content::Data, 0);
+        bench.run(usize::MAX);
+        bench.device
+    })
+});
+
+pub fn run(bytes: &[u8]) -> Reached {
+    let (input, mut reached) = (&mut Input(bytes), Reached::new());
+    let mut bench = Bench::on(match input.byte() {
+        seed @ 0..112 => MemoryDevice::new(seed.into()),
+        seed @ 112..224 => MemoryDevice::fixed(seed.into(), 1 << 30),
+        224.. => input.choose(&*DRIVES_WITH_A_FULL_OBJECT),
+    });
+    let mut earlier = bench.device.clone();
+    while !input.is_empty() {
+        match input.byte() {
+            0..144 => bench.write(input),
+            144..192 => bench.run(usize::MAX),
+            192..196 if bench.device.fixed_bytes().is_none() => {
+                let left = Room {
+                    free_bytes: u64::from(input.byte()) << 12,
+                    ballast_bytes: bench.store.wanted_ballast_bytes(),
+                };
+                bench.device.fill_file_system(bench.now, left, TICK * 4);
+            }
+            192..216 => bench.run(input.below(8)),
+            216..224 => earlier = bench.device.clone(),
+            224..232 => bench.check(&mut reached),
+            step @ 232.. => {
+                bench.device.lose_power();
+                if step >= 244 {
+                    bench.acknowledged = None;
+                    (0..=input.below(4)).for_each(|_| damage(&mut bench.device, &earlier, input));
+                }
+                // `paddock inspect` reads a stopped store by a way of its own.
+                if let Ok(mut inspection) = Inspection::open(bench.device.clone()) {
+                    _ = inspection.blocks(object(input), BlockRange::new(0, BLOCKS));
+                }
+                let Some(store) = open(&mut bench.device) else {
+                    assert!(bench.acknowledged.is_none(), "a sound store does not open");
+                    return reached;
+                };
+                bench.store = store;
+                bench.check(&mut reached);
+                bench.begin_tenures();
+            }
+        }
+    }
+    reached
+}
+
+fn open(device: &mut MemoryDevice) -> Option<Store> {
+    let settings = Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(1), 256 << 20).tiny();
+    let mut store = Store::open(device, settings).ok()?;
+    store.raise_format(Format::Shadows);
+    Some(store)
+}
+
+fn object(input: &mut Input<'_>) -> ObjectId {
+    let choice = u32::from(input.byte());
+    ObjectId { slot: SlotId(choice % SLOTS), layer: LayerId(1), index: ObjectIndex(choice / SLOTS % 3) }
+}
+
+/// What a block with this stamp holds, wherever it is.
+fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
+    (stamp.sequence << 16 | u64::from(block)).to_le_bytes().repeat(BLOCK_BYTES / 8)
+}
+
+fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'_>) {
+    // The rest of the full object would otherwise take nearly every hit, and is never read.
+    let is_unread = |page: &[u8]| {
+        let first = u64::from_le_bytes(*page.first_chunk().expect("a page is long"));
+        (BLOCKS.into()..OBJECT_BLOCKS.into()).contains(&first) && page[..8] == page[8..16]
+    };
+    let mut pages = device.pages();
+    pages.retain(|&offset| !is_unread(&device.page(offset)[0]));
+    let offset = input.choose(&pages);
+    let [old, _] = device.page(offset);
+    let new = match input.below(5) {
+        0 => Bytes::from(vec![0; old.len()]),
+        1 => earlier.page(offset)[0].clone(),
+        2 => device.page(input.choose(&pages))[0].clone(),
+        3 => return device.damage(offset + input.below(32) as u64, input.bytes(4)),
+        _ => return device.damage(offset + input.below(old.len() - 4) as u64, input.bytes(4)),
+    };
+    device.damage(offset, &Vec::from_iter(old.iter().zip(&new).map(|(old, new)| old ^ new)));
+}
+
+impl Bench {
+    fn on(mut device: MemoryDevice) -> Self {
+        let store = open(&mut device).expect("the drive is sound");
+        let mut bench =
+            Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
+        bench.begin_tenures();
+        bench
+    }
+
+    /// As a replica does when it returns: it forgets the losses, and takes up its slots.
+    fn begin_tenures(&mut self) {
+        let epoch = self.store.mark().boot.next();
+        self.store.submit(u64::MAX, Op::Boot { epoch });
+        for slot in (0..SLOTS).map(SlotId) {
+            if self.store.tenure(slot).is_none() {
+                self.store.submit(u64::MAX, Op::BeginTenure { slot, tenure: Epoch(1) });
+            }
+        }
+        self.run(usize::MAX);
+    }
+
+    fn write(&mut self, input: &mut Input<'_>) {
+        let (object, start) = match (input.below(4), self.writes.last()) {
+            (0, _) => (object(&mut Input(&[])), 0),
+            (1, Some(&(object, range, _))) => (object, range.end % BLOCKS),
+            _ => (object(input), u16::from(input.byte()) % BLOCKS),
+        };
+        let range = BlockRange::new(start, BLOCKS.min(start + input.choose(&[1, 1, 2, 4, 8, 16])));
+        let (range, content) = match input.byte() {
+            0..192 => (range, Content::Data),
+            192..252 => (range, Content::Zero),
+            252.. => (BlockRange::OBJECT, Content::Zero),
+        };
+        self.submit(object, range, content, self.writes.len() as u64 + 1);
+    }
+
+    fn submit(&mut self, object: ObjectId, range: BlockRange, content: Content, sequence: u64) {
+        let stamp = Stamp { generation: Generation(1), sequence };
+        let with_data = range.iter().filter(|_| content == Content::Data);
+        let data = Vec::from_iter(with_data.map(|block| data_of(stamp, block))).concat();
+        let blocks = Blocks::uniform(range, Version { stamp, content }, data.into());
+        self.store
+            .submit(self.writes.len() as u64, Op::Write { object, blocks, allowance: Allowance::Ordinary });
+        self.writes.push((object, range, stamp));
+    }
+
+    /// Lets the drive finish so many operations.
+    fn run(&mut self, operations: usize) {
+        self.now += TICK;
+        self.store.lapse(self.now);
+        let mut step = || self.device.step(self.now, &mut self.store).expect("no sync fails");
+        _ = (0..operations).all(|_| step());
+        while let Some((token, result)) = self.store.poll_done() {
+            let write = usize::try_from(token).ok().and_then(|index| self.writes.get(index));
+            if let (Some(&(object, range, stamp)), Some(acknowledged)) = (write, &mut self.acknowledged) {
+                if result == Err(OpError::Full) {
+                    continue;
+                }
+                assert_eq!(result, Ok(Done::Ok), "a write failed on a sound drive");
+                for block in range.iter().take_while(|&block| block < BLOCKS) {
+                    let latest = acknowledged.entry((object, block)).or_default();
+                    *latest = stamp.max(*latest);
+                }
+            }
+        }
+    }
+
+    fn check(&mut self, reached: &mut Reached) {
+        // A read waits for the writes before it, and those may be waiting for space.
+        self.device.free_file_system();
+        self.now += TICK * 4;
+        self.run(usize::MAX);
+        for object in (0..6).map(|choice| object(&mut Input(&[choice]))) {
+            let ObjectId { slot, layer, index } = object;
+            let (layers, range) = ([layer].into_iter().collect(), BlockRange::new(0, BLOCKS));
+            self.store.submit(u64::MAX, Op::Read { slot, layers, index, range, with_data: true });
+            self.device.run(self.now, &mut self.store).expect("no sync fails");
+            let Ok(Done::Blocks(blocks)) = self.store.poll_done().expect("a read ends").1 else {
+                assert!(self.acknowledged.is_none(), "a read failed on a sound drive");
+                assert_ne!(self.store.lost(), Losses::None, "a read failed, and no loss is reported");
+                reached.insert("lost stamps are reported");
+                continue;
+            };
+            for (block, Version { stamp, content }, data) in blocks.iter() {
+                assert!(data.is_none_or(|data| data == data_of(stamp, block)), "wrong data in {object:?}");
+                reached.extend((content == Content::Damaged).then_some("a damaged block is reported"));
+                if let Some(&latest) = self.acknowledged.as_ref().and_then(|it| it.get(&(object, block))) {
+                    assert!(stamp >= latest && content != Content::Damaged, "an acknowledged write is lost");
+                    reached.insert("a write survives");
+                }
+            }
+        }
+    }
+}
