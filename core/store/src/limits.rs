@@ -18,10 +18,10 @@ const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
 /// Metadata comes on top of the capacity up to a sixty-fourth of it, or this if that is more. Full objects need
 /// less than half of that, so a store of them holds exactly its capacity in data.
 const LEAST_METADATA_BYTES: u64 = 1 << 20;
-/// Covers the largest commit and the rounds of a store that is not overloaded.
-const USUAL_BACKLOG_BYTES: u64 = 12 << 20;
-/// The ballast is at least this large, and changes in steps of this size so that it is not resized with every write.
-pub(crate) const BALLAST_STEP_BYTES: u64 = 4 << 20;
+/// Covers the commit in flight, the one that gathers behind it, and the rounds of a store that is not overloaded.
+pub(crate) const LEAST_BALLAST_BYTES: u64 = 16 << 20;
+/// The ballast changes in steps of this size, so that it is not resized with every write.
+const BALLAST_STEP_BYTES: u64 = 4 << 20;
 
 /// What a store holds, or what a write adds to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -192,10 +192,9 @@ impl Limits {
         if !self.sparse {
             return 0;
         }
-        let backlog = USUAL_BACKLOG_BYTES.min(stored.data_bytes)
-            + self.owed_bytes(stored.data_bytes).min(stored.data_bytes / 64);
+        let backlog = self.owed_bytes(stored.data_bytes).min(stored.data_bytes / 64);
         let compaction = stored.objects * CATALOGUE_BYTES_PER_OBJECT / 2;
-        (1 + (backlog + compaction) / BALLAST_STEP_BYTES) * BALLAST_STEP_BYTES
+        LEAST_BALLAST_BYTES + (backlog + compaction) / BALLAST_STEP_BYTES * BALLAST_STEP_BYTES
     }
 
     /// How many extents shadows may have.

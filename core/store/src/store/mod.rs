@@ -68,7 +68,7 @@ pub struct Store {
 
 impl Store {
     /// What [`Self::wanted_ballast_bytes`] is for an empty store in a file.
-    pub const LEAST_BALLAST_BYTES: u64 = crate::limits::BALLAST_STEP_BYTES;
+    pub const LEAST_BALLAST_BYTES: u64 = crate::limits::LEAST_BALLAST_BYTES;
 
     /// A finished operation, with the token that it was submitted under.
     pub fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
