@@ -8,12 +8,14 @@ import itertools
 import json
 import os
 import random
+import re
 import time
 from collections import Counter
 from dataclasses import dataclass, field
 
 import nbd
 from cluster import PATIENCE_SECONDS, Broken, persist, require, written_pages
+from process import Process
 from record import MIB
 
 BLOCK, ZEROES = 4096, bytes(4096)
@@ -58,6 +60,18 @@ class Image:
             at = wrong[0] - start
             found, wanted = data[at : at + 8].hex(), expected[at : at + 8].hex()
             raise Broken(f"{what} is wrong in bytes {wrong[0]} to {wrong[-1]}: {found}, not {wanted}")
+
+
+def connect_from(process, socket, name):
+    connection = nbd.Connection(socket, name, process)
+    connection.link.settimeout(PATIENCE_SECONDS)
+    return connection
+
+
+def leave(connection):
+    """Ends the guest that the connection belongs to."""
+    connection.close()
+    connection.process.end()
 
 
 class Estate:
@@ -233,23 +247,32 @@ class Estate:
 
     def close(self, name):
         if name in self.connections:
-            self.connections.pop(name).close()
+            leave(self.connections.pop(name))
 
     def connect(self, socket, name):
-        connection = nbd.Connection(socket, name)
-        connection.link.settimeout(PATIENCE_SECONDS)
-        return connection
+        """Starts a new guest."""
+        process = Process()
+        try:
+            return connect_from(process, socket, name)
+        except OSError:
+            process.end()
+            raise
 
     def request(self, name, *request):
-        """Sends it again after a hang-up, as QEMU does, though perhaps to another gateway."""
+        """Sends it again after a hang-up, as QEMU does. Or the guest is ended, and a new one sends it to any gateway."""
 
         def send():
             if name not in self.connections:
                 self.connections[name] = self.connect(random.choice(self.sockets), name)
             try:
+                connection = self.connections[name]
+                if connection.link.fileno() < 0:
+                    self.connections[name] = connect_from(connection.process, connection.where, name)
                 return self.connections[name].request(*request)
             except OSError:
-                self.close(name)
+                self.connections[name].close()
+                if random.random() < 0.2:
+                    self.close(name)
                 raise
 
         error, data = persist(f"{name} answers", send)
@@ -268,6 +291,10 @@ class Estate:
         info = self.info(disk)
         return bool(info) and (not label or label in [snapshot["name"] for snapshot in info["snapshots"]])
 
+    def release(self, disk, gateway):
+        """A guest that was ended while its gateway was away is forgotten when the disk is next opened on that host."""
+        leave(self.connect(self.cluster.socket(gateway), disk))
+
     def order(self, *words, gateway=False, done=lambda: False, undo=lambda: None):
         """A command that failed may have been carried out, or partly so. `done` tells, and `undo` makes way."""
 
@@ -275,6 +302,8 @@ class Estate:
             socket = ("--socket", random.choice(self.sockets)) if gateway else ()
             answer = self.cluster.attempt("disk", *words, *socket)
             print(time.strftime("%T", time.gmtime()), *words, "->", answer.returncode, *answer.stderr.split(), file=self.log)
+            if held := re.search(r"(\S+) is in use by (\S+), and is held", answer.stderr):
+                self.release(*held.groups())
             if answer.returncode and not persist("the cluster answers", lambda: [done()])[0]:
                 undo()
                 raise ConnectionError(answer.stderr)

@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 import nbd
 from cluster import meanwhile, require, until
 from layers import zone_absent
+from process import Process
 from record import MIB
 from scenarios import scenario, storm
 
@@ -33,7 +34,7 @@ def remove_all_of(t, names):
     return not disks
 
 
-@scenario("--gateways 2 --lease 1s --grace 5s")
+@scenario("--gateways 2 --lease 1s --grace 5s --hold 3s")
 def commands_race_for_a_few_names(t):
     """Nobody can say what the disks hold. But nothing may hang, crash or tear, and in the end all of it can be removed."""
     t.allowed_errors.add("hangup")
@@ -41,6 +42,8 @@ def commands_race_for_a_few_names(t):
 
     def order():
         words = racing_order(t)
+        if random.random() < 0.15:
+            t.attempt("gateway", "readmit", random.choice(t.gateways()), "--disk", random.choice(NAMES))
         answer = t.attempt("disk", *words)
         require("panicked" not in answer.stderr, f"{words} gave {answer}")
         outcomes[words[0], answer.returncode] += 1
@@ -48,8 +51,9 @@ def commands_race_for_a_few_names(t):
 
     def use():
         name = random.choice(NAMES) + random.choice(("", "", f"@{random.choice(LABELS)}"))
+        process = Process()
         with suppress(ConnectionError, FileNotFoundError, nbd.Refused):
-            with closing(nbd.Connection(t[random.choice(t.gateways())]["socket"], name)) as guest:
+            with closing(nbd.Connection(t[random.choice(t.gateways())]["socket"], name, process)) as guest:
                 guest.link.settimeout(150)
                 for _ in range(random.randrange(20)):
                     offset = 4 * MIB + 4096 * random.randrange(-4, 4)
@@ -57,6 +61,7 @@ def commands_race_for_a_few_names(t):
                     require(error or data == data[:8] * 512, f"{name} has a torn block")
                     if random.random() < 0.5:
                         guest.request(nbd.WRITE, offset, 4096, random.randbytes(8) * 512)
+        process.end()
         time.sleep(0.1)
 
     with meanwhile(*[order] * 6, use, use) as check:
@@ -113,7 +118,6 @@ def most_snapshots_and_deepest_clones(t):
 
 @scenario()
 def largest_disk(t):
-    """It is not flattened, for that looks into each of its 16 million objects."""
     t.run("disk", "create", "vast", "64T")
     marks = {offset: 1 + number for number, offset in enumerate((0, TIB - 512, TIB, 16 * TIB, 64 * TIB - 512))}
     for offset, byte in marks.items():
@@ -127,6 +131,8 @@ def largest_disk(t):
     with zone_absent(t, "kill"):
         require_marks(t, "vaster", marks)
     t.settle()
+    t.run("disk", "flatten", "vaster", "--no-wait")
+    until("the clone is flat", lambda: not t.ask("disk", "info", "vaster")["clone_of"], 180)
     mark(t, "vast", TIB, 0xFF)
     t.run("disk", "roll-back", "vast@s", "--yes")
     t.dev("add", "--nodes", 1)

@@ -3,8 +3,12 @@
 The writes of a cell follow one another, so a read must return one that is no older than the last that
 was acknowledged or read before it began. A write that failed may have happened or not, but the first
 read after it settles which. A write is over when it is answered, when its connection is lost, or when
-another gateway has opened the disk: after that it may no longer take effect. A visit takes the disk from
-nobody, and its reads are held to all of this, but settle nothing.
+its guest has been replaced: after that it may no longer take effect. A visit's reads are held to all of
+this, but settle nothing.
+
+A guest is replaced when a later guest opens the disk on another gateway, when a migration's destination has
+written it, or when an operator rolls it back or removes it. The guest stays replaced however often it reconnects.
+So no write that it sends afterwards may be acknowledged or take effect, and no read may show it the changed disk.
 """
 
 import heapq
@@ -24,15 +28,21 @@ class Request:
     kind: str
     first: int
     cells: int
+    value: int
     disk: str
     ended: int = NEVER
     over: int = NEVER
     error: object = "unanswered"
     values: tuple = ()
 
-    @property
-    def value(self):
-        return self.number if self.kind == "write" else 0
+
+@dataclass(slots=True)
+class Opening:
+    disk: str
+    socket: str
+    began: int
+    ended: int
+    guest: int
 
 
 class Writes(dict):
@@ -42,20 +52,22 @@ class Writes(dict):
         self.before = before
 
     def __missing__(self, place):
-        self[place] = [Request(self.before.get(place, 0), -1, 0, "write", 0, 0, "", ended=-1, over=-1, error=0)]
+        self[place] = [Request(0, -1, 0, "write", 0, 0, self.before.get(place, 0), "", ended=-1, over=-1, error=0)]
         return self[place]
 
 
 class History:
     def __init__(self, path, before=None):
         """The disks begin blank, or as an earlier record left them (see `last_read`)."""
-        self.opens, self.visits, self.violations, requests = {}, {}, [], {}
+        self.opens, self.visits, self.replacements, self.violations, requests = {}, {}, [], [], {}
         with open(path) as lines:
             for tag, number, *rest in (json.loads(line) for line in lines if line.endswith("\n")):
                 if tag == "open":
-                    self.opens[number] = rest
+                    self.opens[number] = Opening(*rest)
                 elif tag == "visit":
-                    self.visits[number] = rest
+                    self.visits[number] = Opening(*rest)
+                elif tag == "replaced":
+                    self.replacements.append((number, *rest))
                 elif tag == "resumed":
                     for request in requests.values():
                         if request.ended == NEVER:
@@ -63,27 +75,42 @@ class History:
                 elif tag == "stuck":
                     self.violations.append(("stuck", "a recorder gave up waiting for an answer"))
                 elif tag == "ask":
-                    disk, *_ = self.opens.get(rest[1]) or self.visits[rest[1]]
+                    disk = (self.opens.get(rest[1]) or self.visits[rest[1]]).disk
                     requests[number] = Request(number, *rest, disk=disk)
                 else:
                     request = requests[number]
                     request.ended, request.error, request.values = rest
         self.requests = sorted(requests.values(), key=lambda request: request.began)
         self.writes, self.reads = Writes(before or {}), defaultdict(list)
-        self.fences = {number: self._next_open(*opened) for number, opened in self.opens.items()}
+        self.fences = self._fences()
         for request in self.requests:
             self._file(request)
         for place, reads in self.reads.items():
             self._judge(place, self.writes[place], reads)
 
-    def _next_open(self, disk, socket, _, since):
-        """When the disk was next opened on another gateway."""
-        later = (o for o in self.opens.values() if o[0] == disk and o[1] != socket and o[2] > since)
-        return min((ended for *_, ended in later), default=NEVER)
+    def _fences(self):
+        """When the guest of each connection was replaced. Only a guest's first connection replaces another guest."""
+        firsts = {}
+        for opening in sorted(self.opens.values(), key=lambda opening: opening.ended):
+            firsts.setdefault(opening.guest, opening)
+        takings = [(first.disk, first.socket, first.began, first.ended) for first in firsts.values()]
+        takings += [(disk, None, time, time) for time, disk in self.replacements]
+        for request in self.requests:
+            if request.connection in self.visits and request.kind != "read" and request.error == 0:
+                takings.append((request.disk, self.visits[request.connection].socket, request.began, request.ended))
+
+        def fence(first):
+            rivals = [(began, ended) for disk, socket, began, ended in takings if disk == first.disk and socket != first.socket]
+            return min((ended for began, ended in rivals if began > first.ended), default=NEVER)
+
+        fences = {guest: fence(first) for guest, first in firsts.items()}
+        return {number: fences[opening.guest] for number, opening in self.opens.items()}
 
     def _file(self, request):
         fence = self.fences.get(request.connection, NEVER)
-        if request.kind == "read":
+        if request.kind == "read" and request.began > fence and request.error == 0:
+            self.violations.append(("changed", f"answered to a guest that had been replaced: {request}"))
+        elif request.kind == "read":
             values = (value for value, cells in request.values for _ in range(cells))
             for cell, value in enumerate(values, request.first):
                 self.reads[request.disk, cell].append((request, value))
@@ -92,7 +119,7 @@ class History:
             for cell in range(request.first, request.first + request.cells):
                 self.writes[request.disk, cell].append(request)
         elif request.error == 0:
-            self.violations.append(("fenced", f"acknowledged by a gateway that had lost the disk: {request}"))
+            self.violations.append(("fenced", f"acknowledged to a guest that had been replaced: {request}"))
 
     def _judge(self, place, writes, reads):
         beginnings = [write.began for write in writes]
@@ -111,7 +138,7 @@ class History:
             index = next((i for i in allowed if writes[i].value == value), None)
             if index is None:
                 kind = self._name(value, writes[:ceiling], floor, reads)
-                text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].number}"
+                text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].value}"
                 self.violations.append((kind, text))
                 continue
             if read.connection in self.visits:

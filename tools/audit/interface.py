@@ -16,6 +16,13 @@ def first_block(t, gateway, disk, data=None):
     require(error == 0, f"{disk} gave error {error}")
     return read
 
+def refusal(t, gateway, disk):
+    """Why the gateway would not open the disk. None if it did."""
+    try:
+        nbd.Connection(t[gateway]["socket"], disk).close()
+    except nbd.Refused as refused:
+        return str(refused)
+
 @scenario("--nodes 7 --gateways 2")
 def interface_fields(t):
     manifest = t.manifest()
@@ -46,11 +53,7 @@ def interface_fields(t):
 
 @scenario("--gateways 2")
 def interface_attachments(t):
-    try:
-        nbd.Connection(t["g2"]["socket"], "hot-1")
-        require(False, "a disk in use was opened on a second gateway")
-    except nbd.Refused:
-        pass
+    require(refusal(t, "g2", "hot-1"), "a disk in use was opened on a second gateway")
     t.run("disk", "create", "ball", "512M")
     for turn in range(1, 200):
         here, there = ("g1", "g2") if turn % 2 else ("g2", "g1")
@@ -59,8 +62,11 @@ def interface_attachments(t):
     for verb in ("kill", "stop"):
         held = nbd.Connection(t["g2"]["socket"], "ball")
         with t.down(verb, ["g2"]):
+            require(refusal(t, "g1", "ball"), "the disk of a gateway that may return was opened on another")
+            t.run("gateway", "evict", "g2", "--yes")
             first_block(t, "g1", "ball")
         held.close()
+        t.run("gateway", "readmit", "g2")
         t.settle()
 
 @scenario()
@@ -89,8 +95,8 @@ def interface_wait_and_maintenance(t):
     waves = has(t.ask("maintenance", "plan"), "waves")["waves"]
     require(sorted(sum(waves, [])) == sorted(t.nodes()), f"{waves} is not every node once")
     holders = t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"]
-    refusal = t.attempt("maintenance", "begin", *holders[:2])
-    require(refusal.returncode != 0 and refusal.stderr, "two holders of a slot were reserved")
+    refused = t.attempt("maintenance", "begin", *holders[:2])
+    require(refused.returncode != 0 and refused.stderr, "two holders of a slot were reserved")
     with t.down("kill", holders[:1]):
         require(t.attempt("maintenance", "begin", holders[1]).returncode != 0, "reserved beside a killed holder")
     for wave, following in zip(waves, waves[1:] + waves):

@@ -5,10 +5,10 @@ import os
 import random
 import subprocess
 import time
+from contextlib import nullcontext
 
 import nbd
 from cluster import require, until
-from layers import await_failure_of, forbid_reconnecting
 from record import OBJECT_BYTES
 from scenarios import ZONES, scenario, storm
 
@@ -36,15 +36,22 @@ def vouching_for_sound_disks_loses_nothing(t):
     require(vouched, "no cold start needed the operator")
 
 
-def accept_loss(t):
-    """The guests wait until then. They must not go on as if nothing had happened, so they are failed."""
+def accept_loss(t, gateway_is_down=False):
+    """The guests wait until then. They must not go on as if nothing had happened, so they are failed.
+
+    That holds even where the last copy has everything. The cluster cannot know that, since any write may have been
+    acknowledged by the two lost holders alone, and a guest that went on would then read old data with no error.
+    """
     until("status says that data is lost", lambda: says(t, "DATA_LOST"))
     require(t.attempt("wait", "--timeout", "3s").returncode, "a cluster with a stalled slot passed for whole")
     t.allowed_errors.add(nbd.EIO)
-    forbid_reconnecting(t)
-    t.run("accept-loss", "--yes")
-    await_failure_of([guest for guest in t.guests if guest.disk == "hot-1"])
+    with t.down("kill", ["g1"]) if gateway_is_down else nullcontext():
+        t.run("accept-loss", "--yes")
+    hit = [guest for guest in t.guests if guest.disk == "hot-1"]
+    until("the guests are told", lambda: all(guest.failures for guest in hit))
+    t.await_failure_of(hit)
     t.unload()
+    t.run("gateway", "readmit", "g1")
     t.load("g1")
     t.serves(1)
     t.settle()
@@ -64,13 +71,25 @@ def accepting_a_loss_keeps_the_last_copy(t):
             t.dev("wipe", *lost)
             t.dev("start", *lost)
         else:
-            # A node that is removed before it is missed keeps its grace, until the order is repeated.
-            t.run("node", "remove", lost[0], "--yes")
-            t.await_count("up", len(t.nodes()) - 2)
             for name in lost:
                 t.run("node", "remove", name, "--yes")
         t.load("g1")
         accept_loss(t)
+
+
+@scenario("--nodes 15 --zones 5 --lease 2s")
+def loss_is_accepted_while_the_gateway_is_down(t):
+    """The guests reconnect afterwards. They must be told, just as if they had stayed connected."""
+    t.allowed_errors.add("hangup")
+    t.unload()
+    time.sleep(3)
+    t.settle()
+    lost = random.sample(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"], 2)
+    t.dev("kill", *lost)
+    t.dev("wipe", *lost)
+    t.dev("start", *lost)
+    t.load("g1")
+    accept_loss(t, gateway_is_down=True)
 
 
 @scenario("--nodes 3 --lease 2s")

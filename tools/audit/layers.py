@@ -10,7 +10,7 @@ from contextlib import ExitStack, closing
 import nbd
 from cluster import persist, require, until
 from history import History
-from record import DISK_BYTES, Client, Guest, Record
+from record import DISK_BYTES, Client, Guest, Record, now
 from scenarios import ABSENCES, ZONES, scenario
 from trial import DISKS
 
@@ -19,19 +19,12 @@ def zone_absent(t, word):
     return ABSENCES[word](t, t.nodes(random.choice(ZONES)))
 
 
-def forbid_reconnecting(t):
-    for guest in t.guests:
-        guest.reconnects = False
-
-
-def await_failure_of(guests):
-    threads = [thread for guest in guests for thread in guest.threads]
-    until("the old gateway fails its clients", lambda: not any(thread.is_alive() for thread in threads))
-
-
-@scenario("--gateways 2 --lease 2s")
+@scenario("--gateways 2 --lease 2s --hold 3s")
 def rollbacks(t):
-    """What follows the snapshot goes into a branch of the record, so the record itself must never show it."""
+    """What follows the snapshot goes into a branch of the record, so the record itself must never show it.
+
+    The rollback is accepted once the hold has ended. The guests that it was done under return, and must stay out.
+    """
     trunk, (old, new) = t.record, ("g1", "g2")
     for number, (ending, word) in enumerate((("stop", "kill"), ("kill", "cut"), ("pause", "kill"), ("cut", "pause"))):
         t.unload()
@@ -42,15 +35,15 @@ def rollbacks(t):
         t.serves(1.5)
         refused = t.attempt("disk", "roll-back", f"hot-1@s{number}", "--yes")
         require(refused.returncode == 6, f"a rollback of a disk in use gave {refused}")
-        forbid_reconnecting(t)
         abandoned, t.record = t.guests, trunk
         with zone_absent(t, word), ABSENCES[ending](t, [old]):
             for disk in DISKS:
                 command = ("disk", "roll-back", f"{disk}@s{number}", "--yes")
                 until(f"{disk} is rolled back", lambda: t.attempt(*command).returncode == 0)
+                branch.add("replaced", now(), disk)
             t.load(new)
             t.serves(0.5)
-        await_failure_of(abandoned)
+        t.keep_out(abandoned, old, new)
         # The zone that is back has slept through the rollback.
         with zone_absent(t, "kill"):
             time.sleep(0.5)
@@ -94,12 +87,20 @@ def flattening(t):
     require(interrupted, "no crash came in the middle of a flattening")
 
 
-def visit(t, gateway):
-    """Reads the disks at their destination, as QEMU may while the source still writes."""
+def begin_visit(t, gateway):
     for disk in DISKS:
         t.run("disk", "migrate", disk, "--to", gateway)
-    visitors = [Guest(t.record, t[gateway]["socket"], disk, how="visit") for disk in DISKS]
+    return [Guest(t.record, t[gateway]["socket"], disk, how="visit") for disk in DISKS]
+
+
+def await_reads(visitors):
     until("the destination reads", lambda: all(visitor.answers > 20 for visitor in visitors))
+
+
+def visit(t, gateway):
+    """Reads the disks at their destination, as QEMU may while the source still writes."""
+    visitors = begin_visit(t, gateway)
+    await_reads(visitors)
     return visitors
 
 
@@ -139,14 +140,13 @@ def migration_from_a_failing_source(t):
     old, new = "g1", "g2"
     for word in ("kill", "pause", "cut", "mute", "stop", "still writing"):
         visitors, sources = visit(t, new), t.guests
-        forbid_reconnecting(t)
         with ExitStack() as stack:
             stack.enter_context(zone_absent(t, random.choice(("kill", "pause"))))
             t.serves(0.5)
             if word in ABSENCES:
                 stack.enter_context(ABSENCES[word](t, [old]))
             switch_over(t, visitors, new)
-        await_failure_of(sources)
+        t.keep_out(sources, old, new)
         t.settle()
         t.serves()
         old, new = new, old
@@ -154,25 +154,39 @@ def migration_from_a_failing_source(t):
 
 @scenario("--gateways 2 --lease 2s")
 def source_is_absent_before_the_switch_over(t):
-    """A VM's memory takes minutes to copy. Meanwhile the destination is idle, as QEMU's is, and the guest must go on."""
+    """A VM's memory takes minutes to copy. Meanwhile the destination reads, and the guest must go on at the source."""
     t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for word in ("stop", "kill", "pause", "cut"):
         visitors = visit(t, new)
-        with ExitStack() as stack:
-            for visitor in visitors:
-                stack.enter_context(visitor.held(60))
-            for seconds in (0, 4):
-                with ABSENCES[word](t, [old]):
-                    time.sleep(seconds)
-                t.serves(1)
-            t.settle()
+        for seconds in (0, 4):
+            with ABSENCES[word](t, [old]):
+                time.sleep(seconds)
+            t.serves(1)
+        t.settle()
         t.unload()
         switch_over(t, visitors, new)
         old, new = new, old
 
 
 @scenario("--gateways 2 --lease 2s")
+def migration_begins_while_its_source_is_gone(t):
+    """The destination opens the disks and reads them only after the source has been reported gone."""
+    t.allowed_errors.add("hangup")
+    old, new = "g1", "g2"
+    for word in ("stop", "kill", "pause", "cut"):
+        with ABSENCES[word](t, [old]):
+            time.sleep(4)
+            visitors = begin_visit(t, new)
+            time.sleep(2)
+        t.serves(1)
+        await_reads(visitors)
+        t.unload()
+        switch_over(t, visitors, new)
+        old, new = new, old
+
+
+@scenario("--gateways 2 --lease 2s --hold 3s")
 def new_guest_at_a_gateway_that_is_behind(t):
     """While g1 is cut off, the disk is taken from it or its migration there is called off. Then it grows, and is free."""
     t.run("disk", "create", "hot-2", DISK_BYTES)
@@ -187,8 +201,11 @@ def new_guest_at_a_gateway_that_is_behind(t):
         with ThreadPoolExecutor(1) as pool:
             with ABSENCES[word](t, ["g1"]):
                 t.run("disk", "migrate", "hot-2", "--cancel")
-                with closing(Client(t.record, t["g2"]["socket"], "hot-2") if first == "g1" else old) as heir:
+                take = lambda: Client(t.record, t["g2"]["socket"], "hot-2")
+                with closing(persist("the hold ends", take) if first == "g1" else old) as heir:
                     require(heir.ask("write", 0, 1) == 0, "g2 could not write the disk")
+                if first == "g1":
+                    t.run("gateway", "readmit", "g1", "--disk", "hot-2")
                 t.run("disk", "grow", "hot-2", size := size + 4096)
                 opening = pool.submit(persist, "g1 opens the disk", lambda: Client(t.record, t["g1"]["socket"], "hot-2"))
                 time.sleep(1)

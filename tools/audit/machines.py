@@ -4,6 +4,7 @@ import random
 import time
 from collections import Counter
 from contextlib import contextmanager
+from pathlib import Path
 
 from cluster import PATIENCE_SECONDS, meanwhile, require, until
 from layers import zone_absent
@@ -14,13 +15,15 @@ from vhost import Machine
 
 
 @contextmanager
-def machines(t):
+def machines(t, *settings):
     """Puts the load into a machine for each disk, on g1. Yields the machines."""
     t.unload()
     for gateway in t.gateways():
         (t.dir / gateway / "vhost").mkdir()
-        with t.down("stop", [gateway]), open(t[gateway]["command"][-1], "a") as configuration:
-            print('vhost_folder = "vhost"', file=configuration)
+        path, added = Path(t[gateway]["command"][-1]), ['vhost_folder = "vhost"', *settings]
+        with t.down("stop", [gateway]):
+            kept = [line for line in path.read_text().splitlines() if not line.startswith(tuple(s.split()[0] for s in added))]
+            path.write_text("\n".join(kept + added) + "\n")
     t.settle()
     running = [Machine(t.dir / "g1/vhost", disk) for disk in DISKS]
     t.guests = [Guest(t.record, machine, machine.disk) for machine in running]
@@ -34,19 +37,20 @@ def machines(t):
 
 
 @contextmanager
-def migrations(t, running, opens_early=True):
-    """Each machine moves to and fro, with requests in flight. A move that cannot begin is given up.
-
-    Opening a disk whose gateway is gone takes it from its guest. So where gateways fail, no machine `opens_early`.
-    """
+def migrations(t, running):
+    """Each machine moves to and fro, with requests in flight. A move that cannot begin is given up."""
     moves = Counter()
 
     def move(machine):
         time.sleep(random.uniform(0, 1))
         there = next(gateway for gateway in t.gateways() if t.dir / gateway not in machine.path.parents)
-        if t.attempt("disk", "migrate", machine.disk, "--to", there).returncode == 0:
+        answer = t.attempt("disk", "migrate", machine.disk, "--to", there)
+        if "gateway readmit" in answer.stderr:
+            # That gateway was gone when the machine left it, and so could not tell that the old process has ended.
+            t.attempt("gateway", "readmit", there, "--disk", machine.disk)
+        elif answer.returncode == 0:
             t.say(machine, "is to move to", there)
-            moves[machine.migrate(t.dir / there / "vhost", PATIENCE_SECONDS, opens_early)] += 1
+            moves[machine.migrate(t.dir / there / "vhost", PATIENCE_SECONDS)] += 1
             guest = next(guest for guest in t.guests if guest.socket is machine)
             goal = guest.acknowledged + len(guest.threads) + 1
             until(f"{machine} writes after its move", lambda: guest.acknowledged >= goal, PATIENCE_SECONDS)
@@ -87,7 +91,7 @@ def vhost_migrations_while_zones_fail(t):
 
 @scenario("--gateways 2 --lease 1s --grace 5s")
 def vhost_migrations_in_a_random_mix(t):
-    with snapshots_of(t), machines(t) as running, migrations(t, running, opens_early=False):
+    with snapshots_of(t), machines(t) as running, migrations(t, running):
         for _ in range(3):
             storm(t)
             t.serves(2)

@@ -9,7 +9,6 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import nbd
-from layers import await_failure_of, forbid_reconnecting
 from scenarios import scenario
 
 
@@ -88,13 +87,13 @@ def cloned_gateway(t):
     """It passes for a restart, and takes the disks. The original, still running, must never write them again."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     for _ in range(3):
-        forbid_reconnecting(t)
         original = t.guests
         with twin_of(t, "g1") as folder:
             t.load("g1", door=folder / "nbd.sock")
             t.serves(4)
-            await_failure_of(original)
-            forbid_reconnecting(t)
+            t.await_failure_of(original)
+        # To the cluster both are one host, whose clients may share a disk. So nothing can bar the guests of just one.
+        t.unload()
         with t.down("kill", ["g1"]):
             t.load("g1")
         t.serves(1)

@@ -49,13 +49,16 @@ def naming(disk):
 
 
 class Connection:
-    def __init__(self, where, disk):
-        """Without a `disk`, it stops where options may be sent."""
+    def __init__(self, where, disk, process=None):
+        """Without a `disk`, it stops where options may be sent. Without a `process`, the audit's own connects."""
         is_tcp = isinstance(where, Tcp)
         self.link = socket.socket(socket.AF_INET if is_tcp else socket.AF_UNIX)
-        self.where, self.cookie = where, 0
+        self.where, self.process, self.cookie = where, process, 0
         try:
-            self.link.connect((where.host, where.port) if is_tcp else str(where))
+            if process and not is_tcp:
+                process.connect(self.link, where)
+            else:
+                self.link.connect((where.host, where.port) if is_tcp else str(where))
             assert receive(self.link, 18).startswith(b"NBDMAGICIHAVEOPT")
             self.link.sendall(struct.pack(">I", 3))
             if is_tcp:

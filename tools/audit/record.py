@@ -3,13 +3,16 @@
 A request is in the file before it is sent, so the record stays true if the recorder is killed, and a
 later recorder on the same machine can add to it. The lines are JSON lists:
 
-    ["open" | "visit", connection, disk, socket, began, ended]
-    ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells]
+    ["open" | "visit", connection, disk, socket, began, ended, guest]
+    ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells, value]
     ["got", request, time, error number or "hangup", [[value, cells], ...]]
+    ["replaced", time, disk]
     ["resumed" | "stuck", time]
 
-A cell is the unit that must change atomically. Its value is the number of the request that wrote it,
+A cell is the unit that must change atomically. Its value is the number of the request that first sent it,
 0 for zeroes, "torn" or "misplaced". A visit is a connection to the destination of a migration.
+A guest keeps its number when it reconnects, and a write that it replays keeps its value.
+A disk is replaced when an operator has rolled it back or removed it.
 A record is resumed by a later recorder, when the earlier one and its connections are gone.
 A recorder that gives up waiting for an answer is stuck.
 """
@@ -22,10 +25,12 @@ import struct
 import threading
 import time
 import zlib
-from contextlib import ExitStack, contextmanager
+from collections import Counter
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 
 import nbd
+from process import Process
 from vhost import Machine
 
 MIB = 1 << 20
@@ -106,20 +111,27 @@ class Record:
 class Client:
     """A connection whose every request is recorded."""
 
-    def __init__(self, record, socket, disk, copy=None, taken=None, how="open"):
-        """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`."""
-        began, self.taken = now(), taken
-        self.connection = socket.connect() if isinstance(socket, Machine) else nbd.Connection(socket, copy or disk)
-        self.record, self.disk, self.number = record, disk, next(record.numbers)
-        record.add_connection(how, self.number, disk, str(socket), began, now())
+    def __init__(self, record, socket, disk, copy=None, taken=None, how="open", guest=None):
+        """Reads of a `copy` of the disk count as reads of the disk, between the two times it was `taken`.
 
-    def ask(self, kind, first, cells):
+        A connection that belongs to no `guest` counts as a guest of its own.
+        """
+        began, self.taken = now(), taken
+        if isinstance(socket, Machine):
+            self.connection = socket.connect()
+        else:
+            self.connection = nbd.Connection(socket, copy or disk, guest.process if guest else None)
+        self.record, self.disk, self.number = record, disk, next(record.numbers)
+        record.add_connection(how, self.number, disk, str(socket), began, now(), (guest or self).number)
+
+    def ask(self, kind, first, cells, value=None):
         """Returns the error number. Raises OSError if the connection is lost."""
         number, size = next(self.record.numbers), shape_of(self.disk).cell_bytes
+        value = (value or number) if kind == "write" else 0
         span = range(first, first + cells)
-        data = b"".join(content(self.disk, cell, number) for cell in span) if kind == "write" else b""
-        command = {"read": nbd.READ, "write": nbd.WRITE}.get(kind, (nbd.TRIM, nbd.WRITE_ZEROES)[number % 2])
-        self.record.add("ask", number, self.taken[0] if self.taken else now(), self.number, kind, first, cells)
+        data = b"".join(content(self.disk, cell, value) for cell in span) if kind == "write" else b""
+        command = {"read": nbd.READ, "write": nbd.WRITE}.get(kind, random.choice((nbd.TRIM, nbd.WRITE_ZEROES)))
+        self.record.add("ask", number, self.taken[0] if self.taken else now(), self.number, kind, first, cells, value)
         try:
             error, data = self.connection.request(command, first * size, cells * size, data)
         except OSError:
@@ -143,15 +155,66 @@ class Client:
         self.connection.close()
 
 
+class Stopped(Exception):
+    """The guest was stopped while it had no connection."""
+
+
+class Failed(Exception):
+    """A request got EIO, or was given up after a hang-up."""
+
+
+class Reconnecting:
+    """One client of a guest, over one connection after another."""
+
+    def __init__(self, guest):
+        self.guest, self.client = guest, None
+
+    def open(self):
+        guest = self.guest
+        while not self.client:
+            if not guest.running:
+                raise Stopped
+            try:
+                self.client = Client(guest.record, guest.socket, guest.disk, guest.copy, how=guest.how, guest=guest)
+            except OSError as error:
+                if isinstance(error, nbd.Refused):
+                    guest.refusal = str(error)
+                    guest.failures[threading.current_thread()] += 1
+                time.sleep(0.05)
+
+    def ask(self, kind, first, cells):
+        """Replays every other request that is lost. Were all replayed, no read would have to settle a lost write."""
+        value = next(self.guest.record.numbers)
+        while True:
+            try:
+                return self.client.ask(kind, first, cells, value)
+            except OSError:
+                self.close()
+                self.open()
+                if random.random() < 0.5:
+                    raise Failed from None
+
+    def close(self):
+        if self.client:
+            self.client.close()
+        self.client = None
+
+
 class Guest:
-    """The clients of one disk on one gateway. Reads overlap anything; writes never overlap each other."""
+    """One VM's clients of one disk on one gateway. Reads overlap anything; writes never overlap each other.
+
+    Like QEMU with the options that the guides require, it reconnects for as long as it runs, whatever has become of its
+    disk, and keeps a connection that has given it an error.
+    """
 
     def __init__(self, record, socket, disk, copy=None, how="open"):
         """A `copy` takes the disk's place, and goes on with its history."""
         self.record, self.socket, self.disk, self.shape = record, socket, disk, shape_of(disk)
-        self.copy, self.how = copy, how
-        self.running, self.reconnects, self.writes = True, True, how == "open"
+        self.copy, self.how, self.number, self.process = copy, how, next(record.numbers), Process()
+        self.running, self.writes = True, how == "open"
         self.answers = self.acknowledged = 0
+        # How often each client's thread was refused or got EIO, and the words of the last refusal.
+        self.failures, self.refusal = Counter(), ""
         self.lock, self.being_written, self.last_written = threading.Lock(), set(), (0, 1)
         self.turns = [threading.Lock() for _ in range(self.shape.clients)]
         self.threads = [threading.Thread(target=self._run, args=[turn], daemon=True) for turn in self.turns]
@@ -159,22 +222,18 @@ class Guest:
             thread.start()
 
     def connect(self):
+        """Another program on the guest's host opens the disk."""
         return Client(self.record, self.socket, self.disk, self.copy, how=self.how)
 
     def _run(self, turn):
-        while self.running and self.reconnects:
-            client = None
-            try:
-                client = self.connect()
-                while self.running:
-                    with turn:
-                        self._step(client)
-                    time.sleep(random.uniform(0, 2 * self.shape.rest_seconds))
-            except OSError:
-                time.sleep(0.05)
-            finally:
-                if client:
-                    client.close()
+        client = Reconnecting(self)
+        with suppress(Stopped):
+            client.open()
+            while self.running:
+                with turn, suppress(Failed):
+                    self._step(client)
+                time.sleep(random.uniform(0, 2 * self.shape.rest_seconds))
+        client.close()
 
     def _step(self, client):
         if self.shape.streams and self.writes and random.random() < 0.4:
@@ -219,7 +278,9 @@ class Guest:
     def _ask(self, client, kind, first, cells):
         error = client.ask(kind, first, cells)
         if error == nbd.EIO:
-            raise ConnectionAbortedError("the disk may have been taken over")
+            self.failures[threading.current_thread()] += 1
+            time.sleep(0.05)
+            raise Failed
         self.answers += not error
         self.acknowledged += not error and kind != "read"
 
@@ -239,4 +300,5 @@ class Guest:
         deadline = time.monotonic() + patience
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
+        self.process.end()
         return not any(thread.is_alive() for thread in self.threads)

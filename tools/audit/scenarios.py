@@ -73,9 +73,7 @@ def catch_up_copies_what_was_missed(t):
     copied, repaired = (t.merged(reason, t.nodes("z2")) for reason in ("catch_up", "repair"))
     figures = f"missed {missed} bytes, caught up on {copied}, repaired {repaired}"
     t.say(figures)
-    require(missed <= copied and copied + repaired < 1.5 * missed, figures)
-    # The gateway's hints make the nodes compare digests once more, which counts as repair.
-    require(repaired < 0.01 * missed, figures)
+    require(missed <= copied < 1.5 * missed and repaired == 0, figures)
     require(t.merged("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
     t.load("g1")
 
@@ -318,14 +316,14 @@ def gateway_dies_with_writes_on_one_holder(t):
         t.serves(0.5)
 
 
-@scenario("--gateways 2 --lease 2s")
+@scenario("--gateways 2 --lease 2s --hold 3s")
 def gateway_is_taken_over(t):
+    """An absent gateway loses its disks after the hold, with no operator."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     old, new = "g1", "g2"
     for word in ("pause", "cut", "pause", "mute", "kill", "stop", "command", "command"):
+        former = t.guests
         with ExitStack() as stack:
-            for guest in t.guests:
-                guest.reconnects = False
             if word == "command":
                 for disk in DISKS:
                     t.run("disk", "take-over", disk, "--yes")
@@ -333,8 +331,7 @@ def gateway_is_taken_over(t):
                 stack.enter_context(ABSENCES[word](t, [old]))
             t.load(new)
             t.serves(0.5)
-        former = [thread for guest in t.former_guests for thread in guest.threads]
-        until("the old gateway fails its clients", lambda: not any(thread.is_alive() for thread in former))
+        t.keep_out(former, old, new)
         t.serves(1)
         old, new = new, old
 
@@ -347,9 +344,8 @@ def full_stores(t):
     errors = {filler.ask("write", cell, 256) for cell in range(0, DISK_BYTES // 4096, 256)}
     require(nbd.ENOSPC in errors, "128 MiB fitted into 80 MiB")
     for word in ("kill", "pause"):
-        # With one holder absent and another full, a write has no quorum and waits.
         with ABSENCES[word](t, t.nodes("z2")):
-            time.sleep(4)
+            t.serves(4)
         t.serves(4)
         filler.read_everything()
     t.dev("add", "--nodes", 12)

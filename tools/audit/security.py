@@ -14,7 +14,7 @@ import nbd
 from cluster import meanwhile, require, until
 from doors import certify, showing
 from history import History
-from layers import await_failure_of, forbid_reconnecting, switch_over, visit, zone_absent
+from layers import switch_over, visit, zone_absent
 from record import OBJECT_BYTES, now
 from scenarios import scenario, storm
 from trial import DISKS
@@ -123,7 +123,7 @@ def tokens_allow_only_what_they_say(t):
         require(not any(secret in public for secret in secrets), f"{name} shows a secret")
 
 
-@scenario("--gateways 2 --lease 2s")
+@scenario("--gateways 2 --lease 2s --hold 3s")
 def revoked_holders_stay_out(t):
     t.allowed_errors |= {"hangup", nbd.EIO}
     alice = t.dir / "alice.pem"
@@ -140,7 +140,6 @@ def revoked_holders_stay_out(t):
     renewal = t.attempt("credential", "renew", alice, "--issuer", f"{t['n1']['address']}:{PORT}")
     require(renewal.returncode != 0, "a revoked credential was renewed")
 
-    forbid_reconnecting(t)
     t.run("credential", "revoke", "gateway", "g1", "--yes")
     time.sleep(1)
     since = now()
@@ -151,7 +150,6 @@ def revoked_holders_stay_out(t):
     t.load("g2")
     t.serves(1)
     t.dev("kill", "g1")
-    await_failure_of(revoked)
 
     t.run("credential", "revoke", "node", t.seats()[0], "--yes")
     t.await_count("away", 1)
@@ -167,6 +165,7 @@ def revoked_holders_stay_out(t):
             credential(t, name).unlink()
             t.run("credential", "issue", role, name, t.dir / name / f"{role}.pem", "--authority", t.dir / "authority.pem")
     t.await_count("up", len(t.nodes()))
+    t.keep_out(revoked, "g1", "g2")
 
 
 @scenario()
@@ -237,5 +236,8 @@ def attached_disks_stay_private(t):
             t.run("disk", "take-over", disk, "--yes")
         time.sleep(1)
         intrude("g1")
+        t.await_failure_of(t.guests)
+        t.unload()
         for disk in DISKS:
             t.run("disk", "attach", disk, "--to", "g1")
+        t.load("g1")

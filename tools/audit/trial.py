@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import contextmanager
 
 import nbd
-from cluster import Cluster, require, until
+from cluster import Broken, Cluster, require, until
 from history import History
 from record import DISK_BYTES, OBJECT_BYTES, Guest, Record, content, now, shape_of
 
@@ -28,15 +28,48 @@ class Trial(Cluster):
         self.settle()
 
     def load(self, gateway, prefix="", door=None):
-        """Starts guests on `gateway`. Earlier guests go on for as long as their connections last."""
+        """Starts guests on `gateway`. Earlier guests go on, and go on reconnecting, until they are stopped."""
         self.say("load", gateway)
-        for guest in self.guests:
-            guest.reconnects = False
-        self.former_guests += self.guests
+        self.former_guests += [guest for guest in self.guests if guest.running]
         self.guests = [Guest(self.record, door or self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
 
     def unload(self):
-        require(all([guest.stop(60) for guest in self.guests + self.former_guests]), "a request was never answered")
+        self.stop(self.guests + self.former_guests)
+
+    def stop(self, guests):
+        require(all([guest.stop(60) for guest in guests]), "a request was never answered")
+
+    def await_failure_of(self, guests):
+        """Every client of these guests must be refused or get EIO from now on, twice, and must not be served."""
+        before = [(guest, guest.answers, guest.failures.copy()) for guest in guests]
+
+        def has_tried(guest, answers, failures):
+            # Each client may still collect one answer that was on its way.
+            is_served = guest.answers > answers + len(guest.threads)
+            return is_served or all(guest.failures[thread] > failures[thread] + 1 for thread in guest.threads)
+
+        until("the former guests have tried again", lambda: all(has_tried(*each) for each in before))
+        for guest, answers, _ in before:
+            if guest.answers > answers + len(guest.threads):
+                self.require_right_answers(History(guest.record.path, self.before))
+                raise Broken(f"a former guest of {guest.disk} is still served")
+
+    def keep_out(self, guests, gateway, current):
+        """The guests at `gateway` have lost their disks, and must stay out even when those are free and it has restarted.
+
+        Then they are stopped, their host is readmitted, and the load goes on at the `current` gateway.
+        """
+        self.await_failure_of(guests)
+        self.stop(self.guests)
+        with self.down("kill", [gateway]):
+            pass
+        self.await_failure_of(guests)
+        for guest in guests:
+            require("gateway readmit" in guest.refusal, f"a barred host is not told the way back: {guest.refusal}")
+        self.stop(guests)
+        self.run("gateway", "readmit", gateway)
+        self.load(current)
+        self.serves()
 
     def serves(self, seconds=0):
         """Lets the load run, and requires that it gets answers."""
@@ -111,9 +144,12 @@ class Trial(Cluster):
             good = [c for c in copies if c["sha256"] in sums or (0 in values and c["content"] in ("zeroes", "unwritten"))]
             require(len(good) >= 2, f"{place} has too few copies of {values}: {copies}")
 
-    def _verdict(self, history, errors_until):
+    def require_right_answers(self, history):
         kinds = dict(Counter(kind for kind, _ in history.violations))
         require(not kinds, f"{kinds}, such as {history.violations[:3]}")
+
+    def _verdict(self, history, errors_until):
+        self.require_right_answers(history)
         errors = Counter(r.error for r in history.requests if r.error != 0 and (r.ended < errors_until or r.error != "hangup"))
         require(errors.keys() <= self.allowed_errors, f"clients saw errors: {dict(errors)}")
         unreadable = [r for r in history.requests if r.kind == "read" and r.error == nbd.ENOSPC]

@@ -15,12 +15,14 @@ from contextlib import suppress
 from pathlib import Path
 
 import nbd
+from process import Process
 
 GET_FEATURES, SET_FEATURES, SET_OWNER, SET_MEM_TABLE = 1, 2, 3, 5
 SET_VRING_NUM, SET_VRING_ADDR, SET_VRING_BASE, GET_VRING_BASE, SET_VRING_KICK, SET_VRING_CALL = range(8, 14)
 HEADER, DESCRIPTOR = struct.Struct("<III"), struct.Struct("<QIHH")
 FEATURES = 1 << 32 | 1 << 12 | 1 << 13 | 1 << 14  # version 1, several queues, discard, write zeroes
-NEXT, DEVICE_WRITES = 1, 2
+INDIRECT_TABLES = 1 << 28
+NEXT, DEVICE_WRITES, INDIRECT = 1, 2, 4
 KINDS = {nbd.READ: 0, nbd.WRITE: 1, nbd.TRIM: 11, nbd.WRITE_ZEROES: 13}
 # A queue is three pages: descriptors, what is available, and what is used. Buffers follow the last queue.
 QUEUES, DEPTH, PAGE, BUFFERS = 2, 64, 4096, 16
@@ -36,7 +38,7 @@ class Machine:
         self.lock, self.running, self.link, self.destination = threading.Lock(), True, None, None
         self.free, self.answers = list(range(BUFFERS)), [queue.SimpleQueue() for _ in range(BUFFERS)]
         self.kick, self.call = [os.eventfd(0) for _ in range(QUEUES)], os.eventfd(0, os.EFD_NONBLOCK)
-        self.taken = [0] * QUEUES
+        self.taken, self.process, self.attempts = [0] * QUEUES, Process(), 0
         self._new_memory()
         self.thread = threading.Thread(target=self._run, daemon=True)
         self.thread.start()
@@ -45,14 +47,17 @@ class Machine:
         return f"the machine of {self.disk}"
 
     def connect(self):
+        if not self.running:
+            raise ConnectionAbortedError(f"{self} was stopped")
         return Connection(self, self.free.pop())
 
-    def migrate(self, folder, patience, opens_early):
-        """Returns whether it runs there. QEMU `opens_early`: at the destination, before the source has stopped."""
-        path = plug(folder, self.disk)
+    def migrate(self, folder, patience):
+        """Returns whether it runs there. As with QEMU, a new process opens the disk before the source has stopped."""
+        path, process = plug(folder, self.disk), Process()
         try:
-            self.destination = (path, dial(path) if opens_early else None)
+            self.destination = (path, dial(path, process), process)
         except OSError:
+            process.end()
             return False
         deadline = time.monotonic() + patience
         while self.destination:
@@ -61,20 +66,23 @@ class Machine:
         return self.path == path
 
     def stop(self):
+        """Requests that are still in flight end as if their connection were lost."""
         self.running = False
         self.thread.join()
+        self.process.end()
+        for answers in self.answers:
+            answers.put(ConnectionAbortedError(f"{self} was stopped"))
 
     def _new_memory(self):
-        self.file = os.memfd_create("guest")
-        os.ftruncate(self.file, MEMORY_BYTES)
-        self.memory = mmap.mmap(self.file, MEMORY_BYTES)
+        self.file, self.memory = guest_memory(MEMORY_BYTES)
         # `struct` clears a field before it fills it, which the gateway could see of an index.
         self.words = memoryview(self.memory).cast("H")
 
     def _run(self):
         while self.running:
             try:
-                self.link = self.link or dial(self.path)
+                self.attempts += 1
+                self.link = self.link or dial(self.path, self.process)
                 self._start_queues()
                 while self.running and not self.destination:
                     ready, _, _ = select.select([self.link, self.call], [], [], 0.05)
@@ -86,9 +94,12 @@ class Machine:
                 if self.destination:
                     self._move()
             except OSError:
-                for link in filter(None, (self.link, self.destination and self.destination[1])):
-                    link.close()
-                self.link = self.destination = None
+                if self.link:
+                    self.link.close()
+                self.link = None
+                if self.destination:
+                    leave(*self.destination[1:])
+                    self.destination = None
                 time.sleep(0.05)
         if self.link:
             self.link.close()
@@ -115,8 +126,8 @@ class Machine:
             for start, end in [(0, buffer_at(0)), *buffers]:
                 self.memory[start:end] = old[start:end]
             os.close(old_file)
-        threading.Timer(0.1, self.link.close).start()
-        (self.path, self.link), self.destination = self.destination, None
+        threading.Timer(0.1, leave, [self.link, self.process]).start()
+        (self.path, self.link, self.process), self.destination = self.destination, None
 
     def _collect(self):
         for index in range(QUEUES):
@@ -148,13 +159,20 @@ class Connection:
             machine.words[available + 2 + count % DEPTH] = head
             machine.words[available + 1] = (count + 1) & 0xFFFF
         os.eventfd_write(machine.kick[index], 1)
-        machine.answers[self.number].get()
+        if stopped := machine.answers[self.number].get():
+            raise stopped
         with machine.lock:
             error = nbd.EIO if machine.memory[at + 16] else 0
             return error, machine.memory[at + PAGE : at + PAGE + length] if is_read and not error else b""
 
     def close(self):
         self.machine.free.append(self.number)
+
+
+def guest_memory(size):
+    file = os.memfd_create("guest")
+    os.ftruncate(file, size)
+    return file, mmap.mmap(file, size)
 
 
 def buffer_at(number):
@@ -169,13 +187,18 @@ def plug(folder, disk):
     return path
 
 
-def dial(path):
+def leave(link, process):
+    link.close()
+    process.end()
+
+
+def dial(path, process, features=FEATURES):
     link = socket.socket(socket.AF_UNIX)
     try:
-        link.connect(str(path))
+        process.connect(link, path)
         ask(link, GET_FEATURES)
         tell(link, SET_OWNER)
-        tell(link, SET_FEATURES, struct.pack("<Q", FEATURES))
+        tell(link, SET_FEATURES, struct.pack("<Q", features))
     except OSError:
         link.close()
         raise
