@@ -25,12 +25,14 @@ import crossings  # noqa: F401
 import doors  # noqa: F401
 import extremes  # noqa: F401
 import growth
+import hostile  # noqa: F401
 import interface  # noqa: F401
 import last_resorts  # noqa: F401
 import layers  # noqa: F401
 import machines  # noqa: F401
 import mix_ups  # noqa: F401
 import operations  # noqa: F401
+import ownership  # noqa: F401
 import security  # noqa: F401
 import soak
 import teeth

@@ -3,9 +3,10 @@
 import itertools
 import random
 import signal
+import subprocess
 import threading
 import time
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import nbd
@@ -66,6 +67,62 @@ def old_folder_at_a_cold_start(t):
             until("the read is answered", lambda: not reader.is_alive())
         t.settle()
         t.serves()
+
+
+def late_rollback(gateway_survives):
+    """One holder is rebooting, the power fails, a second holder's store comes back a moment old, and the third stays off."""
+
+    def run(t):
+        t.allowed_errors.add("hangup")
+        for index in (1, 2, 3):
+            away, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["holders"], 3)
+            t.dev("stop", away)
+            t.serves(6)
+            store, copy = Path(t[forgetful]["data"]) / "store", t.dir / "store.old"
+            with probe(t) as client:
+                t.signal(signal.SIGSTOP, [forgetful])
+                subprocess.run(["cp", "--sparse=always", store, copy], check=True)
+                t.signal(signal.SIGCONT, [forgetful])
+                require(client.ask("write", quiet_cell(index), 1) == 0, "two holders refused a write")
+                victims = t.everybody(but=[away] + ["g1"] * gateway_survives)
+                t.signal(signal.SIGSTOP, victims)
+                t.crash(victims)
+                copy.replace(store)
+                t.dev("start", *t.everybody(but=[last]))
+                with nullcontext(client) if gateway_survives else probe(t) as asker:
+                    reader = threading.Thread(target=asker.ask, args=["read", quiet_cell(index), 1], daemon=True)
+                    reader.start()
+                    reader.join(12)
+                    if not reader.is_alive():
+                        t.require_right_answers(t.history())
+                    t.dev("start", last)
+                    until("the read is answered, with no operator", lambda: not reader.is_alive())
+            t.settle()
+            t.serves()
+
+    return run
+
+
+scenario("--nodes 15 --zones 5 --lease 2s", "late_rollback")(late_rollback(gateway_survives=False))
+scenario("--nodes 15 --zones 5 --lease 2s", "late_rollback_under_a_running_gateway")(late_rollback(gateway_survives=True))
+
+
+@scenario("--nodes 15 --zones 5 --lease 2s")
+def ordinary_blackouts_need_no_operator(t):
+    """No store is old. Either a node was rebooting and all return, or all were there and one does not return."""
+    t.allowed_errors.add("hangup")
+    for was_rebooting in (True, False, True, False):
+        holder = random.choice(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"])
+        if was_rebooting:
+            t.dev("stop", holder)
+            t.serves(3)
+        t.signal(signal.SIGSTOP, t.everybody())
+        t.crash(t.everybody())
+        t.dev("start", *t.everybody(but=[] if was_rebooting else [holder]))
+        t.serves(1)
+        t.read_everything()
+        t.dev("start", holder)
+        t.settle()
 
 
 @scenario("--nodes 3")

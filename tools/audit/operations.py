@@ -4,13 +4,14 @@ import random
 import shutil
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import nbd
-from cluster import require, until
+from cluster import persist, require, until
+from growth import held_by, space_in
 from layers import zone_absent
-from record import DISK_BYTES, MIB, Client, now, shape_of
+from record import DISK_BYTES, MIB, OBJECT_BYTES, Client, now, shape_of
 from scenarios import scenario
 
 
@@ -107,6 +108,100 @@ def file_systems_fill_up(t):
         filler.close()
         until("a filler is removed", lambda: t.attempt("disk", "remove", filler.disk, "--yes").returncode == 0)
     until("the warning ends", lambda: not warns(t))
+
+
+def discard_scattered(connection, objects):
+    """Discards 4 KiB in each of these objects, 64 requests at a time. Returns the errors."""
+    errors = set()
+    for start in range(0, len(objects), 64):
+        batch = objects[start : start + 64]
+        for index in batch:
+            connection.send(nbd.TRIM, index * OBJECT_BYTES, 4096)
+        errors |= {nbd.REPLY.unpack(nbd.receive(connection.link, nbd.REPLY.size))[1] for _ in batch}
+    return errors
+
+
+def open_bare(t, disk):
+    connection = persist(f"{disk} can be opened", lambda: nbd.Connection(t["g1"]["socket"], disk))
+    connection.link.settimeout(60)
+    return closing(connection)
+
+
+@scenario("--nodes 3 --lease 2s --capacity 1G")
+def discards_on_full_file_systems(t):
+    """The file systems are the limit, not the capacity. Then another program takes their last bytes, and the power fails."""
+    t.allowed_errors |= {"hangup", nbd.ENOSPC}
+    for name in t.nodes():
+        give_own_file_system(t, name)
+    for disk, size in (("thin", "1T"), ("sparse", "1T"), ("ballast", "1G")):
+        t.run("disk", "create", disk, size)
+    with open_bare(t, "sparse") as sparse:
+        require(not any(sparse.request(nbd.WRITE, n * OBJECT_BYTES, 4096, b"s" * 4096)[0] for n in range(2000)), "no room")
+    t.run("disk", "snapshot", "sparse", "kept")
+    with open_bare(t, "ballast") as ballast:
+        errors = (ballast.request(nbd.WRITE, offset, MIB, b"b" * MIB)[0] for offset in range(0, 1024 * MIB, MIB))
+        require(nbd.ENOSPC in errors, "more was stored than the file systems hold")
+    until("status warns", lambda: warns(t))
+    with open_bare(t, "thin") as thin:
+        errors = discard_scattered(thin, range(150_000))
+        require(errors == {0}, f"discards of what was never written gave {errors}")
+    with open_bare(t, "sparse") as sparse:
+        # Over a snapshot a discard has to be stored, so it may be refused.
+        errors = discard_scattered(sparse, range(2000))
+        require(errors <= {0, nbd.ENOSPC}, f"discards over a snapshot gave {errors}")
+    t.serves(2)
+    require(all(map(t.is_running, t.nodes())), "discards have stopped a node")
+
+    t.unload()
+    t.crash(t.everybody())
+    strangers = [Path(t[name]["data"]) / "stranger" for name in t.nodes()]
+    for stranger in strangers:
+        fill(stranger)
+    t.dev("start", *t.everybody())
+    t.read_everything()
+    with open_bare(t, "sparse@kept") as kept:
+        require(kept.request(nbd.READ, 1999 * OBJECT_BYTES, 4096) == (0, b"s" * 4096), "a discard changed a snapshot")
+    until("a disk is removed", lambda: t.attempt("disk", "remove", "ballast", "--yes").returncode == 0)
+    with open_bare(t, "thin") as thin:
+        until("that has made room", lambda: thin.request(nbd.WRITE, 0, MIB, b"t" * MIB)[0] == 0)
+    require(all(map(t.is_running, t.nodes())), "a node stopped for lack of space")
+    for stranger in strangers:
+        stranger.unlink()
+    t.load("g1")
+
+
+@scenario("--nodes 3")
+def discards_of_a_thin_disk_take_no_space(t):
+    """What `mkfs` and `fstrim` do to a new disk. Were a record kept of each object, these would be half a million."""
+    t.unload()
+    t.settle()
+    t.run("disk", "create", "thin", "2T")
+
+    def taken():
+        return sum(space_in(t[name]["data"]) + held_by(t[name]["pid"])["memory"] for name in t.nodes())
+
+    before = taken()
+    with open_bare(t, "thin") as thin:
+        errors = {thin.request(nbd.TRIM, offset, 1 << 30)[0] for offset in range(0, 2 << 40, 1 << 30)}
+    require(errors == {0}, f"discards gave {errors}")
+    t.settle()
+    grown = (taken() - before) // MIB
+    t.say(f"the nodes have grown by {grown} MiB")
+    require(grown < 64, f"discarding nothing took {grown} MiB of memory and space")
+    t.load("g1")
+
+
+@scenario("--nodes 4 --lease 2s")
+def slips_of_the_operator(t):
+    """A grace of nothing is refused, and a cap that was far too low is forgotten once it is raised."""
+    require(t.attempt("recovery", "grace", "1h").returncode == 0, "no grace can be set, so this shows nothing")
+    require(t.attempt("recovery", "grace", "0s").returncode != 0, "a grace of 0 was accepted")
+    t.run("recovery", "cap", "10")
+    t.run("node", "drain", "n1")
+    t.serves(6)
+    t.run("recovery", "cap", "1G")
+    t.run("wait", "--timeout", "30s")
+    t.run("node", "undrain", "n1")
 
 
 def slots_of(t, name):
