@@ -10,7 +10,7 @@ mod admission;
 
 use std::collections::BTreeSet;
 
-use paddock_membership::{Bar, ClientIdentity, ClientList, Event, ExportStatus, SnapshotId, View};
+use paddock_membership::{Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, SnapshotId, View};
 use paddock_types::{DiskId, Position, Time};
 
 use self::admission::Opening;
@@ -216,11 +216,22 @@ impl Claimant {
         cx.view.export_status(&self.name, cx.me.gateway)
     }
 
+    /// The claim of a migration's destination, if that keeps this client from joining the source's.
+    fn rival_of<'a>(&self, cx: &'a Context, client: ClientIdentity) -> Option<&'a Claim> {
+        cx.view
+            .disk_named(&self.name)?
+            .ownership
+            .rival_of(cx.me.gateway, client)
+            .filter(|rival| rival.protects())
+    }
+
     /// The connections that belong in the host's claim.
     fn listed_connections<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Connection> {
         let barred = barred_clients(cx, &self.name);
         self.connections.iter().filter(|connection| match connection.state {
-            ConnectionState::Opening(_) => !barred.contains(&connection.identity),
+            ConnectionState::Opening(_) => {
+                !barred.contains(&connection.identity) && self.rival_of(cx, connection.identity).is_none()
+            }
             ConnectionState::Open(..) => true,
             ConnectionState::Fenced => false,
         })

@@ -52,6 +52,11 @@ impl Change<'_> {
                 migration.destination = claim;
             });
         } else if disk.ownership.claim_of(host).is_some() {
+            if let Some(rival) = list.clients.iter().find_map(|&client| disk.ownership.rival_of(host, client))
+            {
+                require(!rival.protects())?;
+                self.dispossess_destination(id, Barring::Host);
+            }
             self.change_ownership(id, |ownership| _ = ownership.replace_owner(claim));
         } else if let Some(claim) = claim {
             self.become_owner(id, claim);
