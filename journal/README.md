@@ -47,6 +47,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The web page](web-page.md) | How does any node show the whole cluster? |
 | **Checking** | |
 | [The simulator](simulator.md) | What did it find, and where was it wrong? |
+| [Guests that reconnect](reconnecting-guests.md) | Why did a million seeds miss that a reconnecting guest could overwrite its successor? |
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |

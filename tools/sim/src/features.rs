@@ -38,13 +38,15 @@ pub enum Feature {
     LongStorm,
     /// Other programs fill the file systems under the stores.
     FullDrives,
+    /// A load of virtual machines that reconnect, under an operator who takes over, rolls back, removes and migrates.
+    Reconnection,
 }
 
 impl Feature {
     /// One seed in so many has the feature. The rare ones are those that take long to simulate.
     fn rarity(self) -> u32 {
         match self {
-            Self::Snapshots => 2,
+            Self::Snapshots | Self::Reconnection => 2,
             Self::Duel | Self::Limits | Self::SmallScheduler => 3,
             Self::SmallStores => 4,
             Self::Streams => 10,

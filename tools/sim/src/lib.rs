@@ -24,7 +24,7 @@ mod totals;
 mod trace;
 mod world;
 
-pub use check::{Anomaly, Violation};
+pub use check::{Anomaly, Discontinuity, OwnershipError, Violation};
 pub use features::{Feature, Features};
 pub use guest::Value;
 pub use run::{Failure, run};

@@ -78,6 +78,19 @@ pub enum Work {
     /// An operator attached a disk to one gateway, detached it, or freed it.
     AccessChanges,
     ArchiveReads,
+    /// Requests of virtual machines that succeeded.
+    VmRequests,
+    Reconnections,
+    RequestsSentAgain,
+    OpensRefused,
+    /// Opens by clients that only look at a disk.
+    Inspections,
+    /// Guests that switched over and then wrote at the destination.
+    GuestsMigrated,
+    /// Requests of virtual machines that failed, and opens that were refused, because the disk had been taken.
+    GuestsKeptOut,
+    /// Writes that reached a gateway on a connection that its client had given up.
+    LateWrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::EnumIter)]

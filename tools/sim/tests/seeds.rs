@@ -44,6 +44,21 @@ fn snapshots_clones_and_migrations_keep_their_contents_through_every_kind_of_fau
 }
 
 #[test]
+fn guests_that_reconnect_never_find_their_disks_changed_through_every_kind_of_fault() {
+    let totals = run_all(&[Feature::Reconnection], SEEDS);
+    for work in [
+        Work::Reconnections,
+        Work::RequestsSentAgain,
+        Work::Inspections,
+        Work::GuestsKeptOut,
+        Work::GuestsMigrated,
+        Work::LateWrites,
+    ] {
+        assert!(totals.work[&work] > SEEDS / 20, "too few {work:?}");
+    }
+}
+
+#[test]
 fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::Limits, Feature::SmallScheduler], SEEDS);
     for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {

@@ -116,6 +116,15 @@ impl History {
         Ok(())
     }
 
+    /// Judges a read that need not be stable, and so binds no later one.
+    pub(crate) fn allows(&self, floor: Rank, value: Value) -> Result<(), Anomaly> {
+        if self.since(floor).any(|write| write.value == value) {
+            Ok(())
+        } else {
+            Err(self.explain(floor, value))
+        }
+    }
+
     /// Whether a copy with this value has the latest acknowledged write, or a later one.
     pub(crate) fn is_kept_by(&self, value: Value) -> bool {
         self.since(self.acknowledged).any(|write| write.value == value)

@@ -1,11 +1,13 @@
 //! The checks of the promises. They judge from outside: by what guests are told, what devices hold,
 //! and what passes between processes.
 
+mod continuity;
 mod copies;
 mod fence;
 mod history;
 mod limits;
 mod order;
+mod ownership;
 mod progress;
 
 use std::time::Duration;
@@ -13,11 +15,14 @@ use std::time::Duration;
 use paddock_gateway::IoError;
 use paddock_types::{DiskId, Epoch, Position, SlotId};
 
+pub use self::continuity::Discontinuity;
+pub(crate) use self::continuity::{Attempt, Continuity};
 pub(crate) use self::fence::Fences;
 pub use self::history::Anomaly;
 pub(crate) use self::history::{History, Rank};
 pub(crate) use self::limits::Meters;
 pub(crate) use self::order::Order;
+pub use self::ownership::OwnershipError;
 pub(crate) use self::progress::Progress;
 
 /// A broken promise.
@@ -68,6 +73,14 @@ pub enum Violation {
     WrongHistory { export: String, tag: u64, found: Option<u64>, possible: Vec<u64> },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     Stranger { disk: DiskId },
+    #[error("{cause} (request {tag} to {disk})")]
+    Discontinuity { disk: String, tag: u64, cause: Discontinuity },
+    #[error("{host} {cause} (disk {disk})")]
+    Ownership { disk: String, host: String, cause: OwnershipError },
+    #[error("{disk} was released while a client on {host} still had it open, or could reconnect")]
+    ReleasedUnderClient { disk: String, host: String },
+    #[error("{disk} moved to {host}, where nobody had written")]
+    MovedWithoutWrite { disk: String, host: String },
     #[error("a panic: {0}")]
     Panic(String),
 }

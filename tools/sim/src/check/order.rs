@@ -9,6 +9,7 @@ use paddock_membership::{Command, Disk, Event, Intent, MemberState, State, View}
 use paddock_types::{Epoch, NodeId, Position, SlotId, Time};
 
 use super::Violation;
+use super::ownership::OwnershipCheck;
 use crate::totals::{Totals, Work};
 use crate::world::World;
 
@@ -24,6 +25,7 @@ pub(crate) struct Order {
     away: BTreeMap<NodeId, Duration>,
     /// Slots that came into use after the last change that may move any.
     at_rest: Vec<SlotId>,
+    ownership: OwnershipCheck,
     /// Some clock has not kept true time, so leases and grace may have been short.
     pub(crate) clocks_skewed: bool,
 }
@@ -37,6 +39,7 @@ impl Order {
             began: BTreeMap::new(),
             away: BTreeMap::new(),
             at_rest: Vec::new(),
+            ownership: OwnershipCheck::default(),
             clocks_skewed: false,
         }
     }
@@ -73,6 +76,9 @@ impl Order {
         self.check_grace(now, &earlier)?;
         self.check_moves(&earlier)?;
         check_access(view)?;
+        if let Err((disk, host, cause)) = self.ownership.check(now, &earlier, view, !self.clocks_skewed) {
+            return Err(Violation::Ownership { disk, host: view.host_name(host), cause });
+        }
         count(&earlier, view, totals);
         Ok(Some(earlier))
     }

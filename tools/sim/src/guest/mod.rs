@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
+use paddock_membership::ClientIdentity;
 use paddock_types::{DiskId, Epoch, Generation};
 
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
 use crate::check::{History, Rank, Violation};
 use crate::host::{Admission, HostId};
+use crate::world::process_identity;
 
 pub(crate) struct Guests {
     pub(crate) sectors: Sectors,
@@ -27,6 +29,7 @@ pub(crate) struct Guests {
 pub(crate) struct Client {
     pub(crate) host: HostId,
     pub(crate) disk: DiskId,
+    pub(crate) identity: ClientIdentity,
     /// `None` until the disk is open.
     pub(crate) admission: Option<Admission>,
 }
@@ -65,9 +68,10 @@ impl Guests {
         }
     }
 
-    pub(crate) fn open(&mut self, host: HostId, disk: DiskId) -> ClientId {
+    pub(crate) fn open(&mut self, host: HostId, disk: DiskId, identity: Option<ClientIdentity>) -> ClientId {
         let client = ClientId(self.draw_tag());
-        self.clients.insert(client, Client { host, disk, admission: None });
+        let identity = identity.unwrap_or(process_identity(client.0));
+        self.clients.insert(client, Client { host, disk, identity, admission: None });
         client
     }
 
@@ -79,7 +83,7 @@ impl Guests {
         sectors: Range<u64>,
         epoch: Epoch,
     ) -> (u64, Io) {
-        let Client { host, disk, admission } = self.clients[&client];
+        let Client { host, disk, admission, .. } = self.clients[&client];
         let tag = self.draw_tag();
         let admission = admission.expect("the disk is open");
         let rank = Rank { generation: Generation(admission.seen_at.0), tag };

@@ -77,6 +77,7 @@ pub(crate) enum ToGateway {
     Open(ClientId, String, ClientIdentity),
     Submit(ClientId, u64, Io),
     Close(ClientId, Ending),
+    PrepareToStop,
     ConfirmAlive {
         client: ClientId,
         raised_by: ClientId,

@@ -31,7 +31,7 @@ pub(crate) struct Process {
     /// What the replica has installed.
     replica_view: Option<Arc<View>>,
     pub(crate) gateway: Option<Gateway>,
-    gateway_view: Option<Arc<View>>,
+    pub(crate) gateway_view: Option<Arc<View>>,
     meters: Meters,
     /// The generation in which the gateway last took each disk. Attaching anew to fail a write does not count.
     pub(crate) generations: BTreeMap<DiskId, Generation>,
@@ -346,6 +346,7 @@ impl Process {
             ToGateway::Open(client, name, identity) => gateway.open(now, client, &name, identity),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
             ToGateway::Close(client, ending) => gateway.close(now, client, ending),
+            ToGateway::PrepareToStop => gateway.prepare_to_stop(),
             ToGateway::ConfirmAlive { client, raised_by } => gateway.confirm_alive(now, client, raised_by),
             ToGateway::ForgetExited { client, running } => gateway.forget_exited(now, client, |identity| {
                 matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)

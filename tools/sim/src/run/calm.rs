@@ -9,6 +9,7 @@ use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, St
 use paddock_types::Time;
 
 use super::archive::Archive;
+use super::vms::Vms;
 use super::workload::Pace;
 use super::{Run, unrest};
 use crate::check::{Progress, Violation};
@@ -43,6 +44,7 @@ impl Run {
         self.settle(Self::unsteady)?;
         self.serve_beside_a_paused_node()?;
         self.read_everything()?;
+        self.finish_vms()?;
         self.read_archive()?;
         self.workload.pace = Pace::Closed;
         self.settle(|run| run.attached().or_else(|| run.world.unreleased()).or_else(|| unrest(&run.world)))?;
@@ -74,6 +76,7 @@ impl Run {
         trace!(world, Events, "the storm is over");
         self.nemesis.end();
         self.archive.iter_mut().for_each(|archive| archive.rest(world));
+        self.vms.iter_mut().for_each(Vms::rest);
         self.workload.pace = Pace::Idle;
         world.network.calm();
         world.dams.clear();
@@ -217,6 +220,14 @@ impl Run {
             }
         }
         self.settle(Self::unfinished_io)
+    }
+
+    /// Every guest that still runs reads its disk once more, and then a new guest does.
+    fn finish_vms(&mut self) -> Result<(), Violation> {
+        self.vms.iter_mut().for_each(|vms| vms.read_everything(&mut self.world));
+        self.settle(|run| run.vms.as_ref()?.unanswered(&run.world))?;
+        self.vms.iter_mut().for_each(|vms| vms.replace_guests(&mut self.world));
+        self.settle(|run| run.vms.as_ref()?.unchecked(&run.world))
     }
 
     /// Every fold and pending snapshot ends, and then every disk and snapshot still holds what it should.

@@ -6,10 +6,12 @@
 mod archive;
 mod bounds;
 mod calm;
+mod follower;
 mod full;
 mod nemesis;
 mod strikes;
 mod unrest;
+mod vms;
 mod workload;
 
 use std::cell::RefCell;
@@ -23,6 +25,7 @@ use paddock_types::Time;
 use self::archive::Archive;
 use self::nemesis::Nemesis;
 pub(crate) use self::unrest::unrest;
+use self::vms::Vms;
 use self::workload::Workload;
 use crate::check::Violation;
 use crate::dice::Dice;
@@ -67,6 +70,7 @@ struct Run {
     world: World,
     workload: Workload,
     archive: Option<Archive>,
+    vms: Option<Vms>,
     nemesis: Nemesis,
     storm: Duration,
     /// The operator vouches once in the calm, and once more after the cold start that larger stores take.
@@ -97,7 +101,8 @@ impl Run {
             nemesis.fill_drives();
         }
         let archive = features.has(Feature::Snapshots).then(|| Archive::new(dice.fork(), &world, storm));
-        Ok(Self { world, workload, archive, nemesis, storm, has_vouched: false })
+        let vms = features.has(Feature::Reconnection).then(|| Vms::draw(dice.fork(), &world, storm));
+        Ok(Self { world, workload, archive, vms, nemesis, storm, has_vouched: false })
     }
 
     fn storm(&mut self) -> Result<(), Violation> {
@@ -128,14 +133,16 @@ impl Run {
     }
 
     fn advance(&mut self, limit: Time) -> Result<(), Violation> {
-        let Self { world, workload, archive, nemesis, .. } = self;
+        let Self { world, workload, archive, vms, nemesis, .. } = self;
         loop {
             while let Some(sighting) = world.sightings.pop_front() {
                 workload.see(world, &sighting);
                 archive.iter_mut().try_for_each(|archive| archive.see(world, &sighting))?;
+                vms.iter_mut().try_for_each(|vms| vms.see(world, &sighting))?;
                 nemesis.see(world, &sighting)?;
             }
-            let cue = archive.iter().map(Archive::due).fold(workload.due().min(nemesis.due()), Time::min);
+            let cue = archive.iter().map(Archive::due).chain(vms.iter().map(Vms::due));
+            let cue = cue.fold(workload.due().min(nemesis.due()), Time::min);
             if world.step(cue.min(limit))? {
                 continue;
             }
@@ -144,6 +151,7 @@ impl Run {
             }
             workload.act(world);
             archive.iter_mut().for_each(|archive| archive.act(world));
+            vms.iter_mut().for_each(|vms| vms.act(world));
             nemesis.act(world, workload)?;
         }
     }

@@ -152,7 +152,10 @@ impl Workload {
             Sighting::Done { ref operation, .. } => {
                 self.cues.at(world.now() + self.dice.any_scale(self.think), Cue::Issue(operation.client));
             }
-            Sighting::Dropped(client) => self.open_elsewhere(world, client.disk, None),
+            Sighting::Dropped(client) => {
+                world.end_client(client.identity);
+                self.open_elsewhere(world, client.disk, None);
+            }
             _ => {}
         }
     }
@@ -261,7 +264,7 @@ impl Workload {
         let Plan { id: Some(id), ref name, .. } = self.disks[disk] else { return };
         let taken = world.guests.clients.values().any(|client| client.disk == id && client.host == host);
         if world.takes_guests(host) && !taken && self.pace != Pace::Closed {
-            world.open(host, id, name);
+            world.open(host, id, name, None);
         }
     }
 }

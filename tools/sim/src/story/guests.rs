@@ -1,7 +1,7 @@
 //! What the guests of a story do. They write a word to a block, and read one back; zeroes read as "".
 
 use paddock_gateway::{ClientId, IoError, OpenError};
-use paddock_membership::Command;
+use paddock_membership::{ClientIdentity, Command};
 use paddock_types::{Epoch, Generation};
 use paddock_wire::{Answer, Ask, Fence, Refusal, Request, RequestId, Target};
 
@@ -15,6 +15,7 @@ use crate::network::Lane;
 #[derive(Clone, Copy, Debug)]
 pub struct Guest {
     client: ClientId,
+    identity: ClientIdentity,
     pub gateway: HostId,
 }
 
@@ -43,9 +44,28 @@ impl Cluster {
     /// Until it is answered, all that the guest can do is give up.
     #[track_caller]
     pub fn begin_open(&mut self, gateway: HostId, block: Block) -> Guest {
-        let name = self.state().disk(block.disk).expect("the disk exists").name.clone();
+        let name = self.disk(block).name.clone();
+        self.connect(gateway, &name, None)
+    }
+
+    /// The same process opens whichever disk has that name now.
+    #[track_caller]
+    pub fn reconnect(&mut self, guest: Guest, name: &str) -> Result<Guest, OpenError> {
+        let guest = self.connect(guest.gateway, name, Some(guest.identity));
+        self.finish_open(guest)
+    }
+
+    /// The guest gives its connection up, and its gateway is not told. Requests on it may still arrive.
+    pub fn abandon(&mut self, guest: Guest) {
+        self.world.abandon_connection(guest.client);
+    }
+
+    #[track_caller]
+    fn connect(&mut self, gateway: HostId, name: &str, identity: Option<ClientIdentity>) -> Guest {
+        let disk = self.state().disk_named(name).expect("the disk exists").id;
         self.wait_until(|cluster| cluster.world.takes_guests(gateway));
-        Guest { client: self.world.open(gateway, block.disk, &name), gateway }
+        let client = self.world.open(gateway, disk, name, identity);
+        Guest { client, identity: self.world.guests.clients[&client].identity, gateway }
     }
 
     /// Opens the disk by force. Whoever had it is not told, and finds out when it can.

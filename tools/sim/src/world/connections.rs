@@ -14,6 +14,9 @@ pub(crate) struct Connections {
     running: BTreeSet<ClientIdentity>,
     /// Processes that closed an open disk and ended, each with the gateway process that saw it.
     closed: BTreeMap<ClientIdentity, (HostId, usize)>,
+    /// Clients that have given a connection up. If a gateway notices that only after they have reconnected, it must
+    /// assume that they have lost one of several connections, and wait for them even after they close another.
+    abandoners: BTreeSet<ClientIdentity>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +30,8 @@ struct Connection {
 enum State {
     Opening,
     Open,
+    /// Its client has given it up, and the gateway has not noticed.
+    Dead,
 }
 
 /// A process of its own, named after the number that the simulator knows it by.
@@ -44,7 +49,10 @@ impl World {
     /// The client closes its connection, and its process ends.
     pub(crate) fn close_connection(&mut self, id: ClientId) {
         let Some(&Connection { host, identity, state }) = self.connections.by_id.get(&id) else { return };
-        if state == State::Open && self.host(host).process.as_ref().is_some_and(|it| !it.is_leaving) {
+        if state == State::Open
+            && !self.connections.abandoners.contains(&identity)
+            && self.host(host).process.as_ref().is_some_and(|it| !it.is_leaving)
+        {
             self.connections.closed.insert(identity, (host, self.host(host).life()));
         }
         self.end_client(identity);
@@ -58,6 +66,18 @@ impl World {
             self.forget_exited(host, id);
             self.hand(host, Input::Gateway(ToGateway::Close(id, ending)));
         }
+    }
+
+    /// The client gives a connection up without a word to the gateway.
+    pub(crate) fn abandon_connection(&mut self, id: ClientId) {
+        if let Some(connection) = self.connections.by_id.get_mut(&id) {
+            connection.state = State::Dead;
+            self.connections.abandoners.insert(connection.identity);
+        }
+    }
+
+    pub(crate) fn has_connection(&self, id: ClientId) -> bool {
+        self.connections.by_id.contains_key(&id)
     }
 
     pub(crate) fn end_client(&mut self, identity: ClientIdentity) {
@@ -75,9 +95,9 @@ impl World {
         self.forget_exited(host, id);
     }
 
-    /// The front end probes a connection that the gateway doubts.
+    /// The front end probes a connection that the gateway doubts. A dead one never answers.
     pub(super) fn probe_connection(&mut self, id: ClientId, raised_by: ClientId) {
-        if let Some(&Connection { host, .. }) = self.connections.by_id.get(&id) {
+        if let Some(&Connection { host, state: State::Open, .. }) = self.connections.by_id.get(&id) {
             self.hand(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
         }
     }

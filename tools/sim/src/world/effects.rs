@@ -6,7 +6,7 @@ use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
 use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
 
-use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, World};
+use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, VM_TAGS, World};
 use crate::check::Violation;
 use crate::guest::{Client, Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
@@ -50,6 +50,14 @@ impl World {
             }
             Effect::Install(view) => self.install(host, &view)?,
             Effect::Census(census) => self.census = Some(census),
+            Effect::Opened(client, result) if client.0 >= VM_TAGS => {
+                let view = self.host(host).process.as_ref().and_then(|process| process.gateway_view.clone());
+                let result = result.map(|_| view.expect("the gateway has just answered"));
+                self.sightings.push_back(Sighting::VmOpened(client, result));
+            }
+            Effect::Done(tag, result) if tag >= VM_TAGS => {
+                self.sightings.push_back(Sighting::VmDone(tag, result))
+            }
             Effect::Opened(client, result) if client.0 >= ARCHIVE_TAGS => {
                 self.sightings.push_back(Sighting::ArchiveOpened(client, result.is_ok()));
             }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use paddock_gateway::{ClientId, IoError, OpenError, Outcome};
 use paddock_group::{Census, Role};
-use paddock_membership::{Command, Event, State, View};
+use paddock_membership::{ClientIdentity, Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, Time};
 use paddock_wire::Reply;
 
@@ -41,6 +41,9 @@ use crate::trace::{Trace, trace};
 
 /// Clients and operations from this number on are the archive's, which judges them itself.
 pub(crate) const ARCHIVE_TAGS: u64 = 1_000_000_000;
+
+/// Those from this number on are the virtual machines', which also judge their own.
+pub(crate) const VM_TAGS: u64 = 2_000_000_000;
 
 pub(crate) struct World {
     pub(crate) setup: Setup,
@@ -96,8 +99,13 @@ pub(crate) enum Sighting {
     },
     ArchiveOpened(ClientId, bool),
     ArchiveDone(u64, Result<Outcome, IoError>),
+    /// If it succeeded, with the state in which the gateway answered.
+    VmOpened(ClientId, Result<Arc<View>, OpenError>),
+    VmDone(u64, Result<Outcome, IoError>),
     /// The client's gateway has stopped.
     Dropped(Client),
+    /// A process has been asked to stop.
+    Leaving(HostId),
     /// A process has ended, by a fault or by itself.
     Stopped(HostId),
     /// The state before the one that has just become the head.
@@ -231,10 +239,17 @@ impl World {
         })
     }
 
-    pub(crate) fn open(&mut self, host: HostId, disk: DiskId, name: &str) -> ClientId {
-        let client = self.guests.open(host, disk);
+    /// Opens a disk for a new process, or with `identity` for one that reconnects.
+    pub(crate) fn open(
+        &mut self,
+        host: HostId,
+        disk: DiskId,
+        name: &str,
+        identity: Option<ClientIdentity>,
+    ) -> ClientId {
+        let client = self.guests.open(host, disk, identity);
         trace!(self, Events, "client {} opens {name} on {}", client.0, self.host(host).name);
-        self.connect(host, client, name, process_identity(client.0));
+        self.connect(host, client, name, self.guests.clients[&client].identity);
         client
     }
 

@@ -7,10 +7,10 @@ use paddock_membership::Session;
 use paddock_store::{OpenError, Owner, Room, Settings, Store};
 use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
 
-use super::{Sighting, World, process_identity};
+use super::{Sighting, World};
 use crate::check::Violation;
 use crate::clock::Clock;
-use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl};
+use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl, ToGateway};
 use crate::network::Lane;
 use crate::totals::Fault;
 use crate::trace::trace;
@@ -76,6 +76,8 @@ impl World {
         trace!(self, Events, "{} stops: {ending:?}", self.host(id).name);
         if let (Ending::Goodbye, Some(process)) = (ending, &mut self.hosts[id.0].process) {
             process.is_leaving = true;
+            self.hand(id, Input::Gateway(ToGateway::PrepareToStop));
+            self.sightings.push_back(Sighting::Leaving(id));
             return self.hand(id, Input::Control(ToControl::Goodbye));
         }
         let host = &mut self.hosts[id.0];
@@ -90,11 +92,8 @@ impl World {
             self.close_links(id);
         }
         self.lose_connections(id);
-        for (client, dropped) in self.guests.lose_host(id) {
-            self.end_client(process_identity(client.0));
-            self.sightings.push_back(Sighting::Dropped(dropped));
-        }
-        self.sightings.push_back(Sighting::Stopped(id));
+        let dropped = self.guests.lose_host(id).into_iter().map(|(_, client)| Sighting::Dropped(client));
+        self.sightings.extend(dropped.chain([Sighting::Stopped(id)]));
     }
 
     /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].

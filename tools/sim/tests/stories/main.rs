@@ -8,6 +8,7 @@ mod layers;
 mod merging;
 mod moving;
 mod old_drives;
+mod ownership;
 mod reading;
 mod rebooting;
 mod returning;

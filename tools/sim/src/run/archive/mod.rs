@@ -10,10 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, Io, IoError, Outcome};
-use paddock_membership::{Disk, ProposalId, State};
+use paddock_membership::Disk;
 use paddock_types::{BLOCK_BYTES, GatewayId, OBJECT_BYTES, Time};
 
 use self::model::{Contents, ZERO};
+use super::follower::Follower;
 use crate::check::Violation;
 use crate::dice::Dice;
 use crate::host::{HostId, Input, ToGateway};
@@ -27,8 +28,7 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 
 pub(super) struct Archive {
     dice: Dice,
-    followed: State,
-    ordered: BTreeSet<ProposalId>,
+    follower: Follower,
     /// Of every disk and snapshot that exists, and of the snapshots that were asked for.
     contents: BTreeMap<String, Contents>,
     pending: BTreeMap<String, Contents>,
@@ -63,13 +63,12 @@ struct Operation {
 
 impl Archive {
     pub(super) fn new(dice: Dice, world: &World, storm: Duration) -> Self {
-        let (ordered, contents, pending, clients, destinations) = Default::default();
-        let followed = State::clone(world.head());
+        let (contents, pending, clients, destinations) = Default::default();
+        let follower = Follower::new(world.head());
         let (gap, due) = (storm / 150, Time::ZERO);
         Self {
             dice,
-            followed,
-            ordered,
+            follower,
             contents,
             pending,
             clients,
@@ -131,7 +130,7 @@ impl Archive {
         writes: Option<u64>,
     ) -> bool {
         let (offset, length) = PLACES[place];
-        let size = paddock_gateway::Export::of(&self.followed, export).map_or(0, |export| export.size);
+        let size = paddock_gateway::Export::of(self.follower.state(), export).map_or(0, |export| export.size);
         let of_export = || self.clients.iter().filter(|(_, client)| client.export == export);
         if offset >= size || !self.contents.contains_key(export) {
             return true;
@@ -139,7 +138,7 @@ impl Archive {
         if of_export().any(|(_, client)| !client.is_open || client.operation.is_some()) {
             return false;
         }
-        let migration = self.followed.disk_named(export).and_then(|disk| disk.ownership.migration());
+        let migration = self.follower.state().disk_named(export).and_then(|disk| disk.ownership.migration());
         let is_destination =
             |&host: &HostId| migration.is_some_and(|to| to.to == GatewayId::of(&world.host(host).name));
         let unopened = world
@@ -151,7 +150,7 @@ impl Archive {
             .any(of_export().map(|(&id, _)| id))
             .filter(|_| unopened.is_none() || self.due == Time::NEVER)
         else {
-            let disk = self.followed.disk_named(export.split('@').next().unwrap_or(export));
+            let disk = self.follower.state().disk_named(export.split('@').next().unwrap_or(export));
             // Now and then a stranger tries too.
             let only = disk.map(|disk| disk.access).filter(|_| !self.dice.one_in(4)).unwrap_or_default();
             let welcome = world.running().filter(|&host| only.allows(GatewayId::of(&world.host(host).name)));

@@ -5,6 +5,7 @@ use paddock_types::{GatewayId, OBJECT_BYTES};
 
 use super::Archive;
 use super::model::Contents;
+use crate::run::follower::Progress;
 use crate::totals::Work;
 use crate::world::World;
 
@@ -91,31 +92,25 @@ impl Archive {
 
     /// Brings the model up to the newest state. Commands may be ordered late, so only the order says what happened.
     pub(super) fn follow(&mut self, world: &mut World) {
-        let head = world.head().clone();
-        if self.followed.position() == head.position() {
-            return;
-        }
-        let entries = head.entries_after(self.followed.position());
-        if entries.is_empty() {
-            // A process that starts may install entries that nobody showed, such as the founder's first.
-            self.followed = State::clone(&head);
-            if self.names > 0 && head.disks().any(|disk| disk.name.starts_with('a')) {
-                self.give_up(world);
-            }
-        }
-        for entry in entries {
-            let earlier = self.followed.clone();
-            let applied = self.followed.apply(&entry);
-            for (proposal, (_, outcome)) in entry.proposals.iter().zip(applied.outcomes) {
-                if outcome.is_ok() && self.ordered.insert(proposal.id) {
-                    self.take_effect(world, &earlier, &proposal.event);
+        while let Some(progress) = self.follower.advance(world.head()) {
+            match progress {
+                Progress::Entry { earlier, events } => {
+                    events.iter().for_each(|event| self.take_effect(world, &earlier, event));
                 }
+                Progress::Gap
+                    if self.names > 0 && world.head().disks().any(|it| it.name.starts_with('a')) =>
+                {
+                    self.give_up(world);
+                }
+                Progress::Gap => {}
             }
-            let taken: Vec<_> =
-                self.pending.extract_if(.., |name, _| self.followed.snapshot_named(name).is_some()).collect();
+            let taken: Vec<_> = self
+                .pending
+                .extract_if(.., |name, _| self.follower.state().snapshot_named(name).is_some())
+                .collect();
             world.totals.did(Work::Snapshots, taken.len());
             self.contents.extend(taken);
-            let state = &self.followed;
+            let state = self.follower.state();
             self.contents
                 .retain(|name, _| state.disk_named(name).is_some() || state.snapshot_named(name).is_some());
         }
@@ -135,7 +130,9 @@ impl Archive {
                 self.contents.insert(name.clone(), snapshot_of(self, *disk, snapshot).0);
                 world.totals.did(Work::Clones, 1);
             }
-            Event::Command(Command::RollBack { disk, snapshot }) => {
+            Event::Command(Command::RollBack { disk, snapshot })
+                if earlier.disk(*disk).is_some_and(|disk| disk.name.starts_with('a')) =>
+            {
                 let (contents, name) = snapshot_of(self, *disk, snapshot);
                 self.roll_back(world, &name, contents);
                 world.totals.did(Work::SnapshotsRestored, 1);

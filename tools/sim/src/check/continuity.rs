@@ -1,0 +1,204 @@
+//! What the guests of one disk name may see, however often they reconnect.
+//!
+//! A guest is identified by the log position at which it first opened the name, and keeps that identity through
+//! reconnections and migrations. A request of its may fail. One that succeeds must not show the guest a later guest's
+//! data, an older state or another disk, and a write must not succeed once the guest has been replaced.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{Generation, Position};
+
+use super::{Anomaly, History, Rank};
+use crate::guest::Value;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Discontinuity {
+    #[error("a running guest read write {0}, which a later guest made")]
+    ChangedByAnother(u64),
+    #[error("a running guest read {0:?} from a disk that had been rolled back or replaced under it")]
+    ResetUnderGuest(Value),
+    #[error("a guest's write was acknowledged after another guest had opened the disk")]
+    WroteAfterAnotherGuest,
+    #[error("a guest's write was acknowledged after its disk had been rolled back or replaced")]
+    WroteAfterReset,
+    #[error(transparent)]
+    History(#[from] Anomaly),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Continuity {
+    /// Where the name began to mean an empty disk again, by a roll-back or a removal.
+    resets: BTreeSet<Position>,
+    guests: BTreeSet<Position>,
+    /// By the last reset before the guests that used it, and by block.
+    histories: BTreeMap<(Position, u64), History>,
+    /// The guest that made each write.
+    writers: BTreeMap<u64, Position>,
+    /// The latest guest that has had a request succeed.
+    served: Position,
+}
+
+/// One sending of a request. A write that is sent again keeps its tag, and so its data.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Attempt {
+    guest: Position,
+    tag: u64,
+    block: u64,
+    /// Where the gateway stood when it accepted the connection that carries the request.
+    connected: Position,
+    floor: Rank,
+    served: Position,
+}
+
+impl Attempt {
+    fn rank(self) -> Rank {
+        Rank { generation: Generation(self.guest.0), tag: self.tag }
+    }
+}
+
+impl Continuity {
+    pub(crate) fn reset(&mut self, at: Position) {
+        self.resets.insert(at);
+    }
+
+    pub(crate) fn start_guest(&mut self, at: Position) {
+        self.guests.insert(at);
+    }
+
+    pub(crate) fn send(&mut self, guest: Position, connected: Position, tag: u64, block: u64) -> Attempt {
+        Attempt {
+            guest,
+            tag,
+            block,
+            connected,
+            floor: self.history(guest, block).floor(),
+            served: self.served,
+        }
+    }
+
+    pub(crate) fn begin_write(&mut self, write: Attempt) {
+        if self.writers.insert(write.tag, write.guest).is_none() {
+            self.history(write.guest, write.block).begin_write(write.rank(), Value::Tagged(write.tag));
+        }
+    }
+
+    pub(crate) fn acknowledge(&mut self, write: Attempt) -> Result<(), Discontinuity> {
+        if came_between(&self.resets, write) {
+            return Err(Discontinuity::WroteAfterReset);
+        }
+        if came_between(&self.guests, write) || write.served > write.guest {
+            return Err(Discontinuity::WroteAfterAnotherGuest);
+        }
+        self.served = self.served.max(write.guest);
+        Ok(self.history(write.guest, write.block).acknowledge(write.rank())?)
+    }
+
+    pub(crate) fn fail(&mut self, write: Attempt, next_tag: u64) {
+        self.history(write.guest, write.block).fail(write.rank(), next_tag);
+    }
+
+    pub(crate) fn read(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
+        self.judge(read, value, |history| history.read(read.rank(), read.floor, value))?;
+        self.served = self.served.max(read.guest);
+        Ok(())
+    }
+
+    /// Judges a read at a migration's destination before its first write, which promise 6 does not make stable.
+    pub(crate) fn read_unstably(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
+        self.judge(read, value, |history| history.allows(read.floor, value))
+    }
+
+    /// Judges a read by a client that is no guest. It may see any guest's write, but nothing stale.
+    pub(crate) fn inspect(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
+        if self.resets.last().is_some_and(|&reset| reset > read.guest) {
+            return Ok(());
+        }
+        Ok(self.history(read.guest, read.block).allows(read.floor, value)?)
+    }
+
+    fn judge(
+        &mut self,
+        read: Attempt,
+        value: Value,
+        by_history: impl FnOnce(&mut History) -> Result<(), Anomaly>,
+    ) -> Result<(), Discontinuity> {
+        let verdict = match value {
+            Value::Tagged(tag) if self.writers.get(&tag).is_some_and(|&writer| writer > read.guest) => {
+                Err(Discontinuity::ChangedByAnother(tag))
+            }
+            _ => by_history(self.history(read.guest, read.block)).map_err(Discontinuity::from),
+        };
+        match verdict {
+            Err(_) if came_between(&self.resets, read) => Err(Discontinuity::ResetUnderGuest(value)),
+            verdict => verdict,
+        }
+    }
+
+    fn history(&mut self, guest: Position, block: u64) -> &mut History {
+        let reset = self.resets.range(..=guest).next_back().copied().unwrap_or_default();
+        self.histories.entry((reset, block)).or_default()
+    }
+}
+
+/// Whether one of these events lies between the guest's first open and the connection that it now uses.
+fn came_between(events: &BTreeSet<Position>, attempt: Attempt) -> bool {
+    events.range(..=attempt.connected).next_back().is_some_and(|&event| event > attempt.guest)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Position = Position(10);
+
+    /// The guest that started at `FIRST` has had write 1 acknowledged.
+    fn one_guest() -> Continuity {
+        let mut disk = Continuity::default();
+        disk.start_guest(FIRST);
+        assert_eq!(write(&mut disk, FIRST, FIRST, 1), Ok(()));
+        disk
+    }
+
+    fn write(
+        disk: &mut Continuity,
+        guest: Position,
+        connected: Position,
+        tag: u64,
+    ) -> Result<(), Discontinuity> {
+        let write = disk.send(guest, connected, tag, 0);
+        disk.begin_write(write);
+        disk.acknowledge(write)
+    }
+
+    fn read(disk: &mut Continuity, connected: Position, value: Value) -> Result<(), Discontinuity> {
+        let read = disk.send(FIRST, connected, 9, 0);
+        disk.read(read, value)
+    }
+
+    #[test]
+    fn a_guest_that_reconnects_to_its_own_disk_goes_on() {
+        let mut disk = one_guest();
+        assert_eq!(read(&mut disk, Position(30), Value::Tagged(1)), Ok(()));
+        assert_eq!(write(&mut disk, FIRST, Position(30), 10), Ok(()));
+    }
+
+    #[test]
+    fn a_guest_that_reconnects_after_another_may_neither_write_nor_see_its_data() {
+        let mut disk = one_guest();
+        disk.start_guest(Position(20));
+        assert_eq!(write(&mut disk, FIRST, Position(30), 2), Err(Discontinuity::WroteAfterAnotherGuest));
+        assert_eq!(write(&mut disk, Position(20), Position(20), 3), Ok(()));
+        assert_eq!(read(&mut disk, Position(30), Value::Tagged(3)), Err(Discontinuity::ChangedByAnother(3)));
+    }
+
+    #[test]
+    fn a_guest_that_reconnects_after_a_roll_back_may_neither_write_nor_see_the_older_data() {
+        let mut disk = one_guest();
+        disk.reset(Position(20));
+        assert_eq!(
+            read(&mut disk, Position(30), Value::Zero),
+            Err(Discontinuity::ResetUnderGuest(Value::Zero))
+        );
+        assert_eq!(write(&mut disk, FIRST, Position(30), 10), Err(Discontinuity::WroteAfterReset));
+    }
+}

@@ -1,0 +1,48 @@
+//! Follows the log entry by entry, for loads that must know what became of an operator's commands.
+//!
+//! A command may be ordered late or be refused, so only the log says what happened.
+
+use std::collections::BTreeSet;
+
+use paddock_membership::{Event, ProposalId, State, View};
+
+pub(super) struct Follower {
+    state: State,
+    ordered: BTreeSet<ProposalId>,
+}
+
+pub(super) enum Progress {
+    /// One more entry was applied to `earlier`, and these of its events took effect.
+    Entry { earlier: Box<State>, events: Vec<Event> },
+    /// A process that starts may install entries that nobody showed, such as the founder's first.
+    Gap,
+}
+
+impl Follower {
+    pub(super) fn new(head: &View) -> Self {
+        Self { state: State::clone(head), ordered: BTreeSet::new() }
+    }
+
+    pub(super) fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Takes one step towards `head`. `None` once it is there.
+    pub(super) fn advance(&mut self, head: &View) -> Option<Progress> {
+        if self.state.position() == head.position() {
+            return None;
+        }
+        let Some(entry) = head.entries_after(self.state.position()).into_iter().next() else {
+            self.state = State::clone(head);
+            return Some(Progress::Gap);
+        };
+        let earlier = Box::new(self.state.clone());
+        let mut events = Vec::new();
+        for (proposal, (_, outcome)) in entry.proposals.iter().zip(self.state.apply(&entry).outcomes) {
+            if outcome.is_ok() && self.ordered.insert(proposal.id) {
+                events.push(proposal.event.clone());
+            }
+        }
+        Some(Progress::Entry { earlier, events })
+    }
+}

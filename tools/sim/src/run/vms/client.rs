@@ -1,0 +1,421 @@
+//! One client process, such as a QEMU: its connection, its requests, and its part in a live migration.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use paddock_gateway::{ClientId, Ending, Io, IoError, OpenError, Outcome};
+use paddock_membership::{ClientIdentity, View};
+use paddock_types::{BLOCK_BYTES, Position, Time};
+
+use super::{BLOCKS, Cue, Phase, Vms};
+use crate::check::{Attempt, Violation};
+use crate::guest::{Sectors, Value};
+use crate::host::{HostId, Input, ToGateway};
+use crate::totals::{Fault, Work};
+use crate::trace::trace;
+use crate::world::{World, process_identity};
+
+pub(super) struct Client {
+    pub(super) disk: usize,
+    pub(super) host: HostId,
+    pub(super) role: Role,
+    pub(super) connection: Connection,
+    /// Where the host's claim began under which it was last admitted.
+    pub(super) claim: Option<Position>,
+    /// `Some` once the network has stopped carrying its connection: the writes that it has sent since.
+    pub(super) undelivered: Option<Vec<(u64, Io)>>,
+    /// By block, since a guest does not send requests that overlap.
+    pub(super) requests: BTreeMap<u64, Request>,
+}
+
+/// A guest is named by the position at which it first opened its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// A new guest whose first open has not been answered.
+    Starting,
+    Guest {
+        guest: Position,
+        migration: Migrating,
+    },
+    /// Waits for the guest to arrive. It is ready once it has opened the disk as a migration's destination.
+    Destination {
+        guest: Position,
+        is_ready: bool,
+    },
+    /// The guest has switched over. It can go on here if its migration is cancelled before this client ends.
+    Source {
+        guest: Position,
+    },
+    /// Opens the disk, perhaps reads, and closes it, as `qemu-img info` does.
+    Inspector,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Migrating {
+    No,
+    /// The guest is paused, and switches over once its requests have ended.
+    Draining,
+    /// The guest runs at the destination, and no write of its has been acknowledged there.
+    Arrived,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Connection {
+    Lost {
+        retry_at: Time,
+    },
+    Opening {
+        id: ClientId,
+    },
+    /// The gateway accepted it at this position.
+    Open {
+        id: ClientId,
+        at: Position,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    tag: u64,
+    writes: bool,
+    /// The tag that the gateway knows it by. `None` while there is no connection.
+    sent: Option<(u64, Attempt)>,
+}
+
+impl Role {
+    pub(super) fn guest(self) -> Option<Position> {
+        match self {
+            Self::Guest { guest, .. } | Self::Destination { guest, .. } | Self::Source { guest } => {
+                Some(guest)
+            }
+            Self::Starting | Self::Inspector => None,
+        }
+    }
+}
+
+impl Connection {
+    fn id(self) -> Option<ClientId> {
+        match self {
+            Self::Opening { id } | Self::Open { id, .. } => Some(id),
+            Self::Lost { .. } => None,
+        }
+    }
+}
+
+impl Vms {
+    pub(super) fn start(&mut self, world: &mut World, disk: usize, host: HostId, role: Role) {
+        let (id, connection) = (self.draw_tag(), Connection::Lost { retry_at: Time::ZERO });
+        trace!(world, Events, "vm {id} starts on {}: {role:?}", world.host(host).name);
+        self.clients.insert(
+            id,
+            Client {
+                disk,
+                host,
+                role,
+                connection,
+                claim: None,
+                undelivered: None,
+                requests: BTreeMap::new(),
+            },
+        );
+        self.cues.at(world.now(), Cue::Step(id));
+    }
+
+    /// Ends the process. Its unanswered writes may or may not take effect.
+    pub(super) fn stop(&mut self, world: &mut World, id: u64) {
+        if self.clients.get(&id).is_some_and(|client| client.undelivered.is_some()) {
+            self.abandon_connection(world, id);
+        }
+        let Some(client) = self.clients.remove(&id) else { return };
+        trace!(world, Events, "vm {id} stops");
+        world.end_client(process_identity(id));
+        if let Some(connection) = client.connection.id() {
+            world.close_connection(connection);
+        }
+    }
+
+    /// The connection ends, and both sides know. QEMU gives up if that happens to its first open.
+    pub(super) fn hang_up(&mut self, world: &mut World, id: u64) {
+        if let Some(connection) = self.clients[&id].connection.id() {
+            world.end_connection(connection, Ending::Lost);
+            self.disconnect(world, id);
+        }
+        if self.clients[&id].role == Role::Starting {
+            self.stop(world, id);
+        }
+    }
+
+    /// The client times out. What it had sent may still arrive, even after it has reconnected.
+    fn abandon_connection(&mut self, world: &mut World, id: u64) {
+        let Client { host, connection, .. } = self.clients[&id];
+        if let Some((connection, writes)) = connection.id().zip(self.client(id).undelivered.take()) {
+            trace!(
+                world,
+                Events,
+                "vm {id} gives its connection up, with {} writes on their way",
+                writes.len()
+            );
+            world.abandon_connection(connection);
+            let arrival = world.now() + self.dice.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
+            self.cues.at(arrival, Cue::LateWrites(host, connection, writes));
+            self.disconnect(world, id);
+        }
+    }
+
+    fn disconnect(&mut self, world: &World, id: u64) {
+        let gap = if self.phase == Phase::Storm { self.reconnect_gap } else { world.lease() * 4 };
+        let retry_at = world.now() + self.dice.any_scale(gap);
+        let client = self.client(id);
+        (client.connection, client.undelivered) = (Connection::Lost { retry_at }, None);
+        client.requests.values_mut().for_each(|request| request.sent = None);
+    }
+
+    pub(super) fn step(&mut self, world: &mut World, id: u64) {
+        let Client { host, role, connection, .. } = self.clients[&id];
+        if let Connection::Lost { retry_at } = connection
+            && retry_at <= world.now()
+            && world.takes_guests(host)
+            && world.host(host).process.as_ref().is_some_and(|process| !process.is_leaving)
+        {
+            return self.connect(world, id);
+        }
+        if self.clients[&id].undelivered.is_some() && (self.phase != Phase::Storm || self.dice.one_in(4)) {
+            return self.abandon_connection(world, id);
+        }
+        if self.phase == Phase::LastGuests && role.guest().is_some() && self.clients[&id].requests.is_empty()
+        {
+            self.disks[self.clients[&id].disk].is_checked = true;
+            return self.stop(world, id);
+        }
+        if self.phase != Phase::Storm {
+            return;
+        }
+        let (block, is_open) =
+            (self.dice.within(0..=BLOCKS - 1), matches!(connection, Connection::Open { .. }));
+        match role {
+            Role::Starting | Role::Guest { .. } | Role::Destination { .. } if self.dice.one_in(150) => {
+                self.stop(world, id);
+            }
+            Role::Source { .. } if self.dice.one_in(12) => self.stop(world, id),
+            Role::Inspector if self.dice.one_in(if is_open { 3 } else { 30 }) => self.stop(world, id),
+            Role::Guest { guest, migration: Migrating::Draining } => self.switch_over(world, id, guest),
+            Role::Guest { guest, migration: Migrating::No }
+                if self.ready_destination(id, guest).is_some() && self.dice.one_in(8) =>
+            {
+                self.client(id).role = Role::Guest { guest, migration: Migrating::Draining };
+            }
+            Role::Guest { migration, .. } => {
+                let writes = self.dice.one_in(if migration == Migrating::Arrived { 6 } else { 2 });
+                self.request(world, id, block, writes);
+            }
+            Role::Destination { .. } | Role::Inspector if is_open && self.dice.one_in(2) => {
+                self.request(world, id, block, false);
+            }
+            _ => {}
+        }
+    }
+
+    fn ready_destination(&self, source: u64, of: Position) -> Option<u64> {
+        let is_ready = |client: &Client| {
+            client.disk == self.clients[&source].disk
+                && matches!(client.role, Role::Destination { guest, is_ready: true, .. } if guest == of)
+        };
+        self.clients_where(is_ready).pop()
+    }
+
+    fn switch_over(&mut self, world: &mut World, source: u64, guest: Position) {
+        match self.ready_destination(source, guest) {
+            None => self.client(source).role = Role::Guest { guest, migration: Migrating::No },
+            Some(destination)
+                if [source, destination].iter().all(|id| self.clients[id].requests.is_empty()) =>
+            {
+                trace!(world, Events, "vm {source} switches over to vm {destination}");
+                self.client(source).role = Role::Source { guest };
+                self.client(destination).role = Role::Guest { guest, migration: Migrating::Arrived };
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn connect(&mut self, world: &mut World, id: u64) {
+        let connection = ClientId(self.draw_tag());
+        self.client(id).connection = Connection::Opening { id: connection };
+        let Client { disk, host, .. } = self.clients[&id];
+        let name = self.disks[disk].name.clone();
+        trace!(world, Events, "vm {id} opens {name} on {}", world.host(host).name);
+        let identity = if self.share_addresses { ClientIdentity::Address(1) } else { process_identity(id) };
+        world.connect(host, connection, &name, identity);
+    }
+
+    pub(super) fn opened(
+        &mut self,
+        world: &mut World,
+        connection: ClientId,
+        result: &Result<Arc<View>, OpenError>,
+    ) {
+        let Some(id) = self.clients_where(|client| client.connection.id() == Some(connection)).pop() else {
+            return;
+        };
+        let Client { disk, host, role, .. } = self.clients[&id];
+        trace!(world, Events, "vm {id} is answered: {:?}", result.as_ref().map(|view| view.position()));
+        let Ok(view) = result else {
+            world.totals.did(Work::OpensRefused, 1);
+            let is_barred = role.guest().is_some()
+                && matches!(result, Err(OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }));
+            world.totals.did(Work::GuestsKeptOut, is_barred.into());
+            match role {
+                Role::Starting | Role::Inspector | Role::Destination { is_ready: false, .. } => {
+                    self.stop(world, id)
+                }
+                _ => self.disconnect(world, id),
+            }
+            return;
+        };
+        let (at, gateway) = (view.position(), world.host(host).gateway());
+        let claim = view.disk_named(&self.disks[disk].name).and_then(|disk| disk.ownership.claim_of(gateway));
+        let claim = claim.map(|claim| claim.since);
+        if claim.is_none() && role.guest().is_none() {
+            // The gateway lost the disk in the turn in which it answered, so `at` is not where this client got it.
+            return self.stop(world, id);
+        }
+        match role {
+            Role::Starting => {
+                self.disks[disk].continuity.start_guest(at);
+                self.client(id).role = Role::Guest { guest: at, migration: Migrating::No };
+                if self.phase == Phase::LastGuests {
+                    (0..BLOCKS).for_each(|block| self.request(world, id, block, false));
+                }
+            }
+            Role::Destination { guest, is_ready: false } => {
+                self.client(id).role = Role::Destination { guest, is_ready: true };
+            }
+            Role::Inspector => world.totals.did(Work::Inspections, 1),
+            _ => world.totals.did(Work::Reconnections, 1),
+        }
+        let client = self.client(id);
+        client.connection = Connection::Open { id: connection, at };
+        client.claim = claim.or(client.claim);
+        let unanswered = Vec::from_iter(self.clients[&id].requests.keys().copied());
+        world.totals.did(Work::RequestsSentAgain, unanswered.len());
+        unanswered.into_iter().for_each(|block| self.send(world, id, block));
+    }
+
+    /// Does nothing if the block has a request already. Without a connection, the request waits for one.
+    pub(super) fn request(&mut self, world: &mut World, id: u64, block: u64, writes: bool) {
+        if !self.clients[&id].requests.contains_key(&block) {
+            let request = Request { tag: self.draw_tag(), writes, sent: None };
+            self.client(id).requests.insert(block, request);
+            self.send(world, id, block);
+        }
+    }
+
+    fn send(&mut self, world: &mut World, id: u64, block: u64) {
+        let Client { disk, host, role, connection: Connection::Open { id: connection, at }, .. } =
+            self.clients[&id]
+        else {
+            return;
+        };
+        let (sent_as, Request { tag, writes, .. }) = (self.draw_tag(), self.clients[&id].requests[&block]);
+        let disk = &mut self.disks[disk];
+        let attempt = disk.continuity.send(role.guest().unwrap_or(at), at, tag, block);
+        let offset = block * BLOCK_BYTES as u64;
+        let io = if writes {
+            disk.continuity.begin_write(attempt);
+            disk.is_written = true;
+            disk.writers.insert(host);
+            Io::Write { offset, data: Sectors::whole_blocks().encode(block..block + 1, tag).into() }
+        } else {
+            Io::Read { offset, length: BLOCK_BYTES.try_into().expect("a block is small") }
+        };
+        trace!(
+            world,
+            Guests,
+            "vm {id} sends {tag}: block {block}, {}",
+            if writes { "write" } else { "read" }
+        );
+        self.client(id).requests.insert(block, Request { tag, writes, sent: Some((sent_as, attempt)) });
+        match &mut self.client(id).undelivered {
+            Some(undelivered) => undelivered.extend(writes.then_some((sent_as, io))),
+            None => world.hand(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
+        }
+    }
+
+    pub(super) fn answered(
+        &mut self,
+        world: &mut World,
+        sent_as: u64,
+        result: &Result<Outcome, IoError>,
+    ) -> Result<(), Violation> {
+        let found = self.clients.iter_mut().find_map(|(&id, client)| {
+            let is_answered =
+                |_: &u64, request: &mut Request| request.sent.is_some_and(|(tag, _)| tag == sent_as);
+            Some((id, client.requests.extract_if(.., is_answered).next()?))
+        });
+        let Some((id, (block, Request { tag, writes, sent: Some((_, attempt)) }))) = found else {
+            return Ok(());
+        };
+        let Client { disk, role, .. } = self.clients[&id];
+        let value = result.as_ref().map(|outcome| value_of(block, outcome));
+        trace!(world, Guests, "vm {id} ends {tag}: {value:?}");
+        let continuity = &mut self.disks[disk].continuity;
+        let verdict = match (value, role) {
+            (Err(&error), _) => {
+                if writes {
+                    continuity.fail(attempt, self.next_tag + 1);
+                }
+                return self.failed(world, id, tag, writes, error);
+            }
+            (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
+            (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
+            (
+                Ok(Some(value)),
+                Role::Destination { .. } | Role::Guest { migration: Migrating::Arrived, .. },
+            ) => continuity.read_unstably(attempt, value),
+            (Ok(Some(value)), _) => continuity.read(attempt, value),
+            (Ok(None), _) => continuity.acknowledge(attempt),
+        };
+        if let (true, Role::Guest { guest, migration: Migrating::Arrived }) = (writes, role) {
+            self.client(id).role = Role::Guest { guest, migration: Migrating::No };
+            world.totals.did(Work::GuestsMigrated, 1);
+        }
+        world.totals.did(Work::VmRequests, 1);
+        verdict.map_err(|cause| Violation::Discontinuity { disk: self.disks[disk].name.clone(), tag, cause })
+    }
+
+    /// A guest may go on after an error, and even then must never write once it has been replaced.
+    fn failed(
+        &mut self,
+        world: &mut World,
+        id: u64,
+        tag: u64,
+        writes: bool,
+        error: IoError,
+    ) -> Result<(), Violation> {
+        match error {
+            IoError::Fenced if !self.has_claim(world, &self.clients[&id]) => {
+                world.totals.did(Work::GuestsKeptOut, 1);
+                if self.phase == Phase::LastGuests || self.dice.one_in(6) {
+                    self.stop(world, id);
+                }
+            }
+            IoError::NoSpace
+                if writes
+                    && [Fault::SmallStores, Fault::FullDrive, Fault::ExhaustedDrive]
+                        .into_iter()
+                        .any(|it| world.totals.has(it)) => {}
+            IoError::Damaged if world.has_lasting_rot() => {}
+            _ => return Err(Violation::NeedlessError { tag, error }),
+        }
+        Ok(())
+    }
+
+    pub(super) fn client(&mut self, id: u64) -> &mut Client {
+        self.clients.get_mut(&id).expect("the client runs")
+    }
+}
+
+/// `None` unless it is the answer to a read.
+fn value_of(block: u64, outcome: &Outcome) -> Option<Value> {
+    let Outcome::Data(parts) = outcome else { return None };
+    Sectors::whole_blocks().decode(block..block + 1, &parts.concat()).next().map(|(_, value)| value)
+}

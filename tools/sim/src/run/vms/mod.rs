@@ -1,0 +1,245 @@
+//! A load of virtual machines that reconnect, as QEMU does with `reconnect-delay`.
+//!
+//! A client whose gateway restarts opens its disk again by name, perhaps much later, and sends its unanswered requests
+//! again. It knows nothing of what the `operator` has done to that name meanwhile. [`Continuity`] judges its answers.
+
+mod client;
+mod operator;
+mod tracking;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use paddock_gateway::{ClientId, Ending, Io};
+use paddock_types::Time;
+
+use self::client::{Client, Connection, Role};
+use self::operator::Move;
+use super::follower::Follower;
+use crate::agenda::Agenda;
+use crate::check::{Continuity, Violation};
+use crate::dice::Dice;
+use crate::host::{HostId, Input, ToGateway};
+use crate::totals::Work;
+use crate::world::{Sighting, VM_TAGS, World};
+
+/// How many blocks of a disk are used. They lie in one object.
+const BLOCKS: u64 = 3;
+
+pub(super) struct Vms {
+    dice: Dice,
+    cues: Agenda<Cue>,
+    follower: Follower,
+    disks: Vec<NamedDisk>,
+    clients: BTreeMap<u64, Client>,
+    /// The operator's moves, with their weights in this run.
+    moves: Vec<(Move, u32)>,
+    /// Numbers clients, connections, requests and snapshots.
+    next_tag: u64,
+    /// The longest wait between two of the operator's moves, between a client's steps, and before it reconnects.
+    move_gap: Duration,
+    step_gap: Duration,
+    reconnect_gap: Duration,
+    /// Clients come over TCP, so that all those of one host have the same identity.
+    share_addresses: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    Storm,
+    /// Clients reconnect and finish what they have begun, and begin nothing of their own accord.
+    Calm,
+    /// The storm's clients have stopped. A new guest, on any host, reads each disk through.
+    LastGuests,
+    /// A loss was accepted or entries were missed, after which anything may be read.
+    GivenUp,
+}
+
+/// A name, whichever disk has it now.
+struct NamedDisk {
+    name: String,
+    continuity: Continuity,
+    /// Whether any write was sent since the disk was created.
+    is_written: bool,
+    /// The snapshots that were taken before that. The operator rolls back only to these.
+    empty_snapshots: Vec<String>,
+    /// The operator is removing the disk's snapshots, and then the disk.
+    is_doomed: bool,
+    /// The hosts at which a write was sent since the latest migration began.
+    writers: BTreeSet<HostId>,
+    /// A last guest has read it through.
+    is_checked: bool,
+}
+
+#[derive(Debug)]
+enum Cue {
+    /// Any move of the operator's, and the next one after it.
+    Operate,
+    /// One further move, aimed at a disk.
+    FollowUp(usize),
+    Step(u64),
+    /// What was left in the socket of a dead connection reaches the gateway.
+    LateWrites(HostId, ClientId, Vec<(u64, Io)>),
+    /// The gateway notices that a connection is dead.
+    Notice(ClientId),
+}
+
+impl Vms {
+    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration) -> Self {
+        let disk = |number| NamedDisk {
+            name: format!("v{number}"),
+            continuity: Continuity::default(),
+            is_written: false,
+            empty_snapshots: Vec::new(),
+            is_doomed: false,
+            writers: BTreeSet::new(),
+            is_checked: false,
+        };
+        let mut cues = Agenda::new();
+        cues.at(Time::ZERO, Cue::Operate);
+        let span = storm.min(world.lease() * 20);
+        Self {
+            cues,
+            follower: Follower::new(world.head()),
+            disks: (1..=dice.pick(&[1, 1, 1, 2])).map(disk).collect(),
+            clients: BTreeMap::new(),
+            moves: Move::draw_weights(&mut dice),
+            next_tag: VM_TAGS,
+            move_gap: span / dice.pick(&[8, 20, 50]),
+            step_gap: span / dice.pick(&[20, 60]),
+            reconnect_gap: world.lease() * dice.pick(&[1, 4, 16]),
+            share_addresses: dice.one_in(3),
+            phase: Phase::Storm,
+            dice,
+        }
+    }
+
+    pub(super) fn due(&self) -> Time {
+        self.cues.due()
+    }
+
+    pub(super) fn act(&mut self, world: &mut World) {
+        match self.cues.next(world.now()) {
+            Some(Cue::Operate) if self.phase == Phase::Storm => {
+                let disk = self.dice.below(self.disks.len());
+                self.operate(world, disk);
+                self.cues.at(world.now() + self.dice.up_to(self.move_gap), Cue::Operate);
+            }
+            Some(Cue::Operate) if self.phase != Phase::GivenUp => {
+                if self.phase == Phase::LastGuests {
+                    (0..self.disks.len()).for_each(|disk| self.start_last_guest(world, disk));
+                }
+                self.cues.at(world.now() + world.lease() / 2, Cue::Operate);
+            }
+            Some(Cue::LateWrites(host, connection, writes)) if world.has_connection(connection) => {
+                world.totals.did(Work::LateWrites, writes.len());
+                for (tag, io) in writes {
+                    world.hand(host, Input::Gateway(ToGateway::Submit(connection, tag, io)));
+                }
+                self.cues.at(world.now() + self.dice.any_scale(world.lease()), Cue::Notice(connection));
+            }
+            Some(Cue::Notice(connection)) => world.end_connection(connection, Ending::Lost),
+            Some(Cue::FollowUp(disk)) if self.phase == Phase::Storm => self.operate(world, disk),
+            Some(Cue::Step(id)) if self.clients.contains_key(&id) => {
+                self.step(world, id);
+                let gap = Duration::from_micros(1) + self.dice.any_scale(self.step_gap);
+                let gap = if self.phase == Phase::Storm { gap } else { gap + world.lease() / 4 };
+                self.cues.at(world.now() + gap, Cue::Step(id));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) -> Result<(), Violation> {
+        self.follow(world)?;
+        match *sighting {
+            Sighting::VmOpened(connection, ref result) => self.opened(world, connection, result),
+            Sighting::VmDone(tag, ref result) => self.answered(world, tag, result)?,
+            Sighting::Leaving(host) => {
+                for id in self.clients_where(|client| client.host == host) {
+                    self.hang_up(world, id);
+                }
+            }
+            Sighting::Stopped(host) => self.lose_gateway(world, host),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The storm is over. Every client that waits to reconnect does so now.
+    pub(super) fn rest(&mut self) {
+        if self.phase == Phase::Storm {
+            self.phase = Phase::Calm;
+        }
+        for client in self.clients.values_mut() {
+            if let Connection::Lost { retry_at } = &mut client.connection {
+                *retry_at = Time::ZERO;
+            }
+        }
+    }
+
+    /// Has each guest read all its blocks.
+    pub(super) fn read_everything(&mut self, world: &mut World) {
+        for id in self.clients_where(|client| matches!(client.role, Role::Guest { .. })) {
+            (0..BLOCKS).for_each(|block| self.request(world, id, block, false));
+        }
+    }
+
+    /// A request that must still end, in words. However long a guest was away, it gets back in unless its disk was taken.
+    pub(super) fn unanswered(&self, world: &World) -> Option<String> {
+        let waits = |client: &&Client| {
+            let is_connected = matches!(client.connection, Connection::Open { .. });
+            let has_claim = self.has_claim(world, client) && world.host(client.host).is_running();
+            !client.requests.is_empty() && (is_connected || has_claim)
+        };
+        let client = self.clients.values().find(waits)?;
+        let (name, host) = (&self.disks[client.disk].name, &world.host(client.host).name);
+        Some(format!("a request to {name} on {host} has not ended"))
+    }
+
+    /// Stops every client. No take-over follows, so a disk whose client could not close it must open after its hold.
+    pub(super) fn replace_guests(&mut self, world: &mut World) {
+        self.stop_where(world, |_| true);
+        if self.phase != Phase::GivenUp {
+            self.phase = Phase::LastGuests;
+        }
+    }
+
+    /// A disk that no last guest has read yet, in words.
+    pub(super) fn unchecked(&self, world: &World) -> Option<String> {
+        let is_due = |disk: &&NamedDisk| !disk.is_checked && world.head().disk_named(&disk.name).is_some();
+        let disk = self.disks.iter().find(is_due).filter(|_| self.phase == Phase::LastGuests)?;
+        Some(format!("no new guest has read {}: {:?}", disk.name, world.head().disk_named(&disk.name)))
+    }
+
+    fn has_claim(&self, world: &World, client: &Client) -> bool {
+        let disk = world.head().disk_named(&self.disks[client.disk].name);
+        let claim = disk.and_then(|disk| disk.ownership.claim_of(world.host(client.host).gateway()));
+        claim.is_some_and(|claim| Some(claim.since) == client.claim)
+    }
+
+    fn lose_gateway(&mut self, world: &mut World, host: HostId) {
+        for id in self.clients_where(|client| client.host == host) {
+            // A machine that loses power takes its guests with it.
+            if world.host(host).powered {
+                self.hang_up(world, id);
+            } else {
+                self.stop(world, id);
+            }
+        }
+    }
+
+    fn stop_where(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
+        self.clients_where(which).into_iter().for_each(|id| self.stop(world, id));
+    }
+
+    fn clients_where(&self, which: impl Fn(&Client) -> bool) -> Vec<u64> {
+        self.clients.iter().filter(|(_, client)| which(client)).map(|(&id, _)| id).collect()
+    }
+
+    fn draw_tag(&mut self) -> u64 {
+        self.next_tag += 1;
+        self.next_tag
+    }
+}

@@ -1,0 +1,187 @@
+//! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
+
+use paddock_membership::{Access, Command, Disk, Event, State};
+use paddock_types::GatewayId;
+
+use super::client::{Client, Migrating, Role};
+use super::{Phase, Vms};
+use crate::check::Violation;
+use crate::host::HostId;
+use crate::run::follower::Progress;
+use crate::trace::trace;
+use crate::world::World;
+
+/// What one entry of the log did to one of the disks.
+#[derive(Clone, Copy)]
+struct Change<'a> {
+    at: usize,
+    was: &'a Disk,
+    later: &'a State,
+    events: &'a [Event],
+}
+
+impl Change<'_> {
+    fn has_command(self, which: impl Fn(&Command) -> bool) -> bool {
+        self.events.iter().any(|event| matches!(event, Event::Command(command) if which(command)))
+    }
+}
+
+impl Vms {
+    pub(super) fn follow(&mut self, world: &mut World) -> Result<(), Violation> {
+        while self.phase != Phase::GivenUp
+            && let Some(progress) = self.follower.advance(world.head())
+        {
+            let later = self.follower.state().clone();
+            let accepts_loss = |event: &Event| matches!(event, Event::Command(Command::AcceptLoss { .. }));
+            match progress {
+                Progress::Entry { earlier, events } if !events.iter().any(accepts_loss) => {
+                    for at in 0..self.disks.len() {
+                        self.follow_readmissions(world, at, &earlier, &events);
+                        if let Some(was) = earlier.disk_named(&self.disks[at].name) {
+                            self.follow_disk(world, Change { at, was, later: &later, events: &events })?;
+                        }
+                    }
+                }
+                Progress::Gap if self.disks.iter().all(|it| later.disk_named(&it.name).is_none()) => {}
+                Progress::Entry { .. } | Progress::Gap => {
+                    self.stop_where(world, |_| true);
+                    self.phase = Phase::GivenUp;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An admin stops a host's old guests before readmitting it. A command may be ordered late, so that is done here.
+    fn follow_readmissions(&mut self, world: &mut World, at: usize, earlier: &State, events: &[Event]) {
+        let name = self.disks[at].name.clone();
+        for event in events {
+            let host = match *event {
+                Event::Command(Command::Readmit { host, ref disk })
+                    if disk.as_ref().is_none_or(|it| *it == name) =>
+                {
+                    host
+                }
+                Event::Command(Command::SetAccess { disk, access: Access::Only(host) })
+                    if earlier.disk(disk).is_some_and(|disk| disk.name == name) =>
+                {
+                    host
+                }
+                _ => continue,
+            };
+            let host = host_of(world, host);
+            let is_old =
+                |client: &Client| (client.disk, client.host) == (at, host) && !self.has_claim(world, client);
+            self.clients_where(is_old).into_iter().for_each(|id| self.stop(world, id));
+        }
+    }
+
+    fn follow_disk(&mut self, world: &mut World, change: Change) -> Result<(), Violation> {
+        let Change { at, was, later, .. } = change;
+        self.check_releases(world, change)?;
+        let (named, is) = (&mut self.disks[at], later.disk(was.id));
+        if is.is_none()
+            || change.has_command(|it| matches!(*it, Command::RollBack { disk, .. } if disk == was.id))
+        {
+            named.continuity.reset(later.position());
+        }
+        match is {
+            None => (named.is_written, named.is_doomed, named.empty_snapshots) = (false, false, Vec::new()),
+            Some(is) if !named.is_written => {
+                named.empty_snapshots = is.history.snapshots.iter().map(|it| it.name.clone()).collect();
+            }
+            Some(_) => {}
+        }
+        self.follow_migration(world, change)
+    }
+
+    /// A gateway may release a disk only when every client that it has admitted has closed or ended.
+    fn check_releases(&self, world: &World, Change { at, was, events, .. }: Change) -> Result<(), Violation> {
+        for event in events {
+            let Event::Clients(list) = event else { continue };
+            let claim = was.ownership.claim_of(list.by.gateway).map(|claim| claim.since);
+            let host = host_of(world, list.by.gateway);
+            let runs = |client: &Client| (client.disk, client.host, client.claim) == (at, host, claim);
+            // Those who share an address cannot be told apart, so the last to write there stands for all.
+            let counts = |client: &Client| !self.share_addresses || client.role != Role::Inspector;
+            if list.disk == was.id
+                && list.clients.is_empty()
+                && claim.is_some()
+                && self.clients.values().any(|client| runs(client) && counts(client))
+            {
+                let (disk, host) = (was.name.clone(), world.host(host).name.clone());
+                return Err(Violation::ReleasedUnderClient { disk, host });
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_migration(&mut self, world: &mut World, change: Change) -> Result<(), Violation> {
+        let Change { at, was, later, events } = change;
+        let destination = |disk: &Disk| disk.ownership.migration().map(|migration| migration.to);
+        let (before, after) = (destination(was), later.disk(was.id).and_then(destination));
+        let is_cancelled = change.has_command(|it| *it == Command::Migrate { disk: was.id, to: None });
+        let is_ordered =
+            change.has_command(|it| matches!(*it, Command::Migrate { disk, to: Some(_) } if disk == was.id));
+        if let Some(host) = before.map(|to| host_of(world, to)) {
+            let asks_for_disk =
+                |event: &Event| matches!(*event, Event::SwitchOver { disk, .. } if disk == was.id);
+            if events.iter().any(asks_for_disk) && !self.disks[at].writers.contains(&host) {
+                let (disk, host) = (was.name.clone(), world.host(host).name.clone());
+                return Err(Violation::MovedWithoutWrite { disk, host });
+            }
+            if before != after || is_cancelled {
+                // A client that opens there from now on is a new one, and no cluster could know that an old guest is to enter it.
+                let is_late =
+                    |client: &Client| matches!(client.role, Role::Destination { is_ready: false, .. });
+                self.stop_where(world, |client| client.disk == at && is_late(client));
+            }
+            if is_cancelled {
+                self.resume_at_source(world, at, host);
+            }
+        }
+        if let Some(to) = after.filter(|_| is_ordered && (before != after || is_cancelled)) {
+            self.begin_migration(world, at, later.disk(was.id).expect("it is migrating"), to);
+        }
+        Ok(())
+    }
+
+    /// A guest that has switched over goes on at its source, if that still runs, and the destination's QEMU is ended.
+    fn resume_at_source(&mut self, world: &mut World, at: usize, destination: HostId) {
+        for id in self.clients_where(|client| (client.disk, client.host) == (at, destination)) {
+            let Role::Guest { guest, migration: Migrating::Arrived } = self.clients[&id].role else {
+                continue;
+            };
+            let is_source = |client: &Client| client.disk == at && client.role == Role::Source { guest };
+            if let Some(source) = self.clients_where(is_source).pop() {
+                trace!(world, Events, "the guest goes on at vm {source}");
+                self.client(source).role = Role::Guest { guest, migration: Migrating::No };
+                self.stop(world, id);
+            }
+        }
+    }
+
+    fn begin_migration(&mut self, world: &mut World, at: usize, disk: &Disk, to: GatewayId) {
+        let host = host_of(world, to);
+        self.disks[at].writers.clear();
+        // Neither an earlier migration's source nor its destination must be taken for this one's.
+        self.stop_where(world, |client| {
+            let is_left_over = matches!(client.role, Role::Source { .. } | Role::Destination { .. });
+            client.disk == at && (client.host == host || is_left_over)
+        });
+        let source = disk.ownership.owner().map(|owner| (host_of(world, owner.host()), Some(owner.since)));
+        let guest = self.clients.values().find_map(|client| match client.role {
+            Role::Guest { guest, .. } if client.disk == at && Some((client.host, client.claim)) == source => {
+                Some(guest)
+            }
+            _ => None,
+        });
+        if let Some(guest) = guest.filter(|_| self.phase == Phase::Storm) {
+            self.start(world, at, host, Role::Destination { guest, is_ready: false });
+        }
+    }
+}
+
+fn host_of(world: &World, gateway: GatewayId) -> HostId {
+    world.all().find(|&host| world.host(host).gateway() == gateway).expect("every gateway is a host's")
+}

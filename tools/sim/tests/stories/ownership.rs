@@ -1,0 +1,206 @@
+//! A disk belongs to a host: guests that reconnect, holds, bars and migrations.
+
+use paddock_gateway::{IoError, OpenError};
+use paddock_membership::{Command, Ownership};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim};
+
+use crate::{MOMENT, minutes, monday};
+
+/// The guest has written "monday" after a snapshot of the empty disk, and its gateway has been killed.
+fn gateway_down() -> (Cluster, Guest, Block) {
+    let mut cluster = Sim::new().start();
+    let block = cluster.create_disk("web-1");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "empty".into() });
+    cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
+    let guest = cluster.open(cluster.gateway(1), block);
+    cluster.write(guest, block, "monday");
+    cluster.stop(guest.gateway, Ending::Kill);
+    (cluster, guest, block)
+}
+
+/// The guest's disk is migrating to the second gateway, where a client has it open.
+fn migrating() -> (Cluster, [Guest; 2], Block) {
+    let (mut cluster, source, block) = monday(Sim::new());
+    let to = Some(cluster.gateway_id(cluster.gateway(2)));
+    order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    let destination = cluster.open(cluster.gateway(2), block);
+    (cluster, [source, destination], block)
+}
+
+/// Returns once the command has been carried out or refused.
+fn order(cluster: &mut Cluster, command: Command) {
+    cluster.command(command);
+    cluster.run_for(MOMENT);
+}
+
+fn restart_and_reconnect(cluster: &mut Cluster, guest: Guest) -> Result<Guest, OpenError> {
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.launch(guest.gateway);
+    cluster.reconnect(guest, "web-1")
+}
+
+#[track_caller]
+fn assert_host_is_barred(opened: Result<Guest, OpenError>) {
+    assert!(matches!(opened, Err(OpenError::HostBarred { .. })), "{opened:?}");
+}
+
+#[test]
+fn a_guest_that_reconnects_after_a_take_over_is_refused_until_its_host_is_readmitted() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(new, block, "tuesday");
+    cluster.close(new);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership == Ownership::Free);
+
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+    cluster.readmit(old.gateway, block);
+    let next = cluster.open(old.gateway, block);
+    assert_eq!(cluster.read(next, block), "tuesday");
+}
+
+#[test]
+fn an_evicted_host_s_disk_opens_elsewhere_at_once_and_never_again_for_its_guest() {
+    let (mut cluster, old, block) = gateway_down();
+    let host = cluster.gateway_id(old.gateway);
+    order(&mut cluster, Command::Evict { host });
+    let new = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(new, block), "monday");
+    cluster.close(new);
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+}
+
+#[test]
+fn while_its_gateway_is_down_a_disk_is_not_opened_elsewhere_rolled_back_or_removed() {
+    let (mut cluster, guest, block) = gateway_down();
+    cluster.run_for(minutes(1));
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+    order(&mut cluster, Command::RollBack { disk: block.disk, snapshot: "empty".into() });
+    order(&mut cluster, Command::RemoveSnapshot { disk: block.disk, name: "empty".into() });
+    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: false });
+
+    let guest = restart_and_reconnect(&mut cluster, guest).unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_guest_gets_its_disk_back_long_after_the_hold_if_nobody_has_taken_it() {
+    let (mut cluster, guest, block) = gateway_down();
+    cluster.run_for(minutes(5));
+    let guest = restart_and_reconnect(&mut cluster, guest).unwrap();
+    assert_eq!(cluster.read(guest, block), "monday");
+}
+
+#[test]
+fn a_dead_host_s_disk_opens_elsewhere_after_the_hold_and_that_bars_the_host() {
+    let (mut cluster, old, block) = gateway_down();
+    cluster.run_for(minutes(2) - cluster.lease());
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+    cluster.run_for(cluster.lease() * 4);
+    let new = cluster.open(cluster.gateway(2), block);
+    cluster.write(new, block, "tuesday");
+    cluster.close(new);
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, old));
+}
+
+#[test]
+fn a_guest_does_not_reconnect_to_a_disk_that_was_rolled_back_after_the_hold() {
+    let (mut cluster, guest, block) = gateway_down();
+    cluster.run_for(minutes(3));
+    order(&mut cluster, Command::RollBack { disk: block.disk, snapshot: "empty".into() });
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, guest));
+}
+
+#[test]
+fn a_guest_does_not_reconnect_to_another_disk_of_the_same_name() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    order(&mut cluster, Command::RemoveDisk { disk: block.disk, force: true });
+    cluster.create_disk("web-1");
+    assert!(matches!(restart_and_reconnect(&mut cluster, guest), Err(OpenError::ClientBarred { .. })));
+}
+
+#[test]
+fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
+    let (mut cluster, first, block) = monday(Sim::new());
+    let second = cluster.open(first.gateway, block);
+    cluster.close(first);
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
+    cluster.close(second);
+    let elsewhere = cluster.open(cluster.gateway(2), block);
+    cluster.close(elsewhere);
+    cluster.open(first.gateway, block);
+}
+
+#[test]
+fn a_look_from_its_own_host_does_not_release_a_disk_whose_guest_has_yet_to_reconnect() {
+    let (mut cluster, guest, block) = gateway_down();
+    cluster.launch(guest.gateway);
+    let look = cluster.open(guest.gateway, block);
+    cluster.close(look);
+    cluster.run_for(MOMENT);
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::Held { .. })));
+}
+
+#[test]
+fn a_write_that_was_left_in_a_dead_connection_does_not_land_on_newer_data() {
+    let (mut cluster, dead, block) = monday(Sim::new());
+    cluster.abandon(dead);
+    let guest = cluster.reconnect(dead, "web-1").unwrap();
+    cluster.write(guest, block, "wednesday");
+    let late = cluster.begin_write(dead, block, "tuesday");
+    assert!(cluster.stalls(late));
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
+fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_source() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.stop(source.gateway, Ending::Kill);
+    cluster.run_for(cluster.lease() * 3);
+    assert_eq!(cluster.read(destination, block), "monday");
+    order(&mut cluster, Command::Migrate { disk: block.disk, to: None });
+
+    let write = cluster.begin_write(destination, block, "stale");
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+    let source = restart_and_reconnect(&mut cluster, source).unwrap();
+    cluster.write(source, block, "tuesday");
+}
+
+#[test]
+fn the_source_of_a_migration_is_barred_from_the_destination_s_first_write_until_it_has_closed() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.write(destination, block, "tuesday");
+    order(&mut cluster, Command::Migrate { disk: block.disk, to: None });
+    cluster.write(destination, block, "wednesday");
+    cluster.close(destination);
+    assert!(matches!(cluster.reconnect(source, "web-1"), Err(OpenError::ClientBarred { .. })));
+
+    cluster.close(source);
+    let host = cluster.gateway_id(source.gateway);
+    cluster.wait_until(|cluster| cluster.state().bar("web-1", host).is_none());
+}
+
+#[test]
+fn a_guest_that_has_migrated_and_not_yet_written_keeps_its_disk_from_every_other_host() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.close(source);
+    cluster.run_for(MOMENT);
+    for host in [source.gateway, cluster.nodes()[0]] {
+        assert!(matches!(cluster.try_open(host, block), Err(OpenError::InUse { .. })));
+    }
+    cluster.write(destination, block, "tuesday");
+}
+
+#[test]
+fn a_new_guest_does_not_take_the_place_of_a_source_that_ended_while_its_gateway_was_down() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.stop(source.gateway, Ending::Kill);
+    cluster.launch(source.gateway);
+    assert!(matches!(cluster.try_open(source.gateway, block), Err(OpenError::InUse { .. })));
+
+    // Once the destination's hold has ended too, the new guest gets the disk, and the old one is kept out.
+    cluster.stop(destination.gateway, Ending::Kill);
+    cluster.run_for(minutes(3));
+    let new = cluster.open(source.gateway, block);
+    cluster.write(new, block, "tuesday");
+    assert_host_is_barred(restart_and_reconnect(&mut cluster, destination));
+}
