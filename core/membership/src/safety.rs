@@ -46,7 +46,8 @@ impl State {
     /// Whether two copies of the slot could answer reads, if the nodes that `runs` picks were running.
     fn has_two_usable_copies(&self, slot: SlotId, runs: impl Fn(NodeId) -> bool) -> bool {
         let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
-        let is_usable = |node| is_intact(node) && self.verifiers(node, slot).all(is_intact);
+        // A verifier that is not trusted keeps what it has while it is rebuilt, and then verifies.
+        let is_usable = |node| is_intact(node) && self.verifiers(node, slot).all(&runs);
         self.slots.nodes(slot).is_none_or(|holders| two_of(holders, is_usable))
     }
 

@@ -6,8 +6,8 @@
 //! knows that a replica missed writes, the unchecked copy is *unverified*: it answers no read until it has merged
 //! from the replica that acknowledged those writes with it.
 //!
-//! An unverified copy is still a source for the other replicas' catch-up. Otherwise two of them would wait for each
-//! other after every blackout.
+//! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise they would wait for
+//! each other, and a blackout from which all three return would need an operator.
 
 use paddock_types::{Epoch, Mark, NodeId, SlotId};
 use serde::{Deserialize, Serialize};

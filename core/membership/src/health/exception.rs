@@ -137,9 +137,9 @@ impl Found<'_> {
     fn in_drives(&mut self, reports: &Reports) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());
-        for (node, slot, verifier) in state.unverified_copies() {
+        for (node, _, verifier) in state.unverified_copies() {
             // A copy whose verifier is running is only catching up.
-            if state.is_present(node) && !state.is_source(verifier, slot) {
+            if state.is_present(node) && !state.is_present(verifier) {
                 unverified.insert(node);
                 awaited.insert(verifier);
             }

@@ -80,10 +80,8 @@ impl Goal {
         let eligible = |node: NodeId| match self.aim {
             Aim::Patrol(peer) => node == peer && cx.view.is_source(node, id),
             Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),
-            // A copy that only ours could have verified may lack the same write that ours has lost.
-            Aim::Rebuild => cx.view.is_source(node, id) && cx.view.verifiers(node, id).all(|it| it != cx.me),
             Aim::Fill => cx.view.is_verified_source(node, id),
-            Aim::Read | Aim::CatchUp | Aim::Repair => cx.view.is_source(node, id),
+            Aim::Read | Aim::CatchUp | Aim::Rebuild | Aim::Repair => cx.view.is_source(node, id),
         };
         let others = slot.old_holders().into_iter().filter(|&node| node != cx.me);
         let (merged, unmerged): (SmallVec<[_; 3]>, SmallVec<[_; 3]>) =

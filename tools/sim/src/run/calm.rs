@@ -493,11 +493,11 @@ fn is_complete(world: &World) -> bool {
     })
 }
 
-/// Whether slots are lost only because an unverified copy waits for a replica whose drive was lost (R10).
+/// Whether slots are lost only because an unverified copy waits for a replica that is gone for good (R10).
 fn has_lost_a_verifier(world: &World) -> bool {
     let has_lost_it = |slot| {
         let mut copies = world.head().unverified_copies();
-        copies.any(|(_, of, verifier)| of == slot && world.is_hurt(world.host_of(verifier)))
+        copies.any(|(_, of, verifier)| of == slot && world.retired.contains(&world.host_of(verifier)))
     };
     world.head().lost_slots().into_iter().all(has_lost_it)
 }

@@ -338,6 +338,7 @@ impl World {
     fn record(&mut self, host: HostId, harm: Harm, takes_log: bool) {
         if self.open_losses().any(|loss| loss.host != host) {
             self.totals.suffered(Fault::SecondLoss);
+            self.expose_what_it_would_verify(host);
         }
         if takes_log && self.host(host).node().is_some_and(|node| self.head().is_seat(node)) {
             self.totals.suffered(Fault::OldSeatDisk);

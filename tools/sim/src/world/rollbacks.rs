@@ -22,6 +22,8 @@ pub(super) type Versions = BTreeMap<(ObjectId, u16), Version>;
 pub(super) struct Exposure {
     /// The versions that the drive lost, and that some other replica lacked. `None` if rot hides which they are.
     blocks: Option<Versions>,
+    /// Those that are left out of `blocks` because a verifier has them. They are safe unless it loses them too.
+    with_verifier: Versions,
     /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
     /// How many slots had been handed over by then.
@@ -48,7 +50,7 @@ impl World {
                 }
             }
         }
-        let blocks = had.and_then(|had| self.unprotected(node, had, head));
+        let (blocks, with_verifier) = had.and_then(|had| self.at_risk(node, had, head)).unzip();
         trace!(
             self,
             Events,
@@ -56,19 +58,40 @@ impl World {
             self.host(host).name
         );
         self.totals.did(Work::UnnoticedRollbacks, 1);
-        self.exposures.push(Exposure { blocks, guarded, handovers: self.totals.count(Work::Handovers) });
+        let (with_verifier, handovers) =
+            (with_verifier.unwrap_or_default(), self.totals.count(Work::Handovers));
+        self.exposures.push(Exposure { blocks, with_verifier, guarded, handovers });
     }
 
-    fn unprotected(&self, node: NodeId, mut had: Versions, head: &State) -> Option<Versions> {
-        let drives = self.drives()?;
-        had.retain(|key @ &(ObjectId { slot: id, .. }, _), version| {
-            let has_it = |holder: NodeId| drives[&holder].get(key).is_some_and(|copy| copy >= version);
-            let Some(slot) = head.slot(id).filter(|slot| slot.is_old_holder(node)) else { return false };
+    /// The versions that the node has lost and some other replica lacks: those that no verifier has, and the rest.
+    fn at_risk(&self, node: NodeId, had: Versions, head: &State) -> Option<(Versions, Versions)> {
+        let (drives, mut exposed, mut with_verifier) = (self.drives()?, Versions::new(), Versions::new());
+        for (key @ (ObjectId { slot: id, .. }, _), version) in had {
+            let has_it = |holder: NodeId| drives[&holder].get(&key).is_some_and(|&copy| copy >= version);
+            let Some(slot) = head.slot(id).filter(|slot| slot.is_old_holder(node)) else { continue };
             let is_harmless =
                 has_it(node) || slot.all_holders().all(|holder| holder == node || has_it(holder));
-            !is_harmless && head.trusts(node, id) && !head.verifiers(node, id).any(has_it)
-        });
-        Some(had)
+            if is_harmless || !head.trusts(node, id) {
+                continue;
+            }
+            if head.verifiers(node, id).any(has_it) {
+                with_verifier.insert(key, version);
+            } else {
+                exposed.insert(key, version);
+            }
+        }
+        Some((exposed, with_verifier))
+    }
+
+    /// The host has lost data, while an earlier loss was not yet made good.
+    pub(super) fn expose_what_it_would_verify(&mut self, host: HostId) {
+        let (head, node) = (self.order.head(), self.hosts[host.0].node());
+        let verifies = |slot| head.unverified_copies().any(|(_, of, by)| of == slot && Some(by) == node);
+        for Exposure { blocks, with_verifier, .. } in &mut self.exposures {
+            if let Some(blocks) = blocks {
+                blocks.extend(with_verifier.extract_if(.., |(object, _), _| verifies(object.slot)));
+            }
+        }
     }
 
     fn drives(&self) -> Option<BTreeMap<NodeId, Versions>> {
@@ -136,7 +159,9 @@ impl World {
         let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
         let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
         let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
-        let was_folded = lost.any(|(object, _)| self.head().layer(object.layer).is_none());
+        let was_folded = lost.any(|(object, _)| {
+            disk.slot_of(object.index) == object.slot && self.head().layer(object.layer).is_none()
+        });
         keeps_disk
             && !was_folded
             && disk.ownership.migration().is_none()

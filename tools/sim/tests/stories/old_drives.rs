@@ -129,16 +129,22 @@ fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on
 }
 
 #[test]
-fn a_verifier_that_has_lost_its_drive_is_not_rebuilt_from_the_unverified_copy() {
-    let mut scene = Scene::during_a_reboot();
-    scene.black_out_everything();
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    let read = cluster.begin_read(guest, block);
+fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [old, partner, behind] = cluster.holders(block);
+    cluster.stop(behind, Ending::Goodbye);
     cluster.wipe(partner);
     cluster.start(partner);
-    cluster.run_for(minutes(1));
-    assert!(!cluster.has_ended(read));
-    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "tuesday");
+    let mut scene = Scene { cluster, guest, block, old, partner, behind, backup };
+    scene.black_out_everything();
+    let read = scene.cluster.begin_read(scene.guest, block);
+    assert!(scene.cluster.stalls(read));
+
+    scene.cluster.start(partner);
+    assert_eq!(scene.cluster.finish(read), Ok("tuesday"));
 }
 
 #[test]
