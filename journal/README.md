@@ -12,6 +12,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The merge](merge.md) | How does a node copy only what it missed? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
 | [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? |
+| [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? |
 | [Membership](membership.md) | Where is the planning done, so that applying an event stays cheap? |
 | [Placement](placement.md) | Which three nodes get a slot? |
 | [The store](store.md) | How are blocks laid out, against power loss and rot? |

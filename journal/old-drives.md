@@ -1,0 +1,59 @@
+# Old drives: when to wait for one that cannot be checked
+
+*4 January 2027. It changes R10. The stories are in `tools/sim/tests/stories/old_drives.rs`.*
+
+## The problem
+
+Replica C is rebooting. A and B acknowledge a write. The power fails everywhere, A's drive comes back a moment old, and B stays down.
+On nine real nodes the guest then read the old data, with no error. The voters had heard A's mark, but they log marks only every 5 s, and
+they had all restarted. We had written this down as a limit, and the simulator ended any run that came to it and counted it as a pass.
+
+## Options
+
+| | |
+| --- | --- |
+| Log the mark with every write | Puts the voters on the data path. |
+| After a crash, merge from both other replicas | Safe, but every blackout that kills one node for good would need an operator. |
+| Distrust a drive that cannot be checked, if a replica was away | Then A and B are both distrusted, neither is a source, and the slot is lost although both are back. |
+| Let a gateway report the rollback to the cluster | One lying host could stall every disk. And a blackout takes the gateway too. |
+| Let the gateway remember the stamps of recent writes | Exact, but it costs memory and time for each write while a replica is away. |
+| **Make the copy wait for just the replica that shared its writes** | Chosen. An unverified copy is still a source, so A and B verify each other. |
+| **Put the mark in each reply, and let the gateway act alone** | Chosen too. It covers a replica that missed a write while it was `Up`. It costs one lookup for each reply. |
+
+C *is known to have missed writes* if it was away, or had restarted and was catching up, in an epoch in which A and B both ran. Nodes that die in one
+blackout are reported gone in one epoch, so none of them meets that condition.
+
+## What went wrong on the way
+
+- **A planned shutdown needed an operator.** We stopped nine idle nodes with SIGTERM, and started all but one. The disks stalled for 1 of 6 choices of
+  that one when the nodes were stopped together, and for 3 of 6 when they were stopped in turn; after SIGKILL, for none. The last goodbyes find no quorum, so those drives
+  cannot be checked, and the first nodes to stop had been away. A goodbye whose mark is already in the log now shows that the node acknowledged nothing since.
+- **So did a blackout during a rebuild.** At first a verifier that was not trusted could not be rebuilt from the copy that waited for it, lest two lost drives
+  go unnoticed. The simulator's operator then had to accept a loss in 31 of 500 runs that never had two losses at once. A rebuild keeps what
+  the drive has, so the verifier is now rebuilt first and verifies afterwards. If all three replicas run, nothing waits.
+- **Old answers counted.** A read held answers from A and C and waited for B. A merged from B, the gateway lifted its requirement, and
+  the read ended with the answers that it already had (1 of 5,000 seeds). Operations now start again at that moment.
+- **A voter can remember nothing useful.** If A starts on the old drive, sends heartbeats and crashes before it has returned, the voters have heard a mark of
+  it. Only heartbeats of a process that had returned count as a check.
+
+## A superseded drive, while another replica is `Out`
+
+R10 empties a drive that is put back after its replacement has been used, because it may hold a dead writer's write that no sweep saw. It did not if another
+replica was `Out`. When that one returned, the write reappeared; a story shows it. Simply counting the `Out` replica would have been worse. The runbook for lost data says
+to put a replaced drive back, and that drive may have the last copy of a write. But a replacement that was never trusted has taken part in no sweep. So the state
+now records the last return under which a node was trusted with each slot, and only a drive that is older than that is emptied.
+
+## A host that is reverted with its memory
+
+Its process keeps its session, so it was never checked, and it kept its vote. A process cannot be copied in the simulator, but a run can be repeated, so
+a story takes the process from a second cluster with the same history. The reverted node gave a stale read.
+
+Nothing inside such a host shows the revert, so the evidence must come from outside. Each answer to a heartbeat now says how many heartbeats, and which mark,
+the voter has heard from that process. A process that is told more than it remembers stops. To mend it in place we would have had to reset its vote, its store and its
+gateway's stamps, and a restart already does all three. Writes after the revert can carry the store past its old mark, so the last heartbeat names a mark that no drive has.
+Until that answer comes, only a gateway notices, by a mark that falls.
+
+## In the simulator
+
+Drives now go back to any moment, and a new fault aims at the case above. A run is cut short only when a wrong answer actually comes, on a block that
+the rules do not protect. In seeds 200,000 to 207,999, 2,678 rollbacks went unnoticed. 36 runs were cut short, 7,964 passed, and none failed.
