@@ -28,3 +28,9 @@ after 308, 364 and 3,450 inputs, which took 2, 2 and 13 s.
 
 It also found that `paddock disk apply` accepted a diff whose checksums were sound, but whose records lay outside the disk. Such
 a diff failed halfway, after it had changed the disk. The reader now refuses it first.
+
+The third find was a wrong answer, and came only with a stricter check. The `membership` target first let a gateway change
+any disk that was *open* to it, which by default is every disk. Once it allowed only those that the gateway could really use,
+the first seeded input failed: between a take-over and the next attachment, any host, even the fenced one, could declare the
+disk swept. A write that the old host had left on one holder could then appear after a read had missed it (R8). A
+gateway's notice now counts only while the disk is attached.

@@ -158,6 +158,19 @@ fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_op
 }
 
 #[test]
+fn a_host_whose_disk_was_taken_cannot_call_it_swept_before_the_next_owner_opens_it() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    let (fenced, next) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
+    cluster.open(fenced).unwrap();
+    cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap();
+
+    let Disk { id: disk, generation, .. } = *cluster.disk("d1");
+    assert_eq!(cluster.order(Event::Swept { disk, generation }), Err(Refusal::Stale));
+    cluster.open(next).unwrap();
+    assert!(cluster.disk("d1").unswept, "the writes that the fenced host left would not be settled");
+}
+
+#[test]
 fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_next() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let [source, destination, next] = ["g1", "g2", "g3"].map(|name| cluster.hello(name, 1));

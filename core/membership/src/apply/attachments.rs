@@ -51,15 +51,28 @@ impl Change<'_> {
         (disk.generation, disk.attachment, disk.unswept) = (generation, None, true);
     }
 
-    /// Applies a gateway's notice, unless its generation has been fenced.
+    /// Applies a notice of the gateway that has the disk attached.
     pub(super) fn notice(
         &mut self,
         id: DiskId,
         generation: Generation,
         change: impl FnOnce(&mut Disk),
     ) -> Outcome {
-        require(self.disk(id)?.generation == generation)?;
+        self.check_attached(id, generation)?;
         change(self.disk_mut(id));
+        Ok(())
+    }
+
+    /// The voters take a notice only from the disk's holder. While there is none they take it from anybody,
+    /// so it must change nothing: a host that was just fenced could call the disk swept (R8).
+    pub(super) fn check_attached(&self, id: DiskId, generation: Generation) -> Outcome {
+        let disk = self.disk(id)?;
+        require(disk.generation == generation && disk.attachment.is_some())
+    }
+
+    pub(super) fn knock(&mut self, id: DiskId, generation: Generation) -> Outcome {
+        require(self.disk(id)?.generation == generation)?;
+        self.disk_mut(id).knocks += 1;
         Ok(())
     }
 

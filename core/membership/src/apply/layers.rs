@@ -31,8 +31,8 @@ impl Change<'_> {
 
     /// The holder has drained, and waits for a new generation whether or not a seal is still wanted.
     pub(super) fn drained(&mut self, id: DiskId, generation: Generation) -> Outcome {
-        let disk = self.disk(id)?;
-        require(disk.generation == generation && generation != self.generation() && !disk.unswept)?;
+        self.check_attached(id, generation)?;
+        require(generation != self.generation() && !self.disk(id)?.unswept)?;
         self.seal(id);
         self.review_layers(id);
         Ok(())

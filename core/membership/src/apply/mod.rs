@@ -114,7 +114,7 @@ impl Change<'_> {
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
             Event::Detach { disk, generation } => self.detach(disk, generation),
             Event::Swept { disk, generation } => self.notice(disk, generation, |disk| disk.unswept = false),
-            Event::Knock { disk, generation } => self.notice(disk, generation, |disk| disk.knocks += 1),
+            Event::Knock { disk, generation } => self.knock(disk, generation),
             Event::Keep { disk, generation, knocks } => {
                 self.notice(disk, generation, |disk| disk.kept = disk.kept.max(knocks.min(disk.knocks)))
             }

@@ -2,13 +2,13 @@
 //! applied to the replicated state.
 //!
 //! Applying must not panic, since every process would, at every start. A gateway's event must change no disk
-//! that is not open to it, and no snapshot. The state must survive its encoding, and status must describe it.
+//! that it may not use, no snapshot, and no bar. The state must survive its encoding, and status must describe it.
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use paddock_membership::{
-    Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report, Reports, Session,
+    Bar, Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report, Reports, Session,
     State, Steward, StoreReport, Traffic, Tuning,
 };
 use paddock_types::{GatewayId, Losses, Mark, Peer, StoreId, Time};
@@ -31,7 +31,10 @@ const MAX_SLOTS: usize = 2000;
 
 /// States that take many right steps to reach: calm, with moves, with a fold, and with lost slots.
 static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
-    let mut state = Cluster::new().0.view.state().clone();
+    let mut cluster = Cluster::new().0;
+    // Any host may open this one, but the bystander has it.
+    cluster.open_new_disk("guest");
+    let mut state = cluster.view.state().clone();
     let join = |state: &mut State, name, store| {
         let found = Mark { store: StoreId(store), ..Mark::default() };
         let event = arrival(state, name, Session(state.position().0), found, Losses::None);
@@ -136,9 +139,16 @@ fn apply(state: &mut State, events: impl IntoIterator<Item = Event>) -> bool {
 fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut Reached) {
     assert_eq!(before.disks().count(), after.disks().count(), "a gateway made or removed a disk");
     assert!(before.members().eq(after.members()), "a gateway changed a node");
+    let attacker = GatewayId::of(ATTACKER);
+    for disk in before.disks() {
+        for (host, _) in before.gateways() {
+            let bar = before.bar(&disk.name, host).filter(|&bar| host != attacker || *bar == Bar::Host);
+            assert!(bar.is_none() || after.bar(&disk.name, host).is_some(), "a gateway lifted a bar");
+        }
+    }
     for (old, new) in before.disks().zip(after.disks()).filter(|(old, new)| old != new) {
-        let attacker = GatewayId::of(ATTACKER);
-        if old.is_open_to(attacker) || old.attachment.is_some_and(|holder| holder.gateway == attacker) {
+        let is_attached = old.attachment.is_some_and(|holder| holder.gateway == attacker);
+        if is_attached || may_use(before, old, attacker) {
             reached.insert("a gateway changes its disk");
         } else {
             // Any gateway may ask whether a disk is still in use, which is counted.
@@ -149,4 +159,12 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
             assert_eq!(kept, Some((&snapshot.name, snapshot.size, snapshot.sealed)), "a snapshot changed");
         }
     }
+}
+
+/// Stated anew here, so that a mistake in the state machine's own rule does not excuse itself.
+fn may_use(state: &State, disk: &Disk, host: GatewayId) -> bool {
+    let ownership = &disk.ownership;
+    let is_free = ownership.claims().all(|claim| !claim.protects());
+    let is_let_in = disk.is_open_to(host) && state.bar(&disk.name, host) != Some(&Bar::Host);
+    ownership.claim_of(host).is_some() || (is_let_in && (is_free || ownership.is_destination(host)))
 }

@@ -1,6 +1,7 @@
 //! Reads never go back, and never change their mind about a dead writer's write (R6, R8).
 
 use paddock_gateway::IoError;
+use paddock_membership::{Command, Event};
 use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 
 use crate::{MOMENT, begin_move, monday, seven_nodes, strand_tuesday};
@@ -52,6 +53,25 @@ fn a_dead_writers_write_that_was_missed_once_never_appears() {
     strand_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
+    assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
+    assert_eq!(cluster.read_from(&[lucky, first], new, block), "monday");
+}
+
+#[test]
+fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_swept() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let [lucky, first, second] = cluster.holders(block);
+    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &[lucky]);
+    cluster.command(Command::TakeOver { disk: block.disk });
+    cluster.wait_until(|cluster| !cluster.is_swept(block));
+
+    let generation = cluster.state().disk(block.disk).unwrap().generation;
+    cluster.propose_as(cluster.gateway(2), Event::Swept { disk: block.disk, generation });
+    cluster.run_for(MOMENT);
+
+    let new = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read_from(&[first, second], new, block), "monday");
     assert_eq!(cluster.read_from(&[lucky, first], new, block), "monday");
 }
