@@ -43,10 +43,11 @@ the source's claim can outlast its guest, because the guest ended while its gate
 | Option | Verdict |
 | --- | --- |
 | Bar the destination when a new client comes to the source. | A mere look at the disk would then fail a running guest. |
-| Refuse a new client only while the source has no connection. | A client that is looking at the disk is such a connection. |
-| **While the destination's claim protects the disk, the source admits only the clients that it had.** | Chosen. The price is that `qemu-img info` is refused on the source during a migration. |
+| While the destination's claim protects the disk, the source admits only the clients that it had. | We did this first, and those seeds' failures were gone. But it refuses a second client of the running source, although the clients of one host may share a disk. |
+| **The same, unless the new client joins one that is connected at the source.** | Chosen. |
 
-Clients on TCP are known only by their address, so for them this is the stated limit that the clients of one host are not protected from each other.
+What remains is the stated limit that the clients of one host are not told apart. A new guest that is started at the source while another client has the disk
+open there, or over TCP from the old guest's address, passes for a client of the migrating guest. The simulator's operator does not do that.
 
 **A wrong guess of the checker's.** It first required that a client which has closed is listed nowhere. But a gateway that notices a dead connection only after its
 client has reconnected cannot tell that from a client which has lost one of several connections. It rightly goes on waiting, so such clients are left out of that check.

@@ -173,7 +173,7 @@ impl Ownership {
     /// The destination's claim, if `host` is a migration's source and this client is new there.
     ///
     /// Nobody can tell whether the guest has already moved. If it has, a new guest at the source would change the
-    /// disk under it, so that claim keeps new clients from the source as it does from any other host.
+    /// disk under it. So that claim keeps new clients from the source, unless they join one that is connected there.
     pub fn rival_of(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));

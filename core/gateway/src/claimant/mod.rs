@@ -218,11 +218,14 @@ impl Claimant {
 
     /// The claim of a migration's destination, if that keeps this client from joining the source's.
     fn rival_of<'a>(&self, cx: &'a Context, client: ClientIdentity) -> Option<&'a Claim> {
-        cx.view
-            .disk_named(&self.name)?
-            .ownership
-            .rival_of(cx.me.gateway, client)
-            .filter(|rival| rival.protects())
+        let disk = cx.view.disk_named(&self.name)?;
+        let rival = disk.ownership.rival_of(cx.me.gateway, client)?;
+        // The state may still count a connection that has just closed.
+        let keeps_out = match cx.view.live_holder(disk) {
+            Some(_) => self.open_connections().next().is_none(),
+            None => rival.protects(),
+        };
+        keeps_out.then_some(rival)
     }
 
     /// The connections that belong in the host's claim.

@@ -52,7 +52,9 @@ impl Change<'_> {
                 migration.destination = claim;
             });
         } else if disk.ownership.claim_of(host).is_some() {
-            if let Some(rival) = list.clients.iter().find_map(|&client| disk.ownership.rival_of(host, client))
+            if self.state.live_holder(disk).is_none()
+                && let Some(rival) =
+                    list.clients.iter().find_map(|&client| disk.ownership.rival_of(host, client))
             {
                 require(!rival.protects())?;
                 self.dispossess_destination(id, Barring::Host);

@@ -80,6 +80,13 @@ impl World {
         self.connections.by_id.contains_key(&id)
     }
 
+    pub(crate) fn has_dead_connection(&self, host: HostId) -> bool {
+        self.connections
+            .by_id
+            .values()
+            .any(|connection| (connection.host, connection.state) == (host, State::Dead))
+    }
+
     pub(crate) fn end_client(&mut self, identity: ClientIdentity) {
         self.connections.running.remove(&identity);
     }

@@ -204,3 +204,12 @@ fn a_new_guest_does_not_take_the_place_of_a_source_that_ended_while_its_gateway_
     cluster.write(new, block, "tuesday");
     assert_host_is_barred(restart_and_reconnect(&mut cluster, destination));
 }
+
+#[test]
+fn a_migration_s_source_admits_a_new_client_only_beside_one_that_is_connected() {
+    let (mut cluster, [source, _], block) = migrating();
+    let second = cluster.open(source.gateway, block);
+    cluster.close(source);
+    cluster.close(second);
+    assert!(matches!(cluster.try_open(source.gateway, block), Err(OpenError::InUse { .. })));
+}

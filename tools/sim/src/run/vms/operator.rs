@@ -197,10 +197,17 @@ impl Vms {
     /// A host on which a new guest may be started.
     fn free_host(&mut self, world: &World, disk: &Disk, at: usize) -> Option<HostId> {
         let is_taken = |host| {
-            self.clients.values().any(|it| (it.disk, it.host) == (at, host) && it.role != Role::Inspector)
-                || disk.ownership.is_destination(world.host(host).gateway())
-                // Whoever comes from the address of a migration's source passes for that source.
-                || self.share_addresses && disk.ownership.migration().is_some() && disk.ownership.claim_of(world.host(host).gateway()).is_some()
+            let gateway = world.host(host).gateway();
+            let mut clients = self.clients.values().filter(|it| (it.disk, it.host) == (at, host));
+            if disk
+                .ownership
+                .migration()
+                .is_some_and(|it| it.source.as_ref().is_some_and(|it| it.host() == gateway))
+            {
+                // At a migration's source, whoever joins a connection or has the old guest's address passes for that guest.
+                return self.share_addresses || clients.next().is_some() || world.has_dead_connection(host);
+            }
+            disk.ownership.is_destination(gateway) || clients.any(|it| it.role != Role::Inspector)
         };
         let hosts = Vec::from_iter(world.running().filter(|&host| !is_taken(host)));
         self.dice.any(hosts)
