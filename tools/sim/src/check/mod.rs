@@ -73,8 +73,8 @@ pub enum Violation {
     WrongHistory { export: String, tag: u64, found: Option<u64>, possible: Vec<u64> },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     Stranger { disk: DiskId },
-    #[error("{cause} (request {tag} to {disk})")]
-    Discontinuity { disk: String, tag: u64, cause: Discontinuity },
+    #[error("{cause} (request {tag}, block {block} of {disk})")]
+    Discontinuity { disk: String, block: u64, tag: u64, cause: Discontinuity },
     #[error("{host} {cause} (disk {disk})")]
     Ownership { disk: String, host: String, cause: OwnershipError },
     #[error("{disk} was released while a client on {host} still had it open, or could reconnect")]

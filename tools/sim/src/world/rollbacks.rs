@@ -9,7 +9,7 @@ use paddock_membership::{Disk, State};
 use paddock_types::{DiskId, Generation, NodeId, ObjectId, SlotId, Version};
 
 use super::World;
-use crate::check::{Anomaly, Violation};
+use crate::check::{Anomaly, Discontinuity, Violation};
 use crate::host::{HostId, Media, locate};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -137,6 +137,12 @@ impl World {
                 of_sector(disk, sector).is_some_and(|(disk, block)| {
                     self.exposures.iter().any(|it| it.includes(disk, block) && !self.is_guarded(it, disk))
                 })
+            }
+            Violation::Discontinuity { ref disk, block, cause: Discontinuity::History(anomaly), .. } => {
+                anomaly != Anomaly::Garbage
+                    && self.head().disk_named(disk).is_some_and(|disk| {
+                        self.exposures.iter().any(|it| it.includes(disk, block) && !self.is_guarded(it, disk))
+                    })
             }
             Violation::TooFewCopies { disk, sector, .. } => {
                 of_sector(disk, sector).is_some_and(|(disk, block)| self.is_exposed(disk, block))

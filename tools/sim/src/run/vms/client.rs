@@ -379,7 +379,12 @@ impl Vms {
             world.totals.did(Work::GuestsMigrated, 1);
         }
         world.totals.did(Work::VmRequests, 1);
-        verdict.map_err(|cause| Violation::Discontinuity { disk: self.disks[disk].name.clone(), tag, cause })
+        verdict.map_err(|cause| Violation::Discontinuity {
+            disk: self.disks[disk].name.clone(),
+            block,
+            tag,
+            cause,
+        })
     }
 
     /// A guest may go on after an error, and even then must never write once it has been replaced.
