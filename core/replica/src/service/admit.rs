@@ -29,7 +29,7 @@ pub(super) fn admit(
     check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
     let merge = merge.as_deref_mut().ok_or(Halt::Wait)?;
-    check_capacity(cx, standing, caller.peer)?;
+    check_capacity(cx, standing, caller.peer, &request.ask)?;
     let to = Address::of(caller, request);
     let Plan { slot, fence, shape, op } = match &request.ask {
         Ask::Ping => {
@@ -42,9 +42,6 @@ pub(super) fn admit(
             return Ok(());
         }
         Ask::Missed { slots } => {
-            if !cx.accept_hints(caller.peer, slots.len()) {
-                return Err(NOT_READY);
-            }
             slots.iter().for_each(|&slot| merge.repair(cx, slot));
             reply(cx, to, request.epoch, cx.done());
             return Ok(());
@@ -111,11 +108,19 @@ pub(super) fn admit(
 }
 
 /// Whether this node can take one more request from the peer now.
-fn check_capacity(cx: &Context, standing: &Standing, peer: Peer) -> Result<(), Halt> {
+fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &Ask) -> Result<(), Halt> {
     if !standing.has_lease(cx) {
         return Err(Halt::Refuse(Refusal::NotServing));
     }
-    if cx.is_overloaded_by(peer) { Err(NOT_READY) } else { Ok(()) }
+    if cx.is_overloaded_by(peer) {
+        return Err(NOT_READY);
+    }
+    match ask {
+        Ask::Missed { slots } | Ask::MergedFrom { slots, .. } if !cx.accept_hints(peer, slots.len()) => {
+            Err(NOT_READY)
+        }
+        _ => Ok(()),
+    }
 }
 
 struct Plan {
