@@ -74,6 +74,16 @@ impl Proposer {
         settled
     }
 
+    /// Gives up the late proposals that no seat would accept any more. They would be sent again for ever, and
+    /// enough of them would fill the window.
+    pub(crate) fn abandon(&mut self, now: Time, is_void: impl Fn(&Event) -> bool) {
+        if now >= self.retry_at {
+            for (_, (_, event)) in self.sent.extract_if(.., |_, (_, event)| is_void(event)) {
+                self.open.remove(&checksum(&event));
+            }
+        }
+    }
+
     /// Whatever was sent is probably lost, since the seat that it went to is.
     pub(crate) fn hurry(&mut self) {
         for (id, (_, event)) in std::mem::take(&mut self.sent).into_iter().rev() {

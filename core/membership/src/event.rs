@@ -187,9 +187,14 @@ impl Event {
     }
 
     /// Whether a gateway is saying what only another could know: that a disk is drained, swept or in use.
+    /// Asking for a disk that is not open to it counts too.
     /// A generation that `state` has not reached counts as another's. Its true holder will try again.
     pub fn speaks_for_another(&self, peer: Peer, state: &State) -> bool {
         let Peer::Gateway(proposer) = peer else { return false };
+        // The owner answers each knock with an event, so a stranger could use up the owner's quota.
+        if let Self::Knock { disk, .. } = *self {
+            return state.disk(disk).is_none_or(|disk| !disk.is_open_to(proposer));
+        }
         let (Self::Detach { disk, generation }
         | Self::Drained { disk, generation }
         | Self::Keep { disk, generation, .. }

@@ -153,6 +153,7 @@ impl Control {
         if self.follower.is_downloading() {
             return;
         }
+        self.proposer.abandon(now, |event| event.speaks_for_another(self.config.peer(), self.ledger.state()));
         for Batch { proposals, attempt } in self.proposer.poll(now) {
             let through_own_seat = self.order.leads() || (self.order.votes() && attempt.is_multiple_of(2));
             // A voting seat takes every other turn itself, and must still get round all the others.

@@ -128,17 +128,28 @@ fn the_seats_believe_a_gateway_about_no_store_no_merge_and_no_other_host_s_disk(
 }
 
 #[test]
-fn an_honest_gateway_has_five_thousand_events_ordered_at_once() {
+fn knocks_on_a_disk_that_is_not_open_to_a_gateway_are_not_ordered_and_do_not_block_its_other_events() {
     let (mut cluster, gateway) = with_a_gateway();
-    let name = cluster.hosts[gateway].name.clone();
-    let Session(session) = cluster.newest.gateway(GatewayId::of(&name)).unwrap().session;
+    cluster.create_disk(0, "private");
+    let &Disk { id: disk, generation, .. } = cluster.newest.disk_named("private").unwrap();
+    cluster
+        .order(0, Event::Command(Command::SetAccess { disk, access: Access::Nobody }), seconds(1))
+        .unwrap();
 
     cluster.tell(gateway, |process, now| {
-        for _ in 0..5000 {
-            process
-                .control
-                .propose(now, Event::GatewayHello { name: name.clone(), session: Session(session) });
-        }
+        (0..2000).for_each(|_| _ = process.control.propose(now, Event::Knock { disk, generation }));
+    });
+
+    cluster.order(gateway, Event::Barrier, seconds(1)).unwrap();
+    assert_eq!(cluster.newest.disk(disk).unwrap().knocks, 0);
+}
+
+#[test]
+fn an_honest_gateway_has_five_thousand_events_ordered_at_once() {
+    let (mut cluster, gateway) = with_a_gateway();
+
+    cluster.tell(gateway, |process, now| {
+        (0..5000).for_each(|_| _ = process.control.propose(now, Event::Barrier))
     });
 
     cluster.wait(millis(140), "all are ordered", |cluster| cluster.process(gateway).outcomes.len() == 5000);
