@@ -14,6 +14,9 @@ use crate::proposer::WINDOW;
 /// How many proposals of the nodes may wait. The gateways divide as many again among themselves.
 const MOST_WAITING: usize = 16_384;
 
+/// Each hello and goodbye of a gateway visits every disk that its host has, in every process.
+const RESTARTS: RateLimit = RateLimit { burst: 64, gap: Duration::from_millis(100) };
+
 /// Whose quota a proposal counts against. A seat that forwards a proposal keeps its origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
@@ -36,12 +39,13 @@ pub(crate) struct ProposalQueue {
     known: BTreeSet<(ProposalId, Origin)>,
     /// Every process stores and applies every entry, so a gateway must not make them as fast as the seats can.
     limiter: RateLimiter,
+    restarts: RateLimiter,
 }
 
 impl ProposalQueue {
     pub(crate) fn new(limit: RateLimit) -> Self {
-        let (waiting, counts, known, limiter) = Default::default();
-        Self { limit, waiting, counts, known, limiter }
+        let (waiting, counts, known, limiter, restarts) = Default::default();
+        Self { limit, waiting, counts, known, limiter, restarts }
     }
 
     /// Drops a repeat, and whatever exceeds its origin's quota. A proposer sends again what is not ordered.
@@ -50,7 +54,7 @@ impl ProposalQueue {
             return;
         }
         if let Origin::Gateway(gateway) = origin
-            && !self.limiter.try_take(now, self.limit, gateway, 1)
+            && !self.charge(now, gateway, &proposal.event)
         {
             return;
         }
@@ -121,6 +125,14 @@ impl ProposalQueue {
         self.known.insert((proposal.id, origin));
         *self.counts.entry(origin).or_default() += 1;
         self.waiting.push(Waiting { since, origin, proposal });
+    }
+
+    fn charge(&mut self, now: Time, gateway: GatewayId, event: &Event) -> bool {
+        if let Event::GatewayHello { .. } | Event::GatewayGone { .. } = event {
+            self.restarts.try_take(now, RESTARTS, gateway, 1)
+        } else {
+            self.limiter.try_take(now, self.limit, gateway, 1)
+        }
     }
 
     fn has_room_for(&self, origin: Origin) -> bool {

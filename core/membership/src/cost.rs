@@ -1,14 +1,27 @@
 //! What an event costs the cluster, so that the leader can bound each entry and space out epochs.
 
 use paddock_placement::{SLOT_COUNT, most_slots};
+use paddock_types::GatewayId;
 
 use crate::{Command, Event, Origin, State};
+
+/// A rough weight: starting or ending the hold on one disk changes several trees, and a slot is one counter.
+const SLOTS_PER_CLAIM: usize = 32;
 
 impl State {
     /// About how many slots applying the event visits. Every process applies an entry on its control
     /// thread, and a seat orders nothing meanwhile.
     pub fn work_of(&self, event: &Event) -> usize {
-        let Event::Command(command) = event else { return 0 };
+        let work_of_claims = |host| SLOTS_PER_CLAIM * self.claims.of_host(host).count();
+        match *event {
+            Event::GatewayHello { ref name, .. } => work_of_claims(GatewayId::of(name)),
+            Event::GatewayGone { gateway, .. } => work_of_claims(gateway),
+            Event::Command(ref command) => self.work_of_command(command),
+            _ => 0,
+        }
+    }
+
+    fn work_of_command(&self, command: &Command) -> usize {
         match *command {
             Command::CreateDisk { size, .. } => most_slots(size),
             // It lists the slots of both sizes.
@@ -17,6 +30,7 @@ impl State {
                 self.disk(disk).map_or(0, |disk| most_slots(disk.size))
             }
             Command::SetZone { .. } | Command::BeginMaintenance { .. } => SLOT_COUNT as usize,
+            Command::Evict { .. } => self.disks.len(),
             _ => 0,
         }
     }

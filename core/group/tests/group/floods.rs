@@ -76,6 +76,19 @@ fn a_gateway_has_events_ordered_no_faster_than_its_rate_however_many_seats_it_as
 }
 
 #[test]
+fn a_gateway_cannot_say_hello_as_often_as_it_may_open_a_disk() {
+    let mut cluster = Cluster::of(3, 3);
+    let before = cluster.events_ordered();
+    let hello = |number| Event::GatewayHello { name: "thief".into(), session: Session(number) };
+    let hellos = (0..1000).map(|number| Proposal { id: ProposalId(number.into()), event: hello(number) });
+
+    propose_as(&mut cluster, "thief", 0, hellos.collect());
+    cluster.run_for(millis(100));
+
+    assert!((1..100).contains(&(cluster.events_ordered() - before)));
+}
+
+#[test]
 fn a_gateway_cannot_suppress_a_node_s_proposal_by_guessing_its_id() {
     let mut cluster = Cluster::of(3, 3);
     let leader = cluster.leader();
