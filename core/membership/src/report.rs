@@ -85,6 +85,8 @@ pub struct StoreReport {
     pub merged_bytes: u64,
     pub catch_up_bytes: u64,
     pub fill: Fill,
+    /// The gateway that has most recently said that the node missed writes, if one has just now.
+    pub hinted_by: Option<GatewayId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

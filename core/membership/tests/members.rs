@@ -242,6 +242,11 @@ fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_na
     let heard = cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default();
     heard.report.gateway.hints_owed = 1;
     assert!(cluster.health().exceptions[0].message.ends_with("reported by g1"));
+
+    cluster.reports.remove(&Peer::Gateway(GatewayId::of("g1")));
+    let store = cluster.store("n1");
+    (store.slots_behind, store.hinted_by) = (1, Some(GatewayId::of("g1")));
+    assert!(cluster.health().exceptions[0].message.ends_with("reported by g1"));
 }
 
 #[test]

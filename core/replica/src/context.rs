@@ -5,8 +5,8 @@ use std::time::Duration;
 use paddock_membership::{Event, Format, View};
 use paddock_store::{Done, Op, OpError, Store, Writer};
 use paddock_types::{
-    Allowance, BlockRange, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, RateLimiter,
-    SlotId, Time, whole_layer,
+    Allowance, BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position,
+    RateLimiter, SlotId, Time, whole_layer,
 };
 use paddock_wire::{Answer, RequestId};
 use slab::Slab;
@@ -25,6 +25,9 @@ const MOST_SUSPECTS: usize = 256;
 /// A node counts as serving guests for this long after the last one.
 const GUEST_MEMORY: Duration = Duration::from_secs(1);
 
+/// Longer than a gateway takes to earn a whole burst of hints again.
+const HINT_MEMORY: Duration = Duration::from_secs(20);
+
 /// What every part of the replica needs in order to act: the time, the view, the store, and a way out.
 pub(crate) struct Context {
     pub me: NodeId,
@@ -42,6 +45,7 @@ pub(crate) struct Context {
     /// What the jobs take. This node's own count as one peer's.
     jobs_bytes: Shares,
     hints: RateLimiter,
+    last_hint: Option<(GatewayId, Time)>,
     heard_of: Position,
     requests: u64,
 }
@@ -72,6 +76,7 @@ impl Context {
             jobs,
             jobs_bytes: Shares::default(),
             hints: RateLimiter::default(),
+            last_hint: None,
             heard_of: Position(0),
             requests: 0,
         }
@@ -123,7 +128,13 @@ impl Context {
     /// Returns whether the peer may name this many slots now. A gateway that may not keeps them for later.
     pub(crate) fn accept_hints(&mut self, peer: Peer, slots: usize) -> bool {
         let Peer::Gateway(gateway) = peer else { return true };
+        self.last_hint = Some((gateway, self.now));
         self.hints.try_take(self.now, self.tuning.hints, gateway, slots)
+    }
+
+    /// A hint makes its slots count as degraded, so an operator must be able to tell who sends them.
+    pub(crate) fn hinted_by(&self) -> Option<GatewayId> {
+        self.last_hint.filter(|&(_, at)| self.now - at < HINT_MEMORY).map(|(gateway, _)| gateway)
     }
 
     /// Whether every peer understands what a full holder has to say.

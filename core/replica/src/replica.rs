@@ -143,6 +143,7 @@ impl Replica {
             merged_bytes: self.cx.counters.merge_received_bytes.total(),
             catch_up_bytes: self.cx.counters.merge_received_bytes.catch_up,
             fill: self.cx.store.fill(),
+            hinted_by: self.cx.hinted_by(),
         }
     }
 

@@ -118,7 +118,9 @@ impl Found<'_> {
         });
         // Only a gateway knows that a holder missed its write, so it is believed, and named in case it lies.
         let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
-        let owing = self.state.lone_gateways().filter(|&(id, _)| owes(id));
+        let behind = reports.values().filter_map(|it| it.report.store).filter(|it| it.slots_behind > 0);
+        let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
+        let owing = self.state.gateways().filter(|&(id, it)| it.live && owes(id) || hinting.contains(&id));
         let owing = Vec::from_iter(owing.map(|(_, gateway)| gateway.name.clone()));
         self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
             let message = format!("a running holder is behind in up to {}", some(findings.behind));
