@@ -50,7 +50,7 @@ An equal share for each gateway would be under a block on a small store. So a ga
 While the file system is short of room the store keeps its rounds to 1 MiB and uses no shadows, or overwrites would spend the ballast on new pages of the journal.
 The event log has a ballast of its own, because with a block device it is on another file system. A failed sync is still fatal: nobody knows what it lost.
 
-Three things I had wrong at first. An empty store had only 4 MiB of ballast, to spare small clusters in memory. Six seeds of about 10,000
+Three things I had wrong at first. An empty store had only 4 MiB of ballast, to spare small clusters in memory. Eight seeds of 10,076
 then could not start or discard; the three that I traced wrote whole objects. So the least is now 16 MiB. The store heard of a full file system only at the next look, up to 100 ms later, in which a fast guest can write more than the
 ballast holds; now the first release makes it look at once. And I expected a node whose commit waits for space to go on serving reads. It does not, because gateways take
 a node that leaves a write unanswered for silent. If only its checkpoint waits, it refuses writes and serves reads.

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::symlink;
-use std::process::Command;
+use std::process::{Child, Command};
 
 use paddock_api::types::Status;
 use paddock_dev::Options;
@@ -94,11 +94,6 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     drop(doomed);
     rig.settle();
 
-    // An empty log needs a new block for its next line.
-    for name in &nodes {
-        File::options().write(true).open(rig.process(name).log).unwrap().set_len(0).unwrap();
-    }
-    rig.kill(&nodes).unwrap();
     let stranger = fs::write(mount.0.path().join("stranger"), vec![1; 512 << 20]);
     assert_eq!(stranger.unwrap_err().kind(), ErrorKind::StorageFull);
     rig.start(&nodes).unwrap();
@@ -136,4 +131,26 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     fs::remove_file(stranger).unwrap();
     until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
     rig.settle();
+}
+
+#[test]
+fn a_node_that_cannot_write_its_log_keeps_running() {
+    let rig = Rig::with(&Options { nodes: 3, ..options() });
+    rig.stop(&["n2"]).unwrap();
+    rig.until_status("the node is away", |status| status.nodes.up == 2);
+    let command = rig.process("n2").command;
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let node = Started(Command::new(&command[0]).args(&command[1..]).stderr(full).spawn().unwrap());
+
+    rig.until_status("the node is up", |status| status.nodes.up == 3);
+    drop(node);
+}
+
+/// A process that the rig does not know of, and so would not end.
+struct Started(Child);
+
+impl Drop for Started {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
