@@ -79,3 +79,15 @@ Seed 1005036666 on `ff28551` wiped two holders, accepted the loss, and left both
 
 Of the first 2,068 seeds with full drives none failed. In 1,890 every disk was read through while the file systems or stores were still full, and in 40 a read waited
 with its reserve gone.
+After the ballast was enlarged, none of 10,128 fresh seeds with full drives failed.
+
+CPU time of three nodes and a gateway for each 4 KiB request, over 100,000 requests in memory, in three alternating runs on a busy machine.
+The later build has the day's other changes too, so the difference is an upper bound.
+
+| | `da74f96` | With these changes |
+| --- | --- | --- |
+| A write to new space | 58 to 62 µs | 61 to 69 µs |
+| A discard of written data | 39 to 42 µs | 48 to 54 µs |
+
+On ext4 and with a program that took every free block every 5 ms, three nodes served 21,262 overwrites, were killed and started three times, and
+the one that I looked at had 13 MiB of ballast left. With that program stopped and its file still there, a write to new space succeeded 0.8 s after a disk was removed.
