@@ -28,6 +28,7 @@ blackout are reported gone in one epoch, so none of them meets that condition.
 - **A planned shutdown needed an operator.** We stopped nine idle nodes with SIGTERM, and started all but one. The disks stalled for 1 of 6 choices of
   that one when the nodes were stopped together, and for 3 of 6 when they were stopped in turn; after SIGKILL, for none. The last goodbyes find no quorum, so those drives
   cannot be checked, and the first nodes to stop had been away. A goodbye whose mark is already in the log now shows that the node acknowledged nothing since.
+  After that none of the 6 stalled when stopped together. Stopped in turn, the same 3 stalled if the nodes had only just started, and none did after 7 idle seconds.
 - **So did a blackout during a rebuild.** At first a verifier that was not trusted could not be rebuilt from the copy that waited for it, lest two lost drives
   go unnoticed. The simulator's operator then had to accept a loss in 31 of 500 runs that never had two losses at once. A rebuild keeps what
   the drive has, so the verifier is now rebuilt first and verifies afterwards. If all three replicas run, nothing waits.

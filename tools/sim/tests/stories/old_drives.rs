@@ -23,6 +23,8 @@ impl Scene {
     fn during_a_reboot() -> Self {
         let (mut cluster, guest, block) = monday(seven_nodes());
         let [old, partner, behind] = cluster.holders(block);
+        // Every mark is logged before the reboot, so that nothing in the log hints at a later write.
+        cluster.run_for(cluster.lease() * 2);
         cluster.stop(behind, Ending::Goodbye);
         cluster.run_for(cluster.lease() * 2);
         let backup = cluster.back_up(old);
