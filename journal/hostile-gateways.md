@@ -18,8 +18,9 @@ gateway's word is good for. So we went through every message that a gateway can 
 ## Proposals
 
 **Chosen: nodes first, then gateways in turn, each with a quota and a rate** (`core/group/src/queue.rs`). The quota equals a
-proposer's window, so a gateway that keeps the rules loses nothing to it. The burst is 8,192, so that a host can open a few
-thousand disks at once. What exceeds either is dropped, because proposers send again anyway.
+proposer's window, so a gateway that keeps the rules loses nothing to it. What exceeds either is dropped, because proposers send
+again anyway. The burst was first 8,192. One host then opened 3,000 disks in 1.2 s, but took 8.8 s to close them and open them again,
+since that is four events for each. It is now 32,768, and the same takes 1.2 s.
 
 Reading the code turned up four ways around such a quota:
 

@@ -72,7 +72,7 @@ impl Default for Tuning {
             log_bytes: 2 << 20,
             batch_bytes: 256 << 10,
             entry_work: 1 << 17,
-            gateway_events: RateLimit { burst: 8192, gap: Duration::from_millis(1) },
+            gateway_events: RateLimit { burst: 32_768, gap: Duration::from_millis(1) },
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
             join_gap: Duration::from_millis(100),
