@@ -129,6 +129,11 @@ impl Vms {
         let Some(client) = self.clients.remove(&id) else { return };
         trace!(world, Events, "vm {id} stops");
         world.end_client(process_identity(id));
+        if let Role::Guest { guest, .. } = client.role {
+            // With no guest to wait for, a destination that opened now would be a new client like any other.
+            let role = Role::Destination { guest, is_ready: false };
+            self.stop_where(world, |other| (other.disk, other.role) == (client.disk, role));
+        }
         if let Some(connection) = client.connection.id() {
             world.close_connection(connection);
         }
