@@ -124,6 +124,55 @@ fn a_guest_that_died_with_its_gateway_does_not_keep_its_successor_s_disk_from_be
 }
 
 #[test]
+fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
+    let rig = two_hosts(LONG_HOLD);
+    let guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    rig.kill(&["g1"]).unwrap();
+    rig.start_gateway("g1");
+    rig.refusal_at("g2");
+
+    drop(guest);
+    until("the disk is free", || rig.vm().attached_to.is_none());
+}
+
+#[test]
+fn after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_a_look_does_not() {
+    let rig = two_hosts(SHORT_HOLD);
+    let mut idle_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    let outlast_the_hold = || {
+        rig.stop(&["g1"]).unwrap();
+        rig.start_gateway("g1");
+        until("the hold is over", || !rig.vm().in_use);
+    };
+    outlast_the_hold();
+    rig.open_at("g1").unwrap().read(0, 1).unwrap();
+    idle_guest.run("write -q -P 1 0 4k");
+
+    outlast_the_hold();
+    rig.open_at("g1").unwrap().write(0, &[2]).unwrap();
+    assert_fails(&mut idle_guest, "read -q 0 4k");
+}
+
+#[test]
+fn a_cancelled_or_taken_over_migration_keeps_nobody_from_a_disk_that_only_its_destination_has_open() {
+    let rig = two_hosts(LONG_HOLD);
+    for (command, next_host) in [("disk migrate vm --cancel", "g1"), ("disk take-over vm --yes", "n1")] {
+        let source = rig.open_at("g1").unwrap();
+        rig.run("disk migrate vm --to g2");
+        let mut destination = QemuIo::open(&rig, "g2", "vm", IMPATIENT);
+        if next_host == "g1" {
+            drop(source);
+            until("the source has closed", || rig.vm().attached_to.is_none());
+        }
+        rig.run(command);
+        destination.run("read -q 0 4k");
+
+        rig.open_at(next_host).unwrap().write(0, &[1]).unwrap();
+        assert_fails(&mut destination, "write -q 0 4k");
+    }
+}
+
+#[test]
 fn a_host_that_was_taken_over_or_evicted_repeats_no_write_until_an_admin_readmits_it() {
     let rig = two_hosts(LONG_HOLD);
     for command in ["disk take-over vm --yes", "gateway evict g1 --yes"] {

@@ -220,7 +220,7 @@ impl Event {
                 Losses::Slots(slots) => 512 + slots.len() * 3,
                 Losses::None | Losses::All => 512,
             },
-            Self::Clients(list) => list.clients.len() * 11,
+            Self::Clients(list) => (list.clients.len() + list.replaced.len()) * 11,
             Self::HoldsUsed(holds) => holds.len() * 24,
             Self::Marks(marks) => marks.len() * 32,
             Self::Damaged { blocks, .. } => blocks.len() * 24,

@@ -8,7 +8,7 @@ use imbl::OrdMap;
 use paddock_types::{GatewayId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bar, Claim, Disk, Obstacle, SnapshotId, State};
+use crate::{Attachment, Bar, Claim, ClientIdentity, Disk, Obstacle, SnapshotId, State};
 
 /// Bounds the state that one host can add.
 const MAX_SNAPSHOTS_OPEN: usize = 4096;
@@ -26,13 +26,59 @@ pub struct ExportStatus<'a> {
 /// One host's claims on snapshots. They need no hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotClaims {
-    /// Each claim with its version.
-    pub(crate) claims: OrdMap<SnapshotId, (Claim, Position)>,
+    pub(crate) claims: OrdMap<SnapshotId, SnapshotClaim>,
     /// The version of every snapshot that the host has no claim on.
     pub(crate) last_release: Position,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotClaim {
+    /// `DISK@SNAPSHOT`.
+    pub(crate) export: String,
+    pub(crate) claim: Claim,
+    pub(crate) version: Position,
+}
+
+/// A client that the state lists for a host, and that may have no connection there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AbsentClient {
+    pub export: String,
+    pub client: ClientIdentity,
+    /// It is in a claim on a disk, and not in a bar or a claim on a snapshot.
+    pub protects_disk: bool,
+}
+
 impl State {
+    /// The clients of this process's host, except those that are sure to be connected to it.
+    pub fn perhaps_absent_clients(&self, process: Attachment) -> Vec<AbsentClient> {
+        let (host, mut absent) = (process.gateway, Vec::new());
+        let is_connected =
+            |claim: &Claim| claim.by == process && claim.has_connections && claim.clients.len() == 1;
+        let mut note = |export: &str, clients: &[ClientIdentity], protects_disk| {
+            absent.extend(clients.iter().map(|&client| AbsentClient {
+                export: export.into(),
+                client,
+                protects_disk,
+            }));
+        };
+        for disk in self.claims.of_host(host).filter_map(|disk| self.disk(disk)) {
+            if let Some(claim) = disk.ownership.claim_of(host).filter(|claim| !is_connected(claim)) {
+                note(&disk.name, &claim.clients, true);
+            }
+        }
+        for reader in self.snapshot_claims.get(&host).into_iter().flat_map(|it| it.claims.values()) {
+            if !is_connected(&reader.claim) {
+                note(&reader.export, &reader.claim.clients, false);
+            }
+        }
+        for (export, bars) in &self.bars {
+            if let Some(Bar::Clients { clients, .. }) = bars.get(&host) {
+                note(export, clients, false);
+            }
+        }
+        absent
+    }
+
     /// `name` is `DISK` or `DISK@SNAPSHOT`.
     pub fn export_status(&self, name: &str, host: GatewayId) -> Option<ExportStatus<'_>> {
         match self.snapshot_named(name) {
@@ -53,7 +99,7 @@ impl State {
         };
         let of_host = self.snapshot_claims.get(&host);
         let (claim, version) = match of_host.and_then(|it| it.claims.get(&id)) {
-            Some((claim, version)) => (Some(claim), *version),
+            Some(reader) => (Some(&reader.claim), reader.version),
             None => (None, of_host.map_or(Position(0), |it| it.last_release)),
         };
         let name = disk.history.snapshot(id).map_or("", |snapshot| &snapshot.name);

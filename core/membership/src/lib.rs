@@ -42,7 +42,7 @@ pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
 pub use encoding::StateWith;
 pub use epoch::EpochRecord;
 pub use event::{Arrival, Departure, Entry, Event, HoldUsed, Proposal, ProposalId, Rebalance, Step, Used};
-pub use export::ExportStatus;
+pub use export::{AbsentClient, ExportStatus};
 pub use format::Format;
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};
 pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};

@@ -79,6 +79,9 @@ pub struct Migration {
     pub destination: Option<Claim>,
     /// The destination's process that has a write waiting.
     pub switch_over: Option<Session>,
+    /// The migration was cancelled, or its source was taken over, when only the destination had clients. They may go
+    /// on and take the disk by writing, but their claim no longer keeps out `from`, nor any host if that is `None`.
+    pub is_abandoned: bool,
 }
 
 /// Who is refused when they open a disk of some name. It goes by name, because that is what clients reconnect to.
@@ -109,6 +112,8 @@ pub struct ClientList {
     /// An empty list releases the disk.
     pub clients: Box<[ClientIdentity]>,
     pub has_connections: bool,
+    /// Clients of the claim that a new one is replacing. They are barred.
+    pub replaced: Box<[ClientIdentity]>,
 }
 
 /// What keeps a host from opening a disk.
@@ -200,7 +205,11 @@ impl State {
             return None;
         }
         // A destination's claim counts too: a guest that has moved there may run for long without writing.
-        ownership.claims().find(|claim| claim.protects()).map(Obstacle::Claimed)
+        let gives_way = ownership
+            .migration()
+            .is_some_and(|it| it.is_abandoned && it.from.is_none_or(|from| from == host));
+        let destination = ownership.destination().filter(|_| !gives_way);
+        ownership.owner().into_iter().chain(destination).find(|claim| claim.protects()).map(Obstacle::Claimed)
     }
 
     pub fn bar(&self, name: &str, host: GatewayId) -> Option<&Bar> {

@@ -63,6 +63,8 @@ fn a_disk_in_use_is_refused_by_the_holders_name_until_its_hold_has_expired_or_it
         let Disk { id: disk, generation, .. } = *cluster.disk("d1");
         let in_use = Err(Refusal::InUse { name: "d1".into(), holder: "g1".into() });
         assert!(cluster.open(second).is_err() && cluster.attach(second).is_err());
+        let obstacle = cluster.state.obstacle(cluster.disk("d1"), second.gateway);
+        assert!(matches!(obstacle, Some(Obstacle::Claimed(claim)) if claim.by == first));
         assert_eq!(cluster.command(Command::RemoveDisk { disk, force: false }), in_use);
 
         release(&mut cluster, first);
@@ -183,7 +185,6 @@ fn a_migration_that_was_left_behind_takes_no_disk_from_the_gateway_that_gets_it_
     set_access(&mut cluster, Access::Only(source.gateway)).unwrap();
     assert!(cluster.disk("d1").is_open_to(destination.gateway), "repeating a command changes nothing");
 
-    cluster.list_clients(destination, &[]).unwrap();
     cluster.command(Command::TakeOver { disk }).unwrap();
     set_access(&mut cluster, Access::Only(next.gateway)).unwrap();
     cluster.open(next).unwrap();

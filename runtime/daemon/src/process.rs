@@ -234,6 +234,7 @@ impl<'a> Process<'a> {
                 admin,
                 announce(handle),
                 gateways.adopt_wards(handle),
+                gateways.watch_exits(handle),
                 systemd::feed_watchdog(|| handle.0.longest_turn())
             );
             std::future::pending().await

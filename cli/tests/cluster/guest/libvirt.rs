@@ -46,11 +46,8 @@ fn virsh_migrates_a_guest_there_and_back_once_its_disks_may_follow() {
         }
         succeed(&mut from.migrate_to(to));
         to.keeps_working();
-        for (disk, _) in DISKS {
-            until("the old QEMU has closed", || {
-                rig.attempt(&format!("disk migrate {disk} --finish")).status.success()
-            });
-        }
+        // The guest never writes to its boot disk.
+        until("the old QEMU has closed", || rig.attempt("disk migrate boot --finish").status.success());
         let has_moved = |disk: &Disk| disk.attached_to.as_deref() == Some(to.gateway);
         until("the disks have moved", || rig.json::<Vec<Disk>>("disk list").iter().all(has_moved));
     }

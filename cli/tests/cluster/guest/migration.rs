@@ -75,10 +75,8 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
 
     // The guest never writes to its boot disk, which can be told to follow once the old QEMU has gone.
     drop(source);
+    until("the old QEMU has closed", || rig.attempt("disk migrate boot --finish").status.success());
     for (disk, _) in DISKS {
-        until("the old QEMU has closed", || {
-            rig.attempt(&format!("disk migrate {disk} --finish")).status.success()
-        });
         until("the disk has moved", || {
             let disk: Disk = rig.json(&format!("disk info {disk}"));
             disk.attached_to.as_deref() == Some(to) && disk.migrating_to.is_none() && !disk.unswept

@@ -102,6 +102,7 @@ fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
     site.run(&format!("credential renew g1/gateway.pem --issuer {}", site.founder));
     until("the thief uses a renewal", || site.log("g1").contains("took up a renewed credential"));
 
+    site.run("gateway hold 1s");
     site.run("credential revoke gateway g1 --yes");
     until("the nodes have cut it off", || {
         ["n1", "n2", "n3"].iter().all(|node| site.log(node).contains("is revoked"))
@@ -112,7 +113,7 @@ fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
         site.refusal("", &format!("credential renew g1/gateway.pem --issuer {}", site.founder))
             .contains("Revoked")
     );
-    site.run("gateway evict g1 --yes");
+    until("the hold is over", || !site.run("disk info web-1 --json").contains(r#""in_use": true"#));
     assert_eq!(site.client("n2", "web-1").read(0, 6).unwrap(), b"monday");
     assert!(site.run("credential revoked").starts_with("gateway g1"));
 }

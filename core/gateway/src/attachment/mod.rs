@@ -24,6 +24,8 @@ pub(crate) struct Attached {
     pub name: String,
     stage: Stage,
     pub demand: Demand,
+    /// Clients that a new one replaces are not barred yet, and could reconnect to find its writes.
+    pub awaits_bar: bool,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
     is_adopted: bool,
     /// I/O that waits for a drain to end, or for the disk to be attached.
@@ -44,6 +46,7 @@ impl Attached {
             name,
             stage,
             demand,
+            awaits_bar: false,
             is_adopted: false,
             deferred,
             fenced_through: 0,
@@ -103,6 +106,9 @@ impl Attached {
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
     pub(crate) fn admits(&self, cx: &Context, disk: &Disk, piece: &Piece) -> bool {
+        if self.awaits_bar && piece.purpose.writes() {
+            return false;
+        }
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !may_seal(disk);
         if disk.ownership.is_owned_by(cx.me) {
             return is_writable;

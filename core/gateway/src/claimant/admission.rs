@@ -48,12 +48,16 @@ impl Claimant {
     pub(crate) fn answer_openings(&mut self, cx: &Context) -> Answers {
         let mut answers = Answers { opened: Vec::new(), deadline: None };
         let mut index = 0;
-        while let Some(Connection { id, identity, state }) = self.connections.get(index) {
+        while let Some(Connection { id, identity, state, .. }) = self.connections.get(index) {
             let (id, identity) = (*id, *identity);
             let ConnectionState::Opening(mut opening) = *state else {
                 index += 1;
                 continue;
             };
+            let claim = self.status(cx).and_then(|status| status.claim);
+            if claim.is_some_and(|claim| claim.hold == Hold::Expired && !claim.clients.contains(&identity)) {
+                self.connections[index].is_successor = true;
+            }
             let knocked_before = opening.knocked;
             match self.decide(cx, identity, &mut opening) {
                 Decision::Admit(target, claim_since) => {

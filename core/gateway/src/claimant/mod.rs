@@ -27,6 +27,8 @@ pub(crate) struct Claimant {
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
+    /// A successor has begun to write, so the awaited clients are to be barred. Writes wait until they are.
+    is_replacing: bool,
     /// The serial of the latest connection.
     serial: u64,
     /// The export and its version that a list was last proposed for. That list may be ordered at
@@ -40,6 +42,8 @@ struct Connection {
     id: ClientId,
     identity: ClientIdentity,
     state: ConnectionState,
+    /// A new client that came when the hold had expired, and so when the disk looked free.
+    is_successor: bool,
 }
 
 #[derive(Debug)]
@@ -69,13 +73,22 @@ impl Claimant {
             awaited.extend(&claim.clients);
         }
         let (connections, exited, proposals) = Default::default();
-        Self { name, connections, awaited, exited, serial: 0, listed_under: None, proposals }
+        Self {
+            name,
+            connections,
+            awaited,
+            exited,
+            is_replacing: false,
+            serial: 0,
+            listed_under: None,
+            proposals,
+        }
     }
 
-    pub(crate) fn connect(&mut self, cx: &mut Context, id: ClientId, identity: ClientIdentity) {
-        self.serial = cx.draw_serial();
-        let state = ConnectionState::Opening(Opening::new(cx.now, self.serial));
-        self.connections.push(Connection { id, identity, state });
+    pub(crate) fn connect(&mut self, now: Time, serial: u64, id: ClientId, identity: ClientIdentity) {
+        self.serial = serial;
+        let state = ConnectionState::Opening(Opening::new(now, serial));
+        self.connections.push(Connection { id, identity, state, is_successor: false });
     }
 
     pub(crate) fn disconnect(&mut self, id: ClientId, ending: Ending) {
@@ -87,10 +100,31 @@ impl Claimant {
     }
 
     /// Several clients may share an address, so a mere look from there must not pass for the guest's return.
+    /// Nor does a look replace anybody.
     pub(crate) fn note_first_write(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
             self.awaited.remove(&connection.identity);
+            self.is_replacing |= connection.is_successor;
         }
+    }
+
+    /// The awaited clients of the claim that a successor's write must not land before they are barred.
+    pub(crate) fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
+        let Some(claim) = self.status(cx).and_then(|status| status.claim).filter(|_| self.is_replacing)
+        else {
+            return Vec::new();
+        };
+        let is_open = |client| {
+            self.connections
+                .iter()
+                .any(|it| it.identity == client && matches!(it.state, ConnectionState::Open(_)))
+        };
+        claim
+            .clients
+            .iter()
+            .copied()
+            .filter(|&client| self.awaited.contains(&client) && !is_open(client))
+            .collect()
     }
 
     pub(crate) fn awaited(&self) -> impl Iterator<Item = ClientIdentity> {
@@ -152,6 +186,9 @@ impl Claimant {
         let barred = barred_clients(cx, &self.name);
         self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
+        if self.to_replace(cx).is_empty() {
+            self.is_replacing = false;
+        }
         fenced
     }
 
@@ -189,6 +226,8 @@ impl Claimant {
         let mut clients = BTreeSet::from_iter(self.listed_connections(cx).map(|it| it.identity));
         let has_connections = !clients.is_empty();
         clients.extend(claimed.iter().filter(|client| self.awaited.contains(client)));
+        let replaced = self.to_replace(cx);
+        clients.retain(|client| !replaced.contains(client));
         let is_current = match claim {
             Some(claim) if has_connections => {
                 claim.by == cx.me && claim.has_connections && claim.serial >= self.serial
@@ -209,6 +248,7 @@ impl Claimant {
             serial: self.serial,
             clients: clients.into_iter().collect(),
             has_connections,
+            replaced: replaced.into(),
         })
     }
 

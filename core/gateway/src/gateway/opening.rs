@@ -27,9 +27,8 @@ impl Gateway {
             client,
             Client { export: export.to_owned(), target: None, liveness: Liveness::default() },
         );
-        let claimant = self.claimants.entry(export.to_owned());
-        let claimant = claimant.or_insert_with_key(|name| Claimant::new(&self.cx, name.clone()));
-        claimant.connect(&mut self.cx, client, identity);
+        let serial = self.cx.draw_serial();
+        self.claimant(export).connect(now, serial, client, identity);
         self.review_claim(export);
     }
 
@@ -69,6 +68,19 @@ impl Gateway {
         }
     }
 
+    /// Says that a client with no connection to the export has ended, which counts as its close.
+    pub fn client_exited(&mut self, now: Time, export: &str, identity: ClientIdentity) {
+        self.cx.now = now;
+        self.claimant(export).note_exit(identity);
+        self.review_claim(export);
+    }
+
+    fn claimant(&mut self, export: &str) -> &mut Claimant {
+        self.claimants
+            .entry(export.to_owned())
+            .or_insert_with_key(|name| Claimant::new(&self.cx, name.clone()))
+    }
+
     /// Brings the connections to one disk, the host's claim on it and its attachment into line with the view.
     pub(super) fn review_claim(&mut self, name: &str) {
         let Some(claimant) = self.claimants.get_mut(name) else { return };
@@ -82,14 +94,15 @@ impl Gateway {
             }
         }
         let answers = claimant.answer_openings(&self.cx);
-        let demand = claimant.demand(&self.cx);
+        let (demand, awaits_bar) = (claimant.demand(&self.cx), !claimant.to_replace(&self.cx).is_empty());
         self.claim_timers.extend(answers.deadline.map(|at| (at, name.to_owned())));
         for (client, target) in answers.opened {
             self.answer_open(client, target);
         }
         let disk = self.cx.view.disk_named(name).map(|disk| disk.id);
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
-            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned())).demand = demand;
+            let attached = self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
+            (attached.demand, attached.awaits_bar) = (demand, awaits_bar);
         }
         // The list of clients goes first, so that the attachment that depends on it can be ordered in the same entry.
         self.propose_claim(name);

@@ -71,7 +71,8 @@ impl Gateway {
             return Some(io);
         };
         let (before, writes) = (record.liveness.usage, io.writes());
-        if writes && before != Usage::HasWritten {
+        let is_first_write = writes && before != Usage::HasWritten;
+        if is_first_write {
             record.liveness.usage = Usage::HasWritten;
             self.claimants.get_mut(&record.export).expect("an open disk is claimed").note_first_write(client);
         } else if before == Usage::Unused {
@@ -84,6 +85,10 @@ impl Gateway {
             }
             _ => Some(io),
         };
+        if is_first_write {
+            let export = record.export.clone();
+            self.review_claim(&export);
+        }
         if before == Usage::Unused {
             self.doubt_others(client);
         }

@@ -47,8 +47,16 @@ fn attach_every_disk(cluster: &mut Cluster, host: usize) {
     for disk in view.disks() {
         let clients = Box::new([ClientIdentity::Process { boot: u32::MAX, pid: 1 << 20 }]);
         let (disk, replaces) = (disk.id, disk.ownership_changed);
-        let list =
-            ClientList { disk, snapshot: None, by: to, replaces, serial: 1, clients, has_connections: true };
+        let list = ClientList {
+            disk,
+            snapshot: None,
+            by: to,
+            replaces,
+            serial: 1,
+            clients,
+            has_connections: true,
+            replaced: Box::default(),
+        };
         cluster.tell(host, |process, now| process.control.propose(now, Event::Clients(Box::new(list))));
     }
     cluster.wait(seconds(1), "all are claimed", |cluster| {

@@ -17,6 +17,7 @@ impl Change<'_> {
             return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
         }
         if disk.ownership.is_destination(to) {
+            self.change_migration(id, |migration| migration.is_abandoned = false);
             return Ok(());
         }
         if disk.ownership.owner().is_none() && disk.ownership.destination().is_some() {
@@ -29,7 +30,8 @@ impl Change<'_> {
             self.disk_mut(id).has_migrated = false;
             self.change_ownership(id, |ownership| {
                 let source = ownership.owner().cloned();
-                let migration = Migration { from, to, source, destination: None, switch_over: None };
+                let migration =
+                    Migration { from, to, source, destination: None, switch_over: None, is_abandoned: false };
                 *ownership = Ownership::Migrating(Box::new(migration));
             });
         }
@@ -45,9 +47,9 @@ impl Change<'_> {
                 Ok(())
             };
         };
-        if migration.source.is_none() && disk.access.allows(migration.to) {
-            // The source has no client to keep the disk for, so the destination's are ordinary clients of a free disk.
-            self.change_ownership(id, |ownership| *ownership = ownership.destination().cloned().into());
+        if migration.source.is_none() && migration.destination.is_some() && disk.access.allows(migration.to) {
+            // No client at the source needs the disk, and one at the destination may be a guest that has moved.
+            self.change_migration(id, |migration| migration.is_abandoned = true);
         } else {
             self.end_migration(id);
         }

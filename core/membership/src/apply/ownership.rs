@@ -6,8 +6,10 @@ use std::mem;
 use paddock_types::{DiskId, GatewayId, Position};
 
 use super::{Change, Outcome, require};
+use crate::export::SnapshotClaim;
 use crate::{
-    Access, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal, SnapshotId,
+    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal,
+    SnapshotId,
 };
 
 /// Whom to bar when a claim is ended against its clients' will.
@@ -26,6 +28,10 @@ impl Change<'_> {
         let status = self.state.status_of(disk, list.snapshot, host);
         require(status.version == list.replaces && list.replaces != self.state.position)?;
         require(list.clients.len() <= Claim::MAX_CLIENTS && status.obstacle.is_none())?;
+        let is_claimed = |client| status.claim.is_some_and(|claim| claim.clients.contains(client));
+        require(
+            list.replaced.iter().all(is_claimed) && (list.replaced.is_empty() || list.snapshot.is_none()),
+        )?;
         let claim = (!list.clients.is_empty()).then(|| Claim {
             by: list.by,
             since: status.claim.map_or(self.state.position, |claim| claim.since),
@@ -35,9 +41,13 @@ impl Change<'_> {
             hold: status.claim.map_or(Hold::Unneeded, |claim| claim.hold),
         });
         if let Some(snapshot) = list.snapshot {
+            let name = disk.history.snapshot(snapshot).map_or("", |snapshot| &snapshot.name);
+            let export = format!("{}@{name}", disk.name);
             let of_host = self.state.snapshot_claims.entry(host).or_default();
             if let Some(claim) = claim {
-                of_host.claims.insert(snapshot, (claim, self.state.position));
+                of_host
+                    .claims
+                    .insert(snapshot, SnapshotClaim { export, claim, version: self.state.position });
             } else {
                 of_host.claims.remove(&snapshot);
                 of_host.last_release = self.state.position;
@@ -51,6 +61,14 @@ impl Change<'_> {
                 }
                 migration.destination = claim;
             });
+            if self
+                .disk(id)?
+                .ownership
+                .migration()
+                .is_some_and(|it| it.is_abandoned && it.destination.is_none())
+            {
+                self.end_migration(id);
+            }
         } else if disk.ownership.claim_of(host).is_some() {
             if self.state.live_holder(disk).is_none()
                 && let Some(rival) =
@@ -63,6 +81,10 @@ impl Change<'_> {
         } else if let Some(claim) = claim {
             self.become_owner(id, claim);
         }
+        if !list.replaced.is_empty() {
+            let name = self.disk(id)?.name.clone();
+            self.bar_clients(&name, list.by, list.replaced.clone());
+        }
         // Even a list that changes nothing makes the gateway's earlier ones void, should they still arrive.
         self.disk_mut(id).ownership_changed = self.state.position;
         Ok(())
@@ -72,9 +94,9 @@ impl Change<'_> {
     fn become_owner(&mut self, id: DiskId, claim: Claim) {
         let host = claim.host();
         self.dispossess_owner(id, Barring::Host);
-        self.dispossess_destination(id, Barring::Host);
+        self.dispossess_destination(id, Barring::ClientsIfConnected);
         let migration = self.disk_mut(id).ownership.migration();
-        if migration.is_some_and(|migration| migration.from.is_some_and(|from| from != host)) {
+        if migration.is_some_and(|it| it.is_abandoned || it.from.is_some_and(|from| from != host)) {
             // Otherwise the destination could take the disk from a guest that was never meant to move.
             self.end_migration(id);
         }
@@ -131,6 +153,9 @@ impl Change<'_> {
         let ownership = &self.disk(id)?.ownership;
         if ownership.owner().is_some() {
             self.dispossess_owner(id, Barring::Host);
+            self.change_migration(id, |migration| {
+                (migration.from, migration.is_abandoned) = (None, migration.destination.is_some());
+            });
         } else if ownership.destination().is_some() {
             self.dispossess_destination(id, Barring::Host);
             self.end_migration(id);
@@ -193,7 +218,8 @@ impl Change<'_> {
         let ends_migration =
             !source_stays && disk.ownership.migration().is_some_and(|it| !access.allows(it.to));
         let owner = disk.ownership.owner().filter(|owner| !access.allows(owner.host()));
-        let destination = disk.ownership.destination().filter(|_| ends_migration);
+        let is_abandoned = disk.ownership.migration().is_some_and(|migration| migration.is_abandoned);
+        let destination = disk.ownership.destination().filter(|_| ends_migration && !is_abandoned);
         if let Some(claim) = owner.into_iter().chain(destination).find(|claim| claim.protects()) {
             return Err(self.state.refusal_for(disk, claim));
         }
@@ -247,35 +273,36 @@ impl Change<'_> {
     pub(super) fn dispossess_readers(&mut self, name: &str, snapshot: SnapshotId) {
         let readers = self.state.snapshot_claims.iter().filter(|(_, it)| it.claims.contains_key(&snapshot));
         for host in Vec::from_iter(readers.map(|(&host, _)| host)) {
-            if let Some((claim, _)) = self.state.snapshot_claims[&host].claims.remove(&snapshot) {
-                self.bar_from(name, claim, Barring::ClientsIfConnected);
+            if let Some(SnapshotClaim { claim, .. }) =
+                self.state.snapshot_claims[&host].claims.remove(&snapshot)
+            {
+                self.bar_clients(name, claim.by, claim.clients);
             }
         }
     }
 
     pub(super) fn bar(&mut self, id: DiskId, claim: Claim, barring: Barring) {
         let name = self.disk_mut(id).name.clone();
-        self.bar_from(&name, claim, barring);
+        if barring == Barring::ClientsIfConnected && claim.hold == Hold::Unneeded {
+            self.bar_clients(&name, claim.by, claim.clients);
+        } else {
+            self.set_bar(&name, claim.host(), Some(Bar::Host));
+        }
     }
 
-    fn bar_from(&mut self, name: &str, claim: Claim, barring: Barring) {
-        let host = claim.host();
-        let mut clients = claim.clients.into_vec();
-        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(name, host) {
+    fn bar_clients(&mut self, name: &str, listed_by: Attachment, clients: Box<[ClientIdentity]>) {
+        let mut clients = clients.into_vec();
+        if let Some(Bar::Clients { clients: earlier, .. }) = self.state.bar(name, listed_by.gateway) {
             clients.extend(earlier.iter());
             clients.sort_unstable();
             clients.dedup();
         }
-        let is_connected = claim.hold == Hold::Unneeded;
-        let bar = if barring == Barring::ClientsIfConnected
-            && is_connected
-            && clients.len() <= Claim::MAX_CLIENTS
-        {
-            Bar::Clients { since: self.state.position, session: claim.by.session, clients: clients.into() }
+        let bar = if clients.len() <= Claim::MAX_CLIENTS {
+            Bar::Clients { since: self.state.position, session: listed_by.session, clients: clients.into() }
         } else {
             Bar::Host
         };
-        self.set_bar(name, host, Some(bar));
+        self.set_bar(name, listed_by.gateway, Some(bar));
     }
 
     fn set_bar(&mut self, name: &str, host: GatewayId, bar: Option<Bar>) {

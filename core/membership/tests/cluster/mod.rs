@@ -193,6 +193,7 @@ impl Cluster {
             serial: 1,
             clients: pids.iter().map(|&pid| ClientIdentity::Process { boot: 1, pid }).collect(),
             has_connections: !pids.is_empty(),
+            replaced: Box::default(),
         }))
     }
 

@@ -224,7 +224,11 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         flattening: history.flattening,
         folding: history.is_folding(),
         unswept: disk.unswept,
-        migrating_to: disk.ownership.migration().and_then(|migration| name_of(migration.to)),
+        migrating_to: disk
+            .ownership
+            .migration()
+            .filter(|it| !it.is_abandoned)
+            .and_then(|migration| name_of(migration.to)),
         generation: disk.generation.0,
         limits: Limits {
             operations_per_second: disk.limits.operations_per_second.map(NonZeroU64::get),

@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use paddock_membership::ClientIdentity;
 use paddock_membership::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -64,6 +65,10 @@ impl Crew {
 
     pub(super) fn hand_over(&self, name: String, applicant: Box<dyn Applicant>) {
         self.post(name, |name| Mail::Arrival { name, applicant });
+    }
+
+    pub(super) fn report_exit(&self, name: String, client: ClientIdentity) {
+        self.post(name, |name| Mail::Exited { name, client });
     }
 
     pub(super) fn adopt(&self, name: String) {

@@ -9,6 +9,7 @@ mod clients;
 mod config;
 mod crew;
 mod desk;
+mod exits;
 mod front;
 mod identity;
 mod line;
@@ -81,6 +82,11 @@ impl Gateways {
             view.transfers_of(node).for_each(|disk| self.crew.transfer(disk));
             view = handle.0.views.reach(view.position().next()).await;
         }
+    }
+
+    /// Never returns.
+    pub(crate) async fn watch_exits(&self, handle: &Handle) {
+        exits::watch(&self.crew, handle).await;
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use paddock_gateway::{Gateway, Output, Tuning};
-use paddock_membership::GatewayReport;
+use paddock_membership::{ClientIdentity, GatewayReport};
 use paddock_net::{LinkEvent, Links};
 use paddock_types::{DiskId, Time};
 use paddock_wire::Reply;
@@ -56,6 +56,11 @@ pub(super) enum Mail {
     Ward(String),
     /// A disk whose fold, flattening or reconciliation falls to this node.
     Transfer(DiskId),
+    /// A client of this export has ended without a connection to close.
+    Exited {
+        name: String,
+        client: ClientIdentity,
+    },
     Stop,
 }
 
@@ -156,6 +161,7 @@ impl Worker {
                 }
                 Mail::Ward(name) => self.core.adopt(now, &name),
                 Mail::Transfer(disk) => self.core.transfer(now, disk),
+                Mail::Exited { name, client } => self.core.client_exited(now, &name, client),
                 Mail::Stop => self.clients.stop(now, &mut self.core),
             }
         }
