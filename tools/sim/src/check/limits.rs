@@ -36,7 +36,8 @@ impl Meters {
             ToGateway::Close(client, _) => self.close(client),
             ToGateway::Install(_) => self.install(state),
             ToGateway::Submit(client, tag, ref io) => self.submit(now, client, tag, io),
-            ToGateway::PrepareToStop
+            ToGateway::ClientExited(..)
+            | ToGateway::PrepareToStop
             | ToGateway::ConfirmAlive { .. }
             | ToGateway::ForgetExited { .. }
             | ToGateway::Reply(..)

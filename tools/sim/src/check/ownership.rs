@@ -108,7 +108,10 @@ impl Step<'_> {
 
     fn may_take(&self, disk: &Disk, claim: &Claim) -> bool {
         let is_destination = disk.ownership.is_destination(claim.host());
+        // A migration that was cancelled, or whose source was taken over, no longer protects its destination.
+        let is_abandoned = disk.ownership.migration().is_some_and(|migration| migration.is_abandoned);
         !claim.protects()
+            || is_destination && is_abandoned
             || claim.hold != Hold::Unneeded && self.any(|event| matches!(event, Event::HoldsUsed(_)))
             || self.any(|event| match *event {
                 Event::Command(

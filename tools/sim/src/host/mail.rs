@@ -78,6 +78,8 @@ pub(crate) enum ToGateway {
     Submit(ClientId, u64, Io),
     Close(ClientId, Ending),
     PrepareToStop,
+    /// A process that has no connection to the export has ended.
+    ClientExited(String, ClientIdentity),
     ConfirmAlive {
         client: ClientId,
         raised_by: ClientId,

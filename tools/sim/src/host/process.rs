@@ -346,6 +346,7 @@ impl Process {
             ToGateway::Open(client, name, identity) => gateway.open(now, client, &name, identity),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
             ToGateway::Close(client, ending) => gateway.close(now, client, ending),
+            ToGateway::ClientExited(export, identity) => gateway.client_exited(now, &export, identity),
             ToGateway::PrepareToStop => gateway.prepare_to_stop(),
             ToGateway::ConfirmAlive { client, raised_by } => gateway.confirm_alive(now, client, raised_by),
             ToGateway::ForgetExited { client, running } => gateway.forget_exited(now, client, |identity| {

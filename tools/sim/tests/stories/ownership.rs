@@ -213,3 +213,13 @@ fn a_migration_s_source_admits_a_new_client_only_beside_one_that_is_connected() 
     cluster.close(second);
     assert!(matches!(cluster.try_open(source.gateway, block), Err(OpenError::InUse { .. })));
 }
+
+#[test]
+fn a_new_guest_on_the_same_host_after_the_hold_bars_the_one_that_has_not_reconnected() {
+    let (mut cluster, old, block) = gateway_down();
+    cluster.launch(old.gateway);
+    cluster.run_for(minutes(3));
+    let new = cluster.open(old.gateway, block);
+    cluster.write(new, block, "tuesday");
+    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+}

@@ -136,6 +136,10 @@ impl Vms {
         }
         if let Some(connection) = client.connection.id() {
             world.close_connection(connection);
+        } else if !self.share_addresses && world.takes_guests(client.host) {
+            // A gateway watches the processes that it waits for.
+            let exited = ToGateway::ClientExited(self.disks[client.disk].name.clone(), process_identity(id));
+            world.hand(client.host, Input::Gateway(exited));
         }
     }
 
