@@ -79,7 +79,7 @@ pub struct Migration {
     pub destination: Option<Claim>,
     /// The destination's process that has a write waiting.
     pub switch_over: Option<Session>,
-    /// The migration was cancelled, or its source was taken over, when only the destination had clients. They may go
+    /// Its source was taken over, or it was cancelled when only the destination had clients. That host's clients may go
     /// on and take the disk by writing, but their claim no longer keeps out `from`, nor any host if that is `None`.
     pub is_abandoned: bool,
 }

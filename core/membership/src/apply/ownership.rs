@@ -154,7 +154,7 @@ impl Change<'_> {
         if ownership.owner().is_some() {
             self.dispossess_owner(id, Barring::Host);
             self.change_migration(id, |migration| {
-                (migration.from, migration.is_abandoned) = (None, migration.destination.is_some());
+                (migration.from, migration.is_abandoned) = (None, true);
             });
         } else if ownership.destination().is_some() {
             self.dispossess_destination(id, Barring::Host);

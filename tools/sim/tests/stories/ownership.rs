@@ -223,3 +223,15 @@ fn a_new_guest_on_the_same_host_after_the_hold_bars_the_one_that_has_not_reconne
     cluster.write(new, block, "tuesday");
     assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
 }
+
+#[test]
+fn a_migration_does_not_outlive_a_take_over_that_comes_before_its_destination_has_opened() {
+    let (mut cluster, _, block) = monday(Sim::new());
+    let to = Some(cluster.gateway_id(cluster.gateway(2)));
+    order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    let new = cluster.take_over(cluster.nodes()[0], block);
+    cluster.write(new, block, "tuesday");
+
+    // Otherwise the old guest could arrive there, and take the disk from the new one.
+    assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
+}
