@@ -165,7 +165,13 @@ impl Copier<'_> {
                 disk => return Ok(disk),
             }
         }
-        Err(Problem::new(Kind::Conflict, "in_use", format!("{name} is in use")).next(otherwise))
+        let problem = Problem::new(Kind::Conflict, "in_use", format!("{name} is in use")).next(otherwise);
+        Err(match self.admin.disk(name)? {
+            Disk { held: true, attached_to: Some(host), .. } => problem.because(format!(
+                "{host} holds it for a client that may reconnect; if that VM will never run again, see `paddock disk take-over`"
+            )),
+            _ => problem,
+        })
     }
 
     fn open(&self, name: &str) -> Outcome<nbd::Client> {
