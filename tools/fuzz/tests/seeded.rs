@@ -25,7 +25,11 @@ targets! {
 
 fn holds_and_gets_deep(run: fn(&[u8]) -> Reached, milestones: &[&'static str], runs: u64) {
     let mut reached = Reached::new();
-    for seed in 0..runs {
+    // A change of any message changes what every seed means, so a rare milestone may need further ones.
+    for seed in 0..20 * runs {
+        if seed >= runs && reached.len() == milestones.len() {
+            break;
+        }
         let mut random = fastrand::Rng::with_seed(seed);
         let mut bytes = vec![0; random.usize(..2048)];
         random.fill(&mut bytes);

@@ -55,6 +55,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (mut dictionary, mut position) = (cluster.dictionary(), cluster.state.position());
     // The voters allow for one damaged drive at a time.
     let mut may_damage = true;
+    let (first_epoch, mut is_only_attacked) = (cluster.state.epoch(), true);
     while !input.is_empty() {
         if position != cluster.state.position() {
             (dictionary, position) = (cluster.dictionary(), cluster.state.position());
@@ -80,6 +81,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             208..224 => {
                 if let Some(command) = dictionary.generate(input).filter(is_harmless) {
+                    is_only_attacked = false;
                     cluster.nodes[index].control.propose(now, Event::Command(command));
                 }
             }
@@ -89,7 +91,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             232..240 => cluster.nodes[index].control.request_census(now),
             252.. if may_damage => {
-                may_damage = false;
+                (may_damage, is_only_attacked) = (false, false);
                 cluster.damage_and_restart(index, input);
             }
             240.. => _ = cluster.run_until(Duration::from_millis(1 << input.below(14)), |_| false),
@@ -99,7 +101,10 @@ pub fn run(bytes: &[u8]) -> Reached {
             cluster.reached.insert("the attacker's event is ordered");
         }
     }
-    cluster.order(Command::Revoke { holder: format!("gateway {ATTACKER}"), through: u64::MAX });
+    assert!(!is_only_attacked || cluster.state.epoch() == first_epoch, "a gateway made an epoch");
+    let holder = format!("gateway {ATTACKER}");
+    cluster.order(Command::Revoke { holder: holder.clone(), through: u64::MAX });
+    assert!(cluster.state.is_revoked(&holder, 0), "a revocation was confirmed, and had no effect");
     cluster.reached
 }
 
@@ -130,6 +135,10 @@ impl Cluster {
     fn dictionary(&self) -> Dictionary {
         let mut dictionary = Dictionary::default();
         dictionary.add(&(GatewayId::of(ATTACKER), ATTACKER, Session(1), self.now));
+        // The attacker sees every ordered proposal, and so can guess the ids of the next.
+        self.ordered
+            .iter()
+            .for_each(|id| dictionary.add(&[1, 2].map(|step| ProposalId(id.0.wrapping_add(step)))));
         dictionary.add_state(&self.state);
         dictionary
     }

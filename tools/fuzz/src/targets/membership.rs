@@ -4,6 +4,7 @@
 //! Applying must not panic, since every process would, at every start. A gateway's event must change no disk
 //! that it may not use, no snapshot, and no bar. The state must survive its encoding, and status must describe it.
 
+use std::mem;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -68,11 +69,14 @@ pub fn run(bytes: &[u8]) -> Reached {
     let mut state = input.choose(&*STARTS);
     let (mut reports, mut now) = (honest_reports(&state), Time::ZERO);
     let (mut dictionary, mut steward) = (Dictionary::of(&state), Steward::new(Tuning::default()));
+    let mut delayed = None;
     while !input.is_empty() && state.slots().nth(MAX_SLOTS).is_none() {
         let before = state.clone();
         let is_accepted = match input.byte() {
             0..80 => {
                 let event = dictionary.generate(input).filter(|event| attacker_may_propose(&state, event));
+                // The voters check an event when it arrives, and others may be ordered before it.
+                let event = if input.one_in(4) { mem::replace(&mut delayed, event) } else { event };
                 let is_accepted = apply(&mut state, event);
                 check_attacker_kept_to_its_disks(&before, &state, &mut reached);
                 is_accepted

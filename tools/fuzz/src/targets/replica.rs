@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_gateway::Io;
-use paddock_membership::{Command, Event, Limits};
-use paddock_types::{BLOCK_BYTES, Blocks, GatewayId, NodeId, OBJECT_BLOCKS, Peer};
-use paddock_wire::{Answer, Ask, MAX_FRAME_BYTES, Reply, Request, RequestId};
+use paddock_membership::{Command, Event, Limits, State};
+use paddock_types::{
+    BLOCK_BYTES, Blocks, Content, GatewayId, NodeId, OBJECT_BLOCKS, Peer, Span, Stamp, Version,
+};
+use paddock_wire::{Answer, Ask, Fence, MAX_FRAME_BYTES, Reply, Request, RequestId};
 
 use crate::Reached;
 use crate::input::Input;
@@ -26,15 +28,18 @@ pub const MILESTONES: &[&str] = &[
     "a layer is folded",
 ];
 
+/// What the honest guest writes. Any host may open its disk, but the victim's host has it.
+const GUEST_BYTE: u8 = 0x77;
+
 pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
     let (mut cluster, victim) = Cluster::new();
     let guest = cluster.open_new_disk("guest");
-    let (mut dictionary, mut position) = (Dictionary::of(&cluster.view), cluster.view.position());
+    let (mut dictionary, mut position) = (dictionary_of(&cluster.view), cluster.view.position());
     let mut has_node_lied = false;
     while !input.is_empty() {
         if position != cluster.view.position() {
-            (dictionary, position) = (Dictionary::of(&cluster.view), cluster.view.position());
+            (dictionary, position) = (dictionary_of(&cluster.view), cluster.view.position());
         }
         match input.byte() {
             step @ 0..208 => {
@@ -42,7 +47,9 @@ pub fn run(bytes: &[u8]) -> Reached {
                     0..176 => Peer::Gateway(GatewayId::of(ATTACKER)),
                     _ => Peer::Node(NodeId::of(input.choose(&NODES))),
                 };
-                if let Some(request) = dictionary.generate(input).and_then(through_the_wire) {
+                if let Some(request) =
+                    dictionary.generate(input).and_then(|it| through_the_wire(it, input.one_in(2)))
+                {
                     send(&mut cluster, input, peer, request, &mut reached);
                 }
             }
@@ -50,7 +57,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                 let (offset, length) = (input.integer(), input.integer());
                 let ios = [
                     Io::Read { offset, length },
-                    Io::Write { offset, data: vec![0xee; length as usize % (1 << 16)].into() },
+                    Io::Write { offset, data: vec![GUEST_BYTE; length as usize % (1 << 16)].into() },
                     Io::Zero { offset, length },
                     Io::Status { offset, length },
                 ];
@@ -87,11 +94,28 @@ pub fn run(bytes: &[u8]) -> Reached {
         [(0, SECRET), (1, SECRET), (2, SECRET)],
         "the victim's disk changed"
     );
+    _ = cluster.order(Event::Command(Command::LimitDisk {
+        disk: cluster.disk_id("guest"),
+        limits: Limits::default(),
+    }));
+    assert!(cluster.contents(guest).iter().all(|&(_, byte)| byte == GUEST_BYTE), "the guest's disk changed");
     for (name, contents) in [("victim@monday", &[(0, SECRET)][..]), ("own@tuesday", &[(0, 1), (1, 1)])] {
         let snapshot = cluster.open_snapshot(name);
         assert_eq!(cluster.contents(snapshot), contents, "{name} changed");
     }
     reached
+}
+
+/// Besides the state, it has a write that each disk would accept.
+fn dictionary_of(state: &State) -> Dictionary {
+    let mut dictionary = Dictionary::default();
+    for disk in state.disks() {
+        let stamp = Stamp { generation: disk.generation, sequence: 100 };
+        let span = Span { count: 1, version: Version { stamp, content: Content::Data } };
+        dictionary.add(&(Fence { disk: disk.id, generation: disk.generation }, span));
+    }
+    dictionary.add_state(state);
+    dictionary
 }
 
 /// A gateway's request goes to one node or to all. One from a node is answered before anything else happens.
@@ -156,9 +180,9 @@ fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
 }
 
 /// Only what a node's decoder lets through reaches its replica.
-fn through_the_wire(mut request: Request) -> Option<Request> {
+fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Request> {
     if let Ask::Write { blocks, .. } = &mut request.ask {
-        attach_data(blocks);
+        attach_data(blocks, 0xee + u8::from(has_other_data));
     }
     let mut frame = Vec::new();
     let data = request.encode(&mut frame);
@@ -168,7 +192,7 @@ fn through_the_wire(mut request: Request) -> Option<Request> {
 
 fn well_formed(mut reply: Reply) -> Option<Answer> {
     if let Answer::Blocks(blocks) | Answer::Unmerged(blocks) = &mut reply.answer {
-        attach_data(blocks);
+        attach_data(blocks, 0xee);
     }
     let mut frame = Vec::new();
     let data = reply.encode(&mut frame);
@@ -176,10 +200,10 @@ fn well_formed(mut reply: Reply) -> Option<Answer> {
     Reply::decode(frame.into()).ok().map(|reply| reply.answer)
 }
 
-fn attach_data(blocks: &mut Blocks) {
+fn attach_data(blocks: &mut Blocks, byte: u8) {
     let with_data = blocks.spans.iter().filter(|span| span.version.has_data());
     let count: usize = with_data.map(|span| usize::from(span.count)).sum();
     if count <= OBJECT_BLOCKS.into() {
-        blocks.data = Bytes::from(vec![0xee; count * BLOCK_BYTES]);
+        blocks.data = Bytes::from(vec![byte; count * BLOCK_BYTES]);
     }
 }
