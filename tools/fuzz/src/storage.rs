@@ -35,7 +35,7 @@ const INJECTED_LINK: u64 = 100;
 const UNWATCHED: u64 = 1;
 /// Far more than any input can need. A cluster that is still busy then is in a loop.
 const MAX_ROUNDS: usize = 20_000;
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Cluster {
     pub(crate) view: Arc<View>,
@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     pub(crate) replies: Vec<Reply>,
     /// Replaces the next answer that one node gives to another.
     pub(crate) forged_answer: Option<Answer>,
+    /// Gateways' requests to this node are lost.
+    pub(crate) unreachable: Option<usize>,
     now: Time,
     nodes: Vec<Node>,
     /// In the order of [`GATEWAYS`]. The attacker's honest core is gone once the disks are set up.
@@ -73,7 +75,19 @@ impl Cluster {
     pub(crate) fn new() -> (Self, Client) {
         let view = Arc::new(View::new(State::genesis(membership::Settings::default())));
         let (replies, forged_answer, now, nodes, gateways, events, opened, done, count) = Default::default();
-        let mut it = Self { view, replies, forged_answer, now, nodes, gateways, events, opened, done, count };
+        let mut it = Self {
+            view,
+            replies,
+            forged_answer,
+            unreachable: None,
+            now,
+            nodes,
+            gateways,
+            events,
+            opened,
+            done,
+            count,
+        };
         for (seed, index) in (1..).zip(0..NODES.len()) {
             it.start_node(index, MemoryDevice::new(seed));
         }
@@ -162,25 +176,25 @@ impl Cluster {
 
     pub(crate) fn write(&mut self, client: Client, block: u64, byte: u8) {
         let write = Io::Write { offset: block * BLOCK_BYTES as u64, data: vec![byte; BLOCK_BYTES].into() };
-        self.perform(client, write);
+        self.perform(client, write).expect("an honest guest can write");
     }
 
     /// The number and the first byte of each block that is not zeroes.
-    pub(crate) fn contents(&mut self, client: Client) -> Vec<(usize, u8)> {
+    pub(crate) fn contents(&mut self, client: Client) -> Result<Vec<(usize, u8)>, IoError> {
         let read = Io::Read { offset: 0, length: DISK_BYTES.try_into().expect("disks are small") };
-        let Outcome::Data(pieces) = self.perform(client, read) else { panic!("a read gave no data") };
+        let Outcome::Data(pieces) = self.perform(client, read)? else { panic!("a read gave no data") };
         let blocks = pieces.iter().flat_map(|piece| piece.chunks(BLOCK_BYTES));
-        blocks.map(|block| block[0]).enumerate().filter(|&(_, byte)| byte != 0).collect()
+        Ok(blocks.map(|block| block[0]).enumerate().filter(|&(_, byte)| byte != 0).collect())
     }
 
     pub(crate) fn run_for(&mut self, span: Duration) {
         self.run_until(span, |_| false);
     }
 
-    fn perform(&mut self, client: Client, io: Io) -> Outcome {
+    fn perform(&mut self, client: Client, io: Io) -> Result<Outcome, IoError> {
         self.gateways[client.gateway].as_mut().expect("it runs").submit(self.now, client.id, 0, io);
         self.run_until(PATIENCE, |it| it.done.is_some());
-        self.done.take().expect("an honest guest is answered").expect("an honest guest gets no error")
+        self.done.take().expect("an honest guest is answered")
     }
 
     fn open(&mut self, gateway: usize, name: &str) -> Client {
@@ -231,7 +245,7 @@ impl Cluster {
         self.start_gateway(FIRST_NODE_GATEWAY + index, session);
     }
 
-    fn run_until(&mut self, span: Duration, holds: impl Fn(&Self) -> bool) {
+    pub(crate) fn run_until(&mut self, span: Duration, holds: impl Fn(&Self) -> bool) {
         let end = self.now + span;
         for _ in 0..MAX_ROUNDS {
             if self.round() {
@@ -307,6 +321,8 @@ impl Cluster {
 
     fn hear_gateway(&mut self, caller: Caller, output: gateway::Output) {
         match output {
+            gateway::Output::Request { to, .. }
+                if self.unreachable.is_some_and(|it| self.nodes[it].id == to) => {}
             gateway::Output::Request { to, request } => self.deliver(to, caller, request),
             gateway::Output::Propose(event) => self.events.push_back(event),
             gateway::Output::Opened { client, result } => _ = self.opened.insert(client, result.is_ok()),

@@ -16,7 +16,7 @@ use paddock_wire::{Answer, Ask, Fence, MAX_FRAME_BYTES, Reply, Request, RequestI
 
 use crate::Reached;
 use crate::input::Input;
-use crate::storage::{ATTACKER, Cluster, NODES, SECRET, attacker_may_propose};
+use crate::storage::{ATTACKER, Cluster, NODES, PATIENCE, SECRET, attacker_may_propose};
 use crate::values::Dictionary;
 
 pub const MILESTONES: &[&str] = &[
@@ -26,6 +26,7 @@ pub const MILESTONES: &[&str] = &[
     "a merge is served",
     "an answer is forged",
     "a layer is folded",
+    "a snapshot has the attacker's data",
 ];
 
 /// What the honest guest writes. Any host may open its disk, but the victim's host has it.
@@ -63,9 +64,17 @@ pub fn run(bytes: &[u8]) -> Reached {
                 ];
                 cluster.submit_unwatched(guest, input.choose(&ios));
             }
-            216..232 => {
+            216..228 => {
                 let event = dictionary.generate(input).filter(|it| attacker_may_propose(&cluster.view, it));
                 event.into_iter().for_each(|event| _ = cluster.order(event));
+            }
+            228..232 => {
+                // The attacker says that its writes are all on a quorum, wherever it has left them.
+                let (disk, name) =
+                    (cluster.disk_id(input.choose(&["copy", "own"])), format!("day-{}", input.below(2)));
+                _ = cluster.order(Event::Command(Command::Snapshot { disk, name }));
+                let generation = cluster.view.disk(disk).expect("no step removes it").generation;
+                _ = cluster.order(Event::Drained { disk, generation });
             }
             232..240 => {
                 let command = admin_command(&cluster, input);
@@ -89,21 +98,46 @@ pub fn run(bytes: &[u8]) -> Reached {
     }
     reached.extend(cluster.view.epoch_record().cause.contains("folded").then_some("a layer is folded"));
     cluster.write(victim, 2, SECRET);
+    let (disk, limits) = (cluster.disk_id("guest"), Limits::default());
+    _ = cluster.order(Event::Command(Command::LimitDisk { disk, limits }));
+    let contents = cluster.contents(guest).expect("the guest can read");
+    assert!(contents.iter().all(|&(_, byte)| byte == GUEST_BYTE), "the guest's disk changed");
     assert_eq!(
         cluster.contents(victim),
-        [(0, SECRET), (1, SECRET), (2, SECRET)],
+        Ok(vec![(0, SECRET), (1, SECRET), (2, SECRET)]),
         "the victim's disk changed"
     );
-    _ = cluster.order(Event::Command(Command::LimitDisk {
-        disk: cluster.disk_id("guest"),
-        limits: Limits::default(),
-    }));
-    assert!(cluster.contents(guest).iter().all(|&(_, byte)| byte == GUEST_BYTE), "the guest's disk changed");
+    check_snapshots(&mut cluster, &mut reached);
+    reached
+}
+
+fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
     for (name, contents) in [("victim@monday", &[(0, SECRET)][..]), ("own@tuesday", &[(0, 1), (1, 1)])] {
         let snapshot = cluster.open_snapshot(name);
-        assert_eq!(cluster.contents(snapshot), contents, "{name} changed");
+        assert_eq!(cluster.contents(snapshot).as_deref(), Ok(contents), "{name} changed");
     }
-    reached
+    // These may hold whatever the attacker wrote, but must read the same whichever holders are asked (R14).
+    for name in ["copy@day-0", "copy@day-1", "own@day-0", "own@day-1"] {
+        let is_reconciled =
+            |it: &Cluster| it.view.snapshot_named(name).map(|(_, found)| it.view.is_reconciled(found.layer));
+        cluster.run_until(PATIENCE, |it| is_reconciled(it) != Some(false));
+        let Some(is_reconciled) = is_reconciled(cluster) else { continue };
+        assert!(is_reconciled, "{name} is never reconciled");
+        let snapshot = cluster.open_snapshot(name);
+        // The attacker may call its own blocks damaged, and a read of those waits for every holder.
+        let Ok(contents) = cluster.contents(snapshot) else { continue };
+        for node in 0..NODES.len() {
+            cluster.unreachable = Some(node);
+            assert_eq!(
+                cluster.contents(snapshot).as_ref(),
+                Ok(&contents),
+                "{name} reads differently without node {node}"
+            );
+        }
+        cluster.unreachable = None;
+        let has_attacker_s_data = contents.iter().any(|&(_, byte)| byte >= 0xee);
+        reached.extend(has_attacker_s_data.then_some("a snapshot has the attacker's data"));
+    }
 }
 
 /// Besides the state, it has a write that each disk would accept.
@@ -173,7 +207,6 @@ fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
         Command::CapRecovery(Some(cap)),
         Command::RemoveSnapshot { disk: own, name: "monday".into() },
         Command::Flatten { disk: copy },
-        Command::Snapshot { disk: own, name: "wednesday".into() },
         Command::GrowDisk { disk: copy, size: 1 << 30 },
         Command::TakeOver { disk: copy },
     ])
