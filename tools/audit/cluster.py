@@ -15,6 +15,8 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 PATIENCE_SECONDS = 150
+# The exit code of a command that is refused because a disk is in use or a name is taken.
+CONFLICT = 6
 
 
 class Broken(Exception):

@@ -8,13 +8,12 @@ import itertools
 import json
 import os
 import random
-import re
 import time
 from collections import Counter
 from dataclasses import dataclass, field
 
 import nbd
-from cluster import PATIENCE_SECONDS, Broken, persist, require, written_pages
+from cluster import CONFLICT, PATIENCE_SECONDS, Broken, persist, require, written_pages
 from process import Process
 from record import MIB
 
@@ -291,9 +290,11 @@ class Estate:
         info = self.info(disk)
         return bool(info) and (not label or label in [snapshot["name"] for snapshot in info["snapshots"]])
 
-    def release(self, disk, gateway):
+    def release(self, disk):
         """A guest that was ended while its gateway was away is forgotten when the disk is next opened on that host."""
-        leave(self.connect(self.cluster.socket(gateway), disk))
+        info = self.info(disk)
+        if info and info["held"]:
+            leave(self.connect(self.cluster.socket(info["attached_to"] or info["migrating_to"]), disk))
 
     def order(self, *words, gateway=False, done=lambda: False, undo=lambda: None):
         """A command that failed may have been carried out, or partly so. `done` tells, and `undo` makes way."""
@@ -302,8 +303,9 @@ class Estate:
             socket = ("--socket", random.choice(self.sockets)) if gateway else ()
             answer = self.cluster.attempt("disk", *words, *socket)
             print(time.strftime("%T", time.gmtime()), *words, "->", answer.returncode, *answer.stderr.split(), file=self.log)
-            if held := re.search(r"(\S+) is in use by (\S+), and is held", answer.stderr):
-                self.release(*held.groups())
+            if answer.returncode == CONFLICT:
+                for disk in {str(word).partition("@")[0] for word in words} & self.images.keys():
+                    self.release(disk)
             if answer.returncode and not persist("the cluster answers", lambda: [done()])[0]:
                 undo()
                 raise ConnectionError(answer.stderr)

@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import contextmanager, nullcontext
 
 import nbd
-from cluster import PATIENCE_SECONDS, meanwhile, require, until
+from cluster import CONFLICT, PATIENCE_SECONDS, meanwhile, require, until
 from doors import open_door
 from interface import first_block, refusal
 from layers import switch_over, visit, zone_absent
@@ -17,7 +17,6 @@ from record import DISK_BYTES, Guest, now
 from scenarios import ABSENCES, scenario, storm
 from trial import DISKS
 
-CONFLICT = 6
 # With a lease of 2 s, a gateway that is silent for this long has been reported gone.
 GONE_SECONDS = 5
 
