@@ -12,6 +12,7 @@ from pathlib import Path
 import nbd
 from cluster import require, until
 from layers import zone_absent
+from process import Process
 from record import DISK_BYTES, MIB
 from scenarios import scenario
 
@@ -174,5 +175,6 @@ def impossible_requests(t):
         until("a client of what was removed is told so", fails, 20)
     with suppress(OSError):
         require(disk.request(nbd.WRITE, 0, 4096, b"x" * 4096)[0] == nbd.EIO, "a removed disk was written")
-    heir = nbd.Connection(socket_path, "odd")
+    require(is_refused(lambda: nbd.Connection(socket_path, "odd")), "a client of a removed disk reached its namesake")
+    heir = nbd.Connection(socket_path, "odd", Process())
     require(heir.request(nbd.READ, 0, 8 * MIB) == (0, bytes(8 * MIB)), "a new disk shows what its namesake held")
