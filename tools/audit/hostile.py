@@ -133,6 +133,9 @@ def hostile_gateway(t):
         count = answered.value
         t.serves(2)
         require(answered.value == count, "a revoked gateway is still answered")
+    with t.down("kill", ["g2"]):
+        credential(t, "g2").unlink()
+        t.run("credential", "issue", "gateway", "g2", t.dir / "g2/gateway.pem", "--authority", t.dir / "authority.pem")
 
 
 @scenario("--nodes 3")
