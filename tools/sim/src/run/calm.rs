@@ -358,9 +358,9 @@ impl Run {
     }
 
     /// A dead writer's write that has rotted on its only holder is never copied, and only a sweep may bury it (R8).
-    /// The guests' disks are always open. One of the archive's is opened for that, as the runbook says.
+    /// The first load's disks are always open. Any other is opened for that, as the runbook says.
     fn open_damaged_disks(&mut self) -> Result<(), Violation> {
-        let (world, Some(archive)) = (&mut self.world, &mut self.archive) else { return Ok(()) };
+        let world = &mut self.world;
         let hurt = world.all().filter(|&host| world.is_hurt(host));
         let damaged = Vec::from_iter(hurt.filter_map(|host| world.bad_blocks(host)).flatten());
         let head = Arc::clone(world.head());
@@ -370,13 +370,20 @@ impl Run {
                 && head.live_holder(disk).is_none()
                 && damaged.iter().any(|it| it.object.layer == disk.top)
         };
-        let visits =
-            Vec::from_iter(head.disks().filter(needs_sweep).filter_map(|it| archive.visit(world, it)));
-        if !visits.is_empty() {
+        let (mut visits, mut inspectors) = (Vec::new(), Vec::new());
+        for disk in head.disks().filter(needs_sweep) {
+            visits.extend(self.archive.as_mut().and_then(|archive| archive.visit(world, disk)));
+            inspectors.extend(self.vms.as_mut().and_then(|vms| vms.visit(world, disk)));
+        }
+        if !visits.is_empty() || !inspectors.is_empty() {
             self.advance(self.world.now() + self.world.lease() * VISIT)?;
         }
-        let archive = self.archive.as_mut().expect("it was there before");
-        visits.into_iter().for_each(|client| archive.close(&mut self.world, client));
+        if let Some(archive) = &mut self.archive {
+            visits.into_iter().for_each(|client| archive.close(&mut self.world, client));
+        }
+        if let Some(vms) = &mut self.vms {
+            inspectors.into_iter().for_each(|client| vms.stop(&mut self.world, client));
+        }
         Ok(())
     }
 
