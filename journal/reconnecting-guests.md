@@ -49,5 +49,8 @@ the source's claim can outlast its guest, because the guest ended while its gate
 What remains is the stated limit that the clients of one host are not told apart. A new guest that is started at the source while another client has the disk
 open there, or over TCP from the old guest's address, passes for a client of the migrating guest. The simulator's operator does not do that.
 
+**A take-over left a migration standing.** A later change let a destination's clients go on after a take-over, until another host opens the disk. If the destination had
+not opened it yet, the migration then outlived the new owner's arrival, and the destination read that guest's data. One seed in 1,963 showed it. Such a migration now ends too.
+
 **A wrong guess of the checker's.** It first required that a client which has closed is listed nowhere. But a gateway that notices a dead connection only after its
 client has reconnected cannot tell that from a client which has lost one of several connections. It rightly goes on waiting, so such clients are left out of that check.
