@@ -192,8 +192,9 @@ impl Reading {
             (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        let burial =
-            (self.question.may_bury && self.has_heard_all()).then_some(Burial { given_up: &cx.given_up });
+        let keeps_damage = self.unmerged.iter().any(|&node| !cx.view.is_verified(node, self.round.slot_id()));
+        let burial = (self.question.may_bury && self.has_heard_all())
+            .then_some(Burial { given_up: &cx.given_up, keeps_damage });
         let all_vouch = self.has_heard_all() && self.unmerged.is_empty();
         Standard {
             slot: self.round.slot,

@@ -60,6 +60,8 @@ pub(crate) struct Standard<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Burial<'a> {
     pub given_up: &'a BTreeSet<Stamp>,
+    /// A replica that has answered may have lost a write in a rollback, so a lone damaged stamp may be an acknowledged one (R10).
+    pub keeps_damage: bool,
 }
 
 #[derive(Debug)]
@@ -153,7 +155,8 @@ impl Burial<'_> {
     fn grave(self, highest: Version, versions: impl Iterator<Item = Version> + Clone) -> Option<Version> {
         let alone = versions.clone().filter(|&version| version == highest).count() == 1;
         let below = versions.filter(|&version| version != highest).max();
-        let is_worthless = highest.content == Content::Damaged || self.given_up.contains(&highest.stamp);
+        let is_worthless = (highest.content == Content::Damaged && !self.keeps_damage)
+            || self.given_up.contains(&highest.stamp);
         below.filter(|below| alone && is_worthless && below.content != Content::Damaged)
     }
 }
@@ -174,7 +177,10 @@ mod tests {
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
         let lone = version(2, Content::Data);
         let given_up = &BTreeSet::from([lone.stamp]);
-        let grave = |below| Burial { given_up }.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
+        let grave = |below| {
+            Burial { given_up, keeps_damage: false }
+                .grave(lone, [lone, below, Version::UNWRITTEN].into_iter())
+        };
 
         assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
         assert_eq!(grave(version(1, Content::Damaged)), None);

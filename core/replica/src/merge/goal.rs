@@ -57,10 +57,14 @@ impl Goal {
     /// A damaged stamp that only one holder has was never acknowledged, and must not destroy the good copies
     /// of the write before it. One that two holders have, or may have had, must not be forgotten, or a read
     /// would return that earlier write. Then the passes are made again, to copy it.
-    pub(super) fn must_copy_damage(&self) -> bool {
+    ///
+    /// An unverified copy may itself have had the stamp that its verifier shows, and lost it in a rollback (R10).
+    pub(super) fn must_copy_damage(&self, cx: &Context, id: SlotId) -> bool {
+        let may_have_had_it = || cx.view.verifiers(cx.me, id).any(|node| self.damaged.contains(&node));
         let unknown = match self.aim {
             Aim::Fill | Aim::Rebuild => 3usize.saturating_sub(self.merged.len()),
-            Aim::Read | Aim::CatchUp | Aim::Repair | Aim::Patrol(_) => 0,
+            Aim::Read | Aim::CatchUp => usize::from(may_have_had_it()),
+            Aim::Repair | Aim::Patrol(_) => 0,
         };
         !self.copies_damage && !self.damaged.is_empty() && self.damaged.len() + unknown >= 2
     }

@@ -257,7 +257,7 @@ impl Work {
                 // Nothing else will say so if this source is already late, and another is not.
                 self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
             }
-            Some(Next::Reached) if goal.must_copy_damage() => {
+            Some(Next::Reached) if goal.must_copy_damage(cx, scope.slot()) => {
                 goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
                 goal.merged.clear();
                 goal.copies_damage = true;

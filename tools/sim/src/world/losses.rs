@@ -30,7 +30,7 @@ pub(super) struct Loss {
     returned: bool,
     judged: bool,
     made_good: bool,
-    /// Whether another copy was lost or given up before that.
+    /// Whether another copy was lost or given up before that, or cannot be shown not to have been.
     compounded: bool,
     /// For rot: the page's offset, and what it held afterwards.
     rotten: Option<(u64, [Bytes; 2])>,
@@ -374,6 +374,36 @@ impl World {
         let mut hurt: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
         hurt.extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
         self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);
+        for at in 0..self.losses.len() {
+            let Loss { host, harm: Harm::Rot, made_good: false, compounded: false, .. } = self.losses[at]
+            else {
+                continue;
+            };
+            self.losses[at].compounded = self.verifies_with_a_lone_bad_block(host);
+        }
+    }
+
+    /// Whether an unverified copy waits for this host, which has the only copy of some write in that slot, and a bad one.
+    /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (R10).
+    fn verifies_with_a_lone_bad_block(&self, host: HostId) -> bool {
+        let (head, node) = (self.head(), self.host(host).node());
+        let verified = head.unverified_copies().filter(|&(.., verifier)| Some(verifier) == node);
+        let slots: BTreeSet<SlotId> = verified.map(|(_, slot, _)| slot).collect();
+        if slots.is_empty() {
+            return false;
+        }
+        let blocks = self.host(host).media.blocks().into_iter().flatten();
+        let mut bad = blocks.filter(|(object, block)| {
+            slots.contains(&object.slot) && (!block.intact || block.version.content == Content::Damaged)
+        });
+        bad.any(|(object, block)| {
+            let has_it = |holder: NodeId| {
+                let versions = versions_on(&self.host(self.host_of(holder)).media).unwrap_or_default();
+                versions.get(&(object, block.block)).is_some_and(|copy| copy.stamp >= block.version.stamp)
+            };
+            let mut holders = head.slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
+            holders.all(|holder| Some(holder) == node || !has_it(holder))
+        })
     }
 
     /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.

@@ -92,6 +92,24 @@ fn a_drive_that_cannot_be_checked_waits_for_the_replica_that_shares_its_writes()
 }
 
 #[test]
+fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_not_as_the_one_before() {
+    let Scene { mut cluster, guest, block, old, partner, behind, backup } = Scene::during_a_reboot();
+    // Rot in the very last commit may pass for a torn write.
+    cluster.write(guest, block.plus(1), "later");
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    cluster.rot_block_unnoticed(partner, block);
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| [old, partner, behind].iter().all(|&node| cluster.takes_requests(node)));
+
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    cluster.write(guest, block, "wednesday");
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
 fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
