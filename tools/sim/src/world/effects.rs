@@ -106,6 +106,7 @@ impl World {
                 self.check_departure(earlier, head, &proposal.event)?;
             }
         }
+        self.note_removed_disks(earlier, head);
         if earlier.seats().ne(head.seats()) {
             self.seats_forgot_at = self.now();
         }

@@ -26,6 +26,8 @@ pub(super) struct Exposure {
     with_verifier: Versions,
     /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
+    /// The disks that were removed since, while no gateway's evidence protected them. A read can outlast its disk.
+    removed: Vec<Disk>,
     /// How many slots had been handed over by then.
     handovers: u64,
 }
@@ -60,7 +62,7 @@ impl World {
         self.totals.did(Work::UnnoticedRollbacks, 1);
         let (with_verifier, handovers) =
             (with_verifier.unwrap_or_default(), self.totals.count(Work::Handovers));
-        self.exposures.push(Exposure { blocks, with_verifier, guarded, handovers });
+        self.exposures.push(Exposure { blocks, with_verifier, guarded, removed: Vec::new(), handovers });
     }
 
     /// The versions that the node has lost and some other replica lacks: those that no verifier has, and the rest.
@@ -90,6 +92,17 @@ impl World {
         for Exposure { blocks, with_verifier, .. } in &mut self.exposures {
             if let Some(blocks) = blocks {
                 blocks.extend(with_verifier.extract_if(.., |(object, _), _| verifies(object.slot)));
+            }
+        }
+    }
+
+    /// Keeps what is needed to judge the reads that are still under way on a disk that has just been removed.
+    pub(super) fn note_removed_disks(&mut self, earlier: &State, head: &State) {
+        for at in 0..self.exposures.len() {
+            for disk in earlier.disks().filter(|disk| head.disk(disk.id).is_none()) {
+                if !self.is_guarded(&self.exposures[at], disk, earlier) {
+                    self.exposures[at].removed.push(disk.clone());
+                }
             }
         }
     }
@@ -134,15 +147,11 @@ impl World {
         let is_allowed = match violation {
             Violation::History { anomaly: Anomaly::Garbage, .. } => false,
             Violation::History { disk, sector, .. } => {
-                of_sector(disk, sector).is_some_and(|(disk, block)| {
-                    self.exposures.iter().any(|it| it.includes(disk, block) && !self.is_guarded(it, disk))
-                })
+                self.may_read_stale(disk, sector / self.guests.sectors.in_a_block())
             }
             Violation::Discontinuity { ref disk, block, cause: Discontinuity::History(anomaly), .. } => {
                 anomaly != Anomaly::Garbage
-                    && self.head().disk_named(disk).is_some_and(|disk| {
-                        self.exposures.iter().any(|it| it.includes(disk, block) && !self.is_guarded(it, disk))
-                    })
+                    && self.head().disk_named(disk).is_some_and(|disk| self.may_read_stale(disk.id, block))
             }
             Violation::TooFewCopies { disk, sector, .. } => {
                 of_sector(disk, sector).is_some_and(|(disk, block)| self.is_exposed(disk, block))
@@ -159,14 +168,22 @@ impl World {
         if is_allowed { Violation::LateRollback(Box::new(violation)) } else { violation }
     }
 
+    /// Whether an unnoticed rollback has taken a copy of the block, and no gateway's evidence protects the disk.
+    fn may_read_stale(&self, id: DiskId, block: u64) -> bool {
+        self.exposures.iter().any(|exposure| match self.head().disk(id) {
+            Some(disk) => exposure.includes(disk, block) && !self.is_guarded(exposure, disk, self.head()),
+            None => exposure.removed.iter().any(|disk| disk.id == id && exposure.includes(disk, block)),
+        })
+    }
+
     /// A gateway's evidence cannot help once the replica with the last copy has lost it too, nor against a fold,
     /// which the nodes carry out.
-    fn is_guarded(&self, exposure: &Exposure, disk: &Disk) -> bool {
+    fn is_guarded(&self, exposure: &Exposure, disk: &Disk, state: &State) -> bool {
         let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
         let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
         let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
         let was_folded = lost.any(|(object, _)| {
-            disk.slot_of(object.index) == object.slot && self.head().layer(object.layer).is_none()
+            disk.slot_of(object.index) == object.slot && state.layer(object.layer).is_none()
         });
         keeps_disk
             && !was_folded
