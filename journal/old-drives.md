@@ -58,3 +58,16 @@ Until that answer comes, only a gateway notices, by a mark that falls.
 
 Drives now go back to any moment, and a new fault aims at the case above. A run is cut short only when a wrong answer actually comes, on a block that
 the rules do not protect. In seeds 200,000 to 207,999, 2,678 rollbacks went unnoticed. 36 runs were cut short, 7,964 passed, and none failed.
+
+## What 80,000 fresh seeds found
+
+- **A rollback, and rot in the verifier's copy.** The unverified copy merged from its verifier and skipped the damaged stamp there, as a merge does
+  with one that a single replica has. A read then heard all three replicas, took the stamp for an unacknowledged write, buried it, and returned the older data.
+  But the unverified copy may have been that write's second copy, so it now copies the stamp, as a rebuild does, and the read fails with `EIO`.
+  This has a price. A write that really was never acknowledged, and that rots on a verifier, leaves the replicas in exactly the same state, so it now costs its block too.
+  We must give a wrong answer in the one case or an error in the other. The simulator accepts the error only after a verifier had such a lone bad block.
+- **A read that outlasted its disk.** The read was within the limits of promise 7, but the disk was removed before it ended, and the simulator could no longer
+  find which blocks the disk had. It now keeps removed disks for that purpose, unless a gateway's evidence protected them.
+- **A dead writer's write rotted on a closed disk.** No rollback was involved. Only a sweep removes such a write, and only an open disk was swept, so the copies
+  differed and the node reported damage for ever. A node now adopts an unswept disk whose top layer has reported damage. Sweeping every closed disk would do too,
+  but would start a sweep of all of a host's disks whenever that host dies.

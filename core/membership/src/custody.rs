@@ -1,6 +1,8 @@
 //! Which process may attach a disk, and so draw its stamps: the owner's gateway, the destination of a
 //! migration at its first write, or a node that runs the disk's background jobs.
 
+use std::collections::BTreeSet;
+
 use paddock_types::{GatewayId, NodeId, ObjectIndex};
 
 use crate::{Attachment, Disk, GatewayMember, Hold, State};
@@ -43,15 +45,25 @@ impl State {
     /// An owner that was reported gone may be only cut off. It keeps its claim, and attaches again when it is back.
     pub fn may_adopt(&self, disk: &Disk) -> bool {
         let abandoned = |held: Attachment| self.running(held).is_none();
-        disk.history.needs_seal()
+        // Replacing an attachment that did not drain leaves the disk unswept.
+        let will_be_swept = disk.unswept || disk.attachment.is_some();
+        (disk.history.needs_seal() || (will_be_swept && self.has_damaged_top(disk)))
             && !self.is_switching_over(disk)
             && self.live_holder(disk).is_none()
             && disk.attachment.is_none_or(abandoned)
     }
 
+    /// Whether a node that has adopted the disk has work left. A dead writer's write that only one replica has cannot
+    /// be repaired if it is damaged. Only a sweep removes it, and without one it would be reported for as long as the disk is closed.
+    pub fn needs_caretaker(&self, disk: &Disk) -> bool {
+        disk.history.needs_seal() || (disk.unswept && self.has_damaged_top(disk))
+    }
+
     /// The disks that this node's own gateway should adopt now.
     pub fn wards_of(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
-        let disks = self.upkeep.iter().filter_map(|&disk| self.disk(disk));
+        let mut damaged = BTreeSet::from_iter(self.damaged_disks().map(|disk| disk.id));
+        damaged.retain(|disk| !self.upkeep.contains(disk));
+        let disks = self.upkeep.iter().copied().chain(damaged).filter_map(|disk| self.disk(disk));
         disks.filter(move |disk| self.may_adopt(disk) && self.caretaker(disk) == Some(node))
     }
 

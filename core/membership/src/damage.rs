@@ -1,4 +1,4 @@
-//! Blocks of which no good copy is left. They are only shown to the operator; nothing is decided by them.
+//! The blocks that nodes report as damaged. They are shown to the operator and can start a sweep, but no read depends on them.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,19 @@ impl State {
     /// The blocks that the node last said were damaged, in order.
     pub fn damage_on(&self, node: NodeId) -> &[BlockId] {
         self.damage.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// The disk of each block that a node lists. A disk comes once for each such block.
+    pub(crate) fn damaged_disks(&self) -> impl Iterator<Item = &Disk> {
+        self.damage
+            .values()
+            .flatten()
+            .filter_map(|block| self.disk_of(self.layer(block.object.layer)?.lineage))
+    }
+
+    /// Whether a node lists a block of the disk's top layer, which is the only one that can hold a dead writer's write.
+    pub(crate) fn has_damaged_top(&self, disk: &Disk) -> bool {
+        self.damage.values().flatten().any(|block| block.object.layer == disk.top)
     }
 
     /// The blocks that are damaged on every running holder. It takes two, because a damaged stamp that only

@@ -194,7 +194,7 @@ impl Attached {
 
     fn serve(&mut self, cx: &mut Context, disk: &Disk, fence: Fence, drained: bool) -> Option<Event> {
         let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
-        let is_needed = is_for_clients || (self.is_adopted && disk.history.needs_seal());
+        let is_needed = is_for_clients || (self.is_adopted && cx.view.needs_caretaker(disk));
         let must_go = !is_needed || cx.view.is_switching_over(disk);
         self.stage = match (must_go, may_seal(disk), drained) {
             (false, false, _) => Stage::Serving(fence),

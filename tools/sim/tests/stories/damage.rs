@@ -105,6 +105,22 @@ fn a_sweep_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_los
 }
 
 #[test]
+fn a_dead_writers_damaged_write_is_removed_although_nobody_opens_the_disk() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let holders = cluster.holders(block);
+    let merges = cluster.hold_all(Traffic::Merges);
+    strand_tuesday(&mut cluster, old, block, &holders[..1]);
+    cluster.stop(old.gateway, Ending::PowerLoss);
+    rot(&mut cluster, &holders[..1], block, |cluster| cluster.lose(merges));
+    cluster.scrub(holders[0]);
+
+    cluster.wait_for_copy(holders[0], block, "monday");
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(holders[0])).is_empty());
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    cluster.settle();
+}
+
+#[test]
 fn holders_with_different_damaged_copies_do_not_keep_each_other_repairing() {
     let (mut cluster, old, block) = monday(Sim::new());
     let holders = cluster.holders(block);
