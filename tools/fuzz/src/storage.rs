@@ -45,6 +45,8 @@ pub(crate) struct Cluster {
     pub(crate) forged_answer: Option<Answer>,
     /// Gateways' requests to this node are lost.
     pub(crate) unreachable: Option<usize>,
+    /// The nodes' own gateways do nothing. A fold would otherwise be over before anybody could meddle with it.
+    pub(crate) are_transfers_paused: bool,
     now: Time,
     nodes: Vec<Node>,
     /// In the order of [`GATEWAYS`]. The attacker's honest core is gone once the disks are set up.
@@ -80,6 +82,7 @@ impl Cluster {
             replies,
             forged_answer,
             unreachable: None,
+            are_transfers_paused: false,
             now,
             nodes,
             gateways,
@@ -255,11 +258,16 @@ impl Cluster {
                 return;
             }
             let nodes = self.nodes.iter().map(|node| node.replica.deadline());
-            let deadline =
-                nodes.chain(self.gateways.iter().flatten().map(Gateway::deadline)).fold(end, Time::min);
+            let deadline = nodes
+                .chain(self.gateways[..self.running_gateways()].iter().flatten().map(Gateway::deadline))
+                .fold(end, Time::min);
             self.now = deadline.max(self.now);
         }
         panic!("the cluster does not come to rest");
+    }
+
+    fn running_gateways(&self) -> usize {
+        if self.are_transfers_paused { FIRST_NODE_GATEWAY } else { GATEWAYS.len() }
     }
 
     /// Lets every core say what it has to. Returns whether any had something.
@@ -276,7 +284,7 @@ impl Cluster {
             }
             is_busy |= replica.store().has_done();
         }
-        for (index, name) in GATEWAYS.into_iter().enumerate() {
+        for (index, name) in GATEWAYS.into_iter().enumerate().take(self.running_gateways()) {
             while let Some(output) = self.gateways[index].as_mut().and_then(|it| it.poll(self.now)) {
                 let peer = match index {
                     FIRST_NODE_GATEWAY.. => Peer::Node(NodeId::of(name)),

@@ -38,6 +38,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let guest = cluster.open_new_disk("guest");
     let (mut dictionary, mut position) = (dictionary_of(&cluster.view), cluster.view.position());
     let mut has_node_lied = false;
+    cluster.are_transfers_paused = input.one_in(2);
     while !input.is_empty() {
         if position != cluster.view.position() {
             (dictionary, position) = (dictionary_of(&cluster.view), cluster.view.position());
@@ -48,8 +49,9 @@ pub fn run(bytes: &[u8]) -> Reached {
                     0..176 => Peer::Gateway(GatewayId::of(ATTACKER)),
                     _ => Peer::Node(NodeId::of(input.choose(&NODES))),
                 };
-                if let Some(request) =
-                    dictionary.generate(input).and_then(|it| through_the_wire(it, input.one_in(2)))
+                if let Some(request) = dictionary
+                    .generate_near("Fence", input)
+                    .and_then(|it| through_the_wire(it, input.one_in(2)))
                 {
                     send(&mut cluster, input, peer, request, &mut reached);
                 }
@@ -82,13 +84,15 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             240..247 => cluster.run_for(Duration::from_millis(1 << input.below(16))),
             247 => cluster.scrub(),
-            248..254 => cluster.restart(input.below(NODES.len())),
+            248..250 => cluster.are_transfers_paused ^= true,
+            250..254 => cluster.restart(input.below(NODES.len())),
             254.. => {
                 cluster.forged_answer = dictionary.generate(input).and_then(well_formed);
                 has_node_lied |= cluster.forged_answer.is_some();
             }
         }
     }
+    cluster.are_transfers_paused = false;
     cluster.run_for(Duration::from_millis(500));
     check_replies(&mut cluster, &mut reached);
     // Nodes are trusted, so a lie may cost data. It is only required not to crash the node that hears it.
@@ -140,13 +144,15 @@ fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
     }
 }
 
-/// Besides the state, it has a write that each disk would accept.
+/// Besides the state, it has for each disk a write that its own gateway could send, and the layers worth attacking.
 fn dictionary_of(state: &State) -> Dictionary {
     let mut dictionary = Dictionary::default();
     for disk in state.disks() {
         let stamp = Stamp { generation: disk.generation, sequence: 100 };
         let span = Span { count: 1, version: Version { stamp, content: Content::Data } };
         dictionary.add(&(Fence { disk: disk.id, generation: disk.generation }, span));
+        let into = disk.history.transfer.map(|transfer| transfer.into);
+        dictionary.add(&(into, disk.history.snapshots.last().map(|snapshot| snapshot.layer), disk.top));
     }
     dictionary.add_state(state);
     dictionary

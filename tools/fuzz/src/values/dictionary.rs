@@ -60,7 +60,13 @@ impl Dictionary {
 
     /// `None` if the type itself refuses what was drawn, as a number that must not be zero does.
     pub(crate) fn generate<T: DeserializeOwned>(&self, input: &mut Input<'_>) -> Option<T> {
-        T::deserialize(&mut Generator::new(self, input)).ok()
+        T::deserialize(&mut Generator::new(self, input, 0)).ok()
+    }
+
+    /// The same, but drawn mostly from what was added with one of the structs of this name.
+    pub(crate) fn generate_near<T: DeserializeOwned>(&self, name: &str, input: &mut Input<'_>) -> Option<T> {
+        let focus = input.choose(&self.structs[name]);
+        T::deserialize(&mut Generator::new(self, input, focus)).ok()
     }
 
     fn entry<T>(&mut self, value: T) -> Entry<T> {

@@ -26,8 +26,8 @@ pub(super) struct Generator<'a, 'b> {
 }
 
 impl<'a, 'b> Generator<'a, 'b> {
-    pub(super) fn new(dictionary: &'a Dictionary, input: &'a mut Input<'b>) -> Self {
-        Self { dictionary, input, key: "", focus: 0, draws: BTreeMap::new(), has_long_list: false }
+    pub(super) fn new(dictionary: &'a Dictionary, input: &'a mut Input<'b>, focus: usize) -> Self {
+        Self { dictionary, input, key: "", focus, draws: BTreeMap::new(), has_long_list: false }
     }
 
     fn number(&mut self, bits: u32) -> u128 {
