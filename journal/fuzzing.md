@@ -34,3 +34,20 @@ any disk that was *open* to it, which by default is every disk. Once it allowed 
 the first seeded input failed: between a take-over and the next attachment, any host, even the fenced one, could declare the
 disk swept. A write that the old host had left on one holder could then appear after a read had missed it (R8). A
 gateway's notice now counts only while the disk is attached.
+
+After four minutes on eight cores, the `store` target made recovery stop with "two objects share a table", as it would have at every
+start. The input damages the drive repeatedly; which page did the harm was not traced. Recovery now takes an index that uses a place
+twice for ruined, so the node starts empty and is rebuilt.
+
+## How deep it gets
+
+Lines of each target's own crate that its corpus reaches, by `-Cinstrument-coverage`, after at most twenty minutes of one core each:
+
+| `replica` (with `wire`) | `consensus` | `membership` | `store` | `nbd` | `virtqueue` | `diff` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 89% | 92% | 88% | 89% | 96% | 98% | 98% |
+
+Four checks were then taken out on purpose, and `replica` was given 100 s on one core for each, from an empty corpus. It found only
+one, because most of its requests named the first disk. Aimed at every disk alike, it found the missing checks of readers and of
+writers, after 1,210 and 381 inputs. It did not find a gateway's write into a fold, or a lone copy left by reconciliation, in that
+time. The simulator has a story for each of those.
