@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use paddock_membership::{Disk, State};
-use paddock_types::{DiskId, Generation, NodeId, ObjectId, SlotId, Version};
+use paddock_types::{DiskId, Epoch, Generation, NodeId, ObjectId, SlotId, Version};
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Violation};
@@ -26,6 +26,8 @@ pub(super) struct Exposure {
     with_verifier: Versions,
     /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
+    /// The epoch of the return. A gateway learns of the rollback only when it installs that.
+    epoch: Epoch,
     /// The disks that were removed since, while no gateway's evidence protected them. A read can outlast its disk.
     removed: Vec<Disk>,
     /// How many slots had been handed over by then.
@@ -62,7 +64,14 @@ impl World {
         self.totals.did(Work::UnnoticedRollbacks, 1);
         let (with_verifier, handovers) =
             (with_verifier.unwrap_or_default(), self.totals.count(Work::Handovers));
-        self.exposures.push(Exposure { blocks, with_verifier, guarded, removed: Vec::new(), handovers });
+        self.exposures.push(Exposure {
+            blocks,
+            with_verifier,
+            guarded,
+            epoch: head.epoch(),
+            removed: Vec::new(),
+            handovers,
+        });
     }
 
     /// The versions that the node has lost and some other replica lacks: those that no verifier has, and the rest.
@@ -114,6 +123,16 @@ impl World {
     /// Whether the replicas have made up for every unnoticed rollback, as far as they ever can, and the gateways know.
     pub(super) fn has_healed_exposures(&self) -> bool {
         let (Some(drives), None) = (self.drives(), self.wary_gateways().next()) else { return false };
+        let has_yet_to_learn = |exposure: &Exposure| {
+            let mut views = exposure
+                .guarded
+                .values()
+                .filter_map(|&(host, _)| self.host(host).process.as_ref()?.gateway_view.as_ref());
+            views.any(|view| view.epoch() < exposure.epoch)
+        };
+        if self.exposures.iter().any(has_yet_to_learn) {
+            return false;
+        }
         let is_alone = |(key @ (object, _), version): (&(ObjectId, u16), &Version)| {
             let holders = self.head().slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
             let copies = holders.filter(|node| drives[node].get(key).is_some_and(|copy| copy >= version));
