@@ -71,3 +71,8 @@ the rules do not protect. In seeds 200,000 to 207,999, 2,678 rollbacks went unno
 - **A dead writer's write rotted on a closed disk.** No rollback was involved. Only a sweep removes such a write, and only an open disk was swept, so the copies
   differed and the node reported damage for ever. A node now adopts an unswept disk whose top layer has reported damage. Sweeping every closed disk would do too,
   but would start a sweep of all of a host's disks whenever that host dies.
+- **A move carried off the last copy.** A gateway had seen a rollback, and needed the replica with the last copy. That replica left the slot, and its successor
+  said that it had merged from it. The gateway took that for a second copy, and read from the two stale replicas. The successor now inherits the requirement,
+  and a merge does not count while either of its two replicas is leaving.
+- **A trial that began too soon.** The simulator hangs a replica only when no loss is open. It took a rollback for mended 2 ms after the return, before the gateway
+  had installed that epoch and begun, rightly, to wait for both other replicas. The loss now stays open until that gateway has the epoch.

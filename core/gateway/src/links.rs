@@ -180,7 +180,7 @@ impl Links {
             Errand::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
             Errand::Inquiry(inquiry) => {
                 if let Answer::Merged(slots) = &reply.answer {
-                    cx.rollbacks.merged(inquiry, slots);
+                    Rollbacks::merged(cx, node, inquiry, slots);
                 }
             }
             errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),

@@ -8,6 +8,7 @@
 //! A gateway may lie, so the cluster takes no action on this evidence. It changes only this gateway's own reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use paddock_types::{DiskId, Epoch, Mark, NodeId, SlotId, Time};
 use paddock_wire::{Ask, Reply, RequestId};
@@ -22,6 +23,7 @@ pub(crate) struct Rollbacks {
     /// The replicas that a read of the slot must hear, because each may have the only copy of a write.
     required: BTreeMap<(SlotId, NodeId), Rollback>,
     ask_at: Time,
+    has_lifted: bool,
 }
 
 /// The highest mark in a node's replies since its latest return.
@@ -139,12 +141,37 @@ impl Rollbacks {
         wanted.into_iter().map(question).collect()
     }
 
-    /// What the source had of these slots is on a second replica now, so any quorum finds it.
-    pub(crate) fn merged(&mut self, Inquiry { source, since }: Inquiry, slots: &[SlotId]) {
-        for &slot in slots {
-            if self.required.get(&(slot, source)).is_some_and(|rollback| rollback.since <= since) {
-                self.required.remove(&(slot, source));
+    /// `node` has all that the source had of these slots. Any quorum finds that, if both remain replicas.
+    pub(crate) fn merged(
+        cx: &mut Context,
+        node: NodeId,
+        Inquiry { source, since }: Inquiry,
+        slots: &[SlotId],
+    ) {
+        let (view, rollbacks) = (&cx.view, &mut cx.rollbacks);
+        for &id in slots {
+            let (Some(slot), Some(&rollback)) = (view.slot(id), rollbacks.required.get(&(id, source))) else {
+                continue;
+            };
+            // The newcomer may have been filled from two stale replicas, so the handover would leave one copy again.
+            let loses_a_copy = slot.moving.is_some_and(|moving| [node, source].contains(&moving.leaver));
+            if rollback.since > since || loses_a_copy || !slot.is_old_holder(node) {
+                continue;
+            }
+            rollbacks.required.remove(&(id, source));
+            rollbacks.has_lifted = true;
+            if !slot.is_old_holder(source) {
+                // The source's copy is deleted, so `node` may have the only one. It stopped merging from the source
+                // when it installed the handover, so a merge from it that begins in this epoch finds everything.
+                let inherited = Rollback { since: view.epoch(), ..rollback };
+                let required = rollbacks.required.entry((id, node)).or_insert(inherited);
+                *required = inherited.max(*required);
             }
         }
+    }
+
+    /// Whether reads have stopped needing some replica since the last call.
+    pub(crate) fn take_lifted(&mut self) -> bool {
+        mem::take(&mut self.has_lifted)
     }
 }

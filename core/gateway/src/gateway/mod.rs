@@ -175,7 +175,7 @@ impl Gateway {
             Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
         }
         let operation = self.links.receive(&mut self.cx, from, &reply);
-        if matches!(&reply.answer, Answer::Merged(slots) if !slots.is_empty()) {
+        if self.cx.rollbacks.take_lifted() {
             // Any quorum will do from now on, but not one made of answers from before that merge.
             self.operations.enter_epoch(&mut self.cx, &mut self.links);
         }

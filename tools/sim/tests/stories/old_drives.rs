@@ -264,6 +264,32 @@ fn a_gateway_is_not_satisfied_by_a_newcomer_that_was_filled_from_the_old_drive()
 }
 
 #[test]
+fn a_gateway_reads_from_a_newcomer_that_took_over_the_last_copy_until_another_replica_has_it() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
+    cluster.wait_until(|cluster| {
+        [old, behind].iter().all(|&node| cluster.member(node).state == MemberState::Up)
+    });
+    let repairs = cluster.hold(Traffic::MergeData, &cluster.nodes(), &[old, behind]);
+    cluster.hold(Traffic::Merges, &[behind], &cluster.nodes_but(&[old, partner]));
+    cluster.start(partner);
+    set_intent(&mut cluster, partner, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    let newcomer = cluster.holders(block).into_iter().find(|node| ![old, behind].contains(node)).unwrap();
+    assert_eq!(cluster.copy_on(newcomer, block), Some("tuesday"));
+    cluster.run_for(cluster.lease());
+
+    cluster.hold(Traffic::Io, &[guest.gateway], &[newcomer]);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(repairs);
+    cluster.wait_for_copy(old, block, "tuesday");
+    cluster.wait_for_copy(behind, block, "tuesday");
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
 fn accepting_a_loss_also_ends_the_wait_of_a_gateway_that_saw_the_rollback() {
     let mut scene = Scene::during_a_reboot();
     scene.black_out(&scene.cluster.nodes());
