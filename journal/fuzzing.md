@@ -35,9 +35,10 @@ the first seeded input failed: between a take-over and the next attachment, any 
 disk swept. A write that the old host had left on one holder could then appear after a read had missed it (R8). A
 gateway's notice now counts only while the disk is attached.
 
-After four minutes on eight cores, the `store` target made recovery stop with "two objects share a table", as it would have at every
-start. The input damages the drive repeatedly; which page did the harm was not traced. Recovery now takes an index that uses a place
-twice for ruined, so the node starts empty and is rebuilt.
+One find was the target's own fault. After four minutes on eight cores, `store` made recovery stop with "two objects share a table".
+The first answer was to take such an index for ruined. A trace then showed that the target gave the store the same id at every start,
+so a store that was ruined twice got its first id back, under which the first store's old pages were valid again. A node draws that id
+at random. With a new id at each start the input passes on the unchanged store, so the change to recovery was taken back.
 
 ## How deep it gets
 

@@ -79,7 +79,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                 if let Ok(mut inspection) = Inspection::open(bench.device.clone()) {
                     _ = inspection.blocks(object(input), BlockRange::new(0, BLOCKS));
                 }
-                let Some(store) = open(&mut bench.device) else {
+                let Some(store) = open(&mut bench.device, bench.now.as_micros()) else {
                     assert!(bench.acknowledged.is_none(), "a sound store does not open");
                     return reached;
                 };
@@ -92,8 +92,9 @@ pub fn run(bytes: &[u8]) -> Reached {
     reached
 }
 
-fn open(device: &mut MemoryDevice) -> Option<Store> {
-    let settings = Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(1), 256 << 20).tiny();
+/// `start` differs each time, as the id that a node draws does.
+fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
+    let settings = Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
     let mut store = Store::open(device, settings).ok()?;
     store.raise_format(Format::Shadows);
     Some(store)
@@ -131,7 +132,7 @@ fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'
 
 impl Bench {
     fn on(mut device: MemoryDevice) -> Self {
-        let store = open(&mut device).expect("the drive is sound");
+        let store = open(&mut device, 1).expect("the drive is sound");
         let mut bench =
             Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
         bench.begin_tenures();
