@@ -55,13 +55,6 @@ pub(crate) enum Pending {
 }
 
 impl Contents {
-    /// Every place that is not free.
-    pub(crate) fn places(&self) -> impl Iterator<Item = Place> {
-        let in_use = self.index.objects.values().flat_map(|record| record.places());
-        let catalogue = self.catalogue.log.extents.iter().copied().map(Place::Extent);
-        in_use.chain(catalogue).chain(self.freed.iter().copied())
-    }
-
     pub(crate) fn new(index: Index, catalogue: Catalogue, table_key: Key) -> Self {
         let (dirty, frozen) = (BTreeMap::new(), BTreeMap::new());
         Self {

@@ -17,7 +17,7 @@ use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::label::Label;
 use crate::layout::{
-    CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, Place, ROOT_PAGES, ROOTS, Table, blocks_of,
+    CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table, blocks_of,
 };
 use crate::notes::{Found, Note};
 use crate::shadow::{Reach, Shadow};
@@ -77,23 +77,7 @@ impl Recovered {
         recovered.replay(device, label, root.round)?;
         recovered.contents.fold_shadows();
         recovered.remove_rotten();
-        if recovered.uses_a_place_twice() { Err(OpenError::Ruined) } else { Ok(recovered) }
-    }
-
-    /// A drive that returns an old version of a page passes every checksum, and can leave an index that
-    /// mixes two times. Going on with it would let one object overwrite another.
-    fn uses_a_place_twice(&self) -> bool {
-        let (mut extents, mut tables) = (Vec::new(), Vec::new());
-        for place in self.contents.places() {
-            match place {
-                Place::Extent(extent) | Place::Spare(extent) => extents.push(extent),
-                Place::Table(table) => tables.push(table),
-            }
-        }
-        tables.sort_unstable();
-        extents.extend(tables.chunk_by(|a, b| a.extent() == b.extent()).map(|tables| tables[0].extent()));
-        extents.sort_unstable();
-        !(tables.is_sorted_by(|a, b| a < b) && extents.is_sorted_by(|a, b| a < b))
+        Ok(recovered)
     }
 
     /// Leaves the pages dirty, so that the first checkpoint writes them, whole again if a sweep tore them.

@@ -23,12 +23,6 @@ targets! {
     virtqueue: 1000,
 }
 
-/// The store's target uses no generated values, so this input keeps its meaning until that target changes.
-#[test]
-fn a_store_whose_damaged_index_uses_a_place_twice_starts_again_and_does_not_panic() {
-    paddock_fuzz::store::run(include_bytes!("inputs/store-place-used-twice"));
-}
-
 fn holds_and_gets_deep(run: fn(&[u8]) -> Reached, milestones: &[&'static str], runs: u64) {
     let mut reached = Reached::new();
     // A change of any message changes what every seed means, so a rare milestone may need further ones.

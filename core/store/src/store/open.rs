@@ -12,7 +12,7 @@ use super::{Ios, Queue, Store};
 use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
 use crate::label::Label;
-use crate::layout::PAGE;
+use crate::layout::{PAGE, Place};
 use crate::limits::Limits;
 use crate::recovery::Recovered;
 use crate::space::Space;
@@ -40,10 +40,12 @@ impl Store {
 
     fn new(label: Label, settings: Settings, limits: Limits, recovered: Recovered) -> Self {
         let Recovered { contents, end, .. } = recovered;
+        let in_use = contents.index.objects.values().flat_map(|record| record.places());
+        let catalogue = contents.catalogue.log.extents.iter().copied().map(Place::Extent);
         Self {
             label,
             settings,
-            space: Space::new(limits, contents.places()),
+            space: Space::new(limits, in_use.chain(catalogue).chain(contents.freed.iter().copied())),
             journal: Journal::new(label, end.round, end.sequence, contents.index.boot),
             tenures: contents.index.tenures.clone(),
             contents,
