@@ -186,4 +186,16 @@ mod tests {
         assert_eq!(grave(version(1, Content::Damaged)), None);
         assert_eq!(grave(version(2, Content::Damaged)), None);
     }
+
+    #[test]
+    fn a_lone_damaged_stamp_is_kept_if_a_replica_may_have_lost_its_second_copy() {
+        let version =
+            |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
+        let (lone, below, given_up) =
+            (version(2, Content::Damaged), version(1, Content::Data), &BTreeSet::new());
+        let grave =
+            |keeps_damage| Burial { given_up, keeps_damage }.grave(lone, [lone, below, below].into_iter());
+
+        assert_eq!((grave(false), grave(true)), (Some(below), None));
+    }
 }
