@@ -75,6 +75,20 @@ Seed 1005036666 on `ff28551` wiped two holders, accepted the loss, and left both
 
 [The earlier entry](full-cluster.md) rejected stamps without data because they weaken promise 1. Here the operator has already accepted that one copy is all there is.
 
+## A verifier with no room to be rebuilt
+
+Seven of 80,000 fresh seeds on `196b06c` stalled, 20102894 among them. In each a replica was wiped or rolled back, and had no room to be rebuilt.
+After a blackout it was the [verifier](old-drives.md) of a second replica. That one answered no read before it had merged from its verifier, which was no source before it was
+rebuilt. All three replicas ran, and reads waited until somebody made room.
+
+| Option | Verdict |
+| --- | --- |
+| Merge from the verifier although it is not trusted. | The unverified replica may have no room either. |
+| Rebuild the stamps without the data, as above. | Nobody has accepted a loss here, and the slot would count as having three copies when maintenance is planned. |
+| **Let the read hear the verifier (chosen).** | It needs no space. The read hears all three replicas, so it finds whatever the rebuild and the merge would have found. |
+
+The verifier's answer can supply the winning version. It counts in no quorum, and never shows that a write was unacknowledged, because its drive may have lost that write.
+
 ## Figures
 
 Of the first 2,068 seeds with full drives none failed. In 1,890 every disk was read through while the file systems or stores were still full, and in 40 a read waited

@@ -172,6 +172,11 @@ impl Round {
         self.slot.all_holders().all(is_up)
     }
 
+    /// Whether `node` has yet to be rebuilt (R10).
+    pub(crate) fn is_untrusted(&self, cx: &Context, node: NodeId) -> bool {
+        self.slot.is_old_holder(node) && !cx.view.trusts(node, self.slot_id)
+    }
+
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
         matches!(self.state(node), CallState::Refused { full: true, .. })
     }

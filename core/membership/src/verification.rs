@@ -3,8 +3,8 @@
 //! The voters hear each node's mark with every heartbeat, but log it only every few seconds. After a blackout no
 //! voter remembers the latest marks, so a drive that has lost its last writes looks like one that has not. That
 //! matters for a write that the third replica missed, because only one copy of it would be left. So if the cluster
-//! knows that a replica missed writes, the unchecked copy is *unverified*: it answers no read until it has merged
-//! from the replica that acknowledged those writes with it.
+//! knows that a replica missed writes, the unchecked copy is *unverified*: until it has merged from the replica
+//! that acknowledged those writes with it, it counts in a read only if that replica is heard too.
 //!
 //! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise they would wait for
 //! each other, and a blackout from which all three return would need an operator.
@@ -60,6 +60,12 @@ impl State {
     pub fn is_verified(&self, node: NodeId, slot: SlotId) -> bool {
         // Every read asks this, and nearly always the set is empty.
         self.unverified.is_empty() || self.verifiers(node, slot).next().is_none()
+    }
+
+    /// Whether another replica's copy of the slot waits to be merged from this node.
+    pub fn is_verifier(&self, node: NodeId, slot: SlotId) -> bool {
+        let waits_for_it = |other| self.verifiers(other, slot).any(|verifier| verifier == node);
+        self.slots.nodes(slot).is_some_and(|holders| holders.into_iter().any(waits_for_it))
     }
 
     /// Each unverified copy, as its node and slot, with a replica that it waits for.

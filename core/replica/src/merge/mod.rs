@@ -49,6 +49,8 @@ pub(crate) enum Readiness {
     Merged,
     /// What it lacks does not fit. It stays so until the whole slot has been merged.
     NoRoom,
+    /// It cannot merge from a verifier before that is rebuilt, which may have to wait for room (R10).
+    AwaitsRebuild,
     Merging,
 }
 
@@ -106,11 +108,14 @@ impl Merge {
         if !self.is_behind(slot) {
             return Readiness::Merged;
         }
-        let readiness = |object| {
-            self.ahead.get(&object).copied().unwrap_or_else(|| {
+        let awaits_rebuild = cx.view.verifiers(cx.me, slot).any(|verifier| !cx.view.trusts(verifier, slot));
+        let readiness = |object| match self.ahead.get(&object) {
+            Some(&readiness) => readiness,
+            None if awaits_rebuild => Readiness::AwaitsRebuild,
+            None => {
                 self.work.set(cx, Scope::Object(object), Aim::Read);
                 Readiness::Merging
-            })
+            }
         };
         let objects = layers.iter().map(|&layer| ObjectId { slot, layer, index });
         objects.map(readiness).fold(Readiness::Merged, Ord::max)

@@ -423,3 +423,44 @@ fn answers_from_before_the_old_drive_merged_do_not_end_a_read_afterwards() {
     cluster.release(merges);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
+
+/// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, which loses it.
+fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [old, partner, behind] = cluster.holders(block);
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    cluster.settle();
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.wipe(partner);
+    cluster.set_capacity(partner, 256 << 10);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "tuesday");
+    let mut scene = Scene { cluster, guest, block, old, partner, behind, backup };
+    scene.black_out_everything();
+    scene
+}
+
+#[test]
+fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
+    let Scene { mut cluster, guest, block, partner, .. } = with_a_verifier_that_cannot_be_rebuilt();
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
+    assert!(!is_trusted(&cluster, partner, block));
+}
+
+#[test]
+fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
+    let Scene { mut cluster, guest, block, partner, behind, .. } = with_a_verifier_that_cannot_be_rebuilt();
+    cluster.stop(behind, Ending::PowerLoss);
+    cluster.start(partner);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    cluster.start(behind);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
