@@ -88,6 +88,9 @@ rebuilt. All three replicas ran, and reads waited until somebody made room.
 | **Let the read hear the verifier (chosen).** | It needs no space. The read hears all three replicas, so it finds whatever the rebuild and the merge would have found. |
 
 The verifier's answer can supply the winning version. It counts in no quorum, and never shows that a write was unacknowledged, because its drive may have lost that write.
+A gateway that has seen a rollback had the same wait, which a story showed and no seed had. So every untrusted replica answers as unmerged, and the gateway asks one only if it must hear it.
+That story found a second fault. The read put off asking for the data of a replica that was catching up, took it for late, dropped its answer, and began again without end.
+A replica that must be heard is now asked at once.
 
 ## Figures
 

@@ -44,7 +44,7 @@ impl Comparison {
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        // A verifier answers before it is rebuilt, and may then lack any of the layer.
+        // A replica answers before it is rebuilt, and may then lack any of the layer.
         let is_trusted = !self.round.is_untrusted(cx, node);
         let fits = |answer| match answer {
             Answer::Blocks(blocks) | Answer::Unmerged(blocks)

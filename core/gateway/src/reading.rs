@@ -162,8 +162,8 @@ impl Reading {
 
     /// A holder that could not catch up (R9) may lack a write that it once acknowledged, if its disk was rolled
     /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
-    /// copy is unverified, only together with its verifiers (R10). A verifier that is not trusted is
-    /// heard for that purpose, but does not count itself.
+    /// copy is unverified, only together with its verifiers (R10). A replica that is not trusted may
+    /// have to be heard, but never counts.
     fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
         let slot = self.round.slot;
         let is_silent = |node| !links.may_answer(cx, node) || self.round.is_untrusted(cx, node);
@@ -179,6 +179,12 @@ impl Reading {
         slot.is_write_quorum(|node| self.has_vouched(node))
             || slot.is_write_quorum(is_backed)
                 && slot.all_holders().all(|node| self.tally.has_heard(node) || is_silent(node))
+    }
+
+    /// Whether the replica may have the last copy of a write that another's drive has lost (R10).
+    fn must_hear(&self, cx: &Context, node: NodeId) -> bool {
+        let slot = self.round.slot_id();
+        cx.view.is_verifier(node, slot) || cx.rollbacks.required(slot).any(|required| required == node)
     }
 
     fn has_vouched(&self, node: NodeId) -> bool {
@@ -320,6 +326,7 @@ impl Reading {
         let may_answer = |other| is(other, MemberState::Up) && links.may_answer(cx, other);
         is(node, MemberState::CatchingUp)
             && !self.question.is_for_all()
+            && !self.must_hear(cx, node)
             && self.round.slot.is_write_quorum(may_answer)
     }
 
@@ -336,7 +343,7 @@ impl Reading {
             let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
                 continue;
             };
-            if self.round.is_untrusted(cx, node) && !cx.view.is_verifier(node, self.round.slot_id()) {
+            if self.round.is_untrusted(cx, node) && !self.must_hear(cx, node) {
                 continue;
             }
             let (mut promptness, load) = links.promptness(cx.now, node);

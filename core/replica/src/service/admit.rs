@@ -189,7 +189,7 @@ fn plan_read(
             Readiness::NoRoom | Readiness::AwaitsRebuild if cx.speaks_of_room() => Shape::Unmerged,
             Readiness::NoRoom | Readiness::AwaitsRebuild | Readiness::Merging => return Err(Halt::Wait),
         }
-    } else if cx.speaks_of_room() && cx.view.is_verifier(cx.me, slot) {
+    } else if cx.speaks_of_room() {
         // This copy counts in no quorum, but it may have the last copy of a write that another drive lost (R10).
         Shape::Unmerged
     } else {

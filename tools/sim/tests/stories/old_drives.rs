@@ -424,43 +424,75 @@ fn answers_from_before_the_old_drive_merged_do_not_end_a_read_afterwards() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-/// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, which loses it.
+/// Starts the node with room for 64 blocks.
+fn start_small(cluster: &mut Cluster, node: HostId) {
+    cluster.set_capacity(node, 256 << 10);
+}
+
+/// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, while `behind` is away.
 fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.holders(block);
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
     cluster.settle();
+    cluster.run_for(cluster.lease() * 2);
     cluster.stop(behind, Ending::Goodbye);
     cluster.wipe(partner);
-    cluster.set_capacity(partner, 256 << 10);
+    start_small(&mut cluster, partner);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "tuesday");
-    let mut scene = Scene { cluster, guest, block, old, partner, behind, backup };
-    scene.black_out_everything();
-    scene
+    Scene { cluster, guest, block, old, partner, behind, backup }
 }
 
 #[test]
 fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
-    let Scene { mut cluster, guest, block, partner, .. } = with_a_verifier_that_cannot_be_rebuilt();
+    let mut scene = with_a_verifier_that_cannot_be_rebuilt();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
-    cluster.start(partner);
+    start_small(&mut cluster, partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
     assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
-    assert!(!is_trusted(&cluster, partner, block));
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, partner, block)));
 }
 
 #[test]
 fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
-    let Scene { mut cluster, guest, block, partner, behind, .. } = with_a_verifier_that_cannot_be_rebuilt();
-    cluster.stop(behind, Ending::PowerLoss);
-    cluster.start(partner);
+    let Scene { mut cluster, block, old, partner, behind, backup, .. } =
+        with_a_verifier_that_cannot_be_rebuilt();
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    start_all_but(&mut cluster, behind);
+    start_small(&mut cluster, partner);
+    let guest = cluster.open(cluster.gateway(1), block);
     let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
+    assert!(!cluster.comes_within(cluster.lease() * 5, |cluster| cluster.has_ended(read)));
 
     cluster.start(behind);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
+fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [old, partner, behind] = cluster.holders(block);
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    cluster.settle();
+    cluster.wipe(partner);
+    start_small(&mut cluster, partner);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    cluster.write_to(&[old, partner], guest, block, "tuesday");
+    let mut scene = Scene { cluster, guest, block, old, partner, behind, backup };
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+
+    start_small(&mut cluster, partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, partner, block)));
 }
