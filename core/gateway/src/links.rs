@@ -71,6 +71,7 @@ struct Link {
 struct Sent {
     node: NodeId,
     at: Time,
+    epoch: Epoch,
     bytes: usize,
     errand: Errand,
 }
@@ -139,7 +140,7 @@ impl Links {
         link.asked_at = cx.now;
         let id = self.next_id;
         self.next_id.0 += 1;
-        self.sent.insert(id.0, Sent { node, at: cx.now, bytes, errand });
+        self.sent.insert(id.0, Sent { node, at: cx.now, epoch: cx.view.epoch(), bytes, errand });
         let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), ask };
         cx.out.push_back(Output::Request { to: node, request });
         id
@@ -183,7 +184,7 @@ impl Links {
                     Rollbacks::merged(cx, node, inquiry, slots);
                 }
             }
-            errand if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, node, errand),
+            _ if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, sent),
             _ => {}
         }
         None
@@ -385,7 +386,7 @@ impl Links {
         if let Some(sent) = self.take(id) {
             // The window may have opened with no reply to say so.
             self.woken.extend(mem::take(&mut self.links.entry(sent.node).or_default().waiting));
-            self.fail(cx, sent.node, sent.errand);
+            self.fail(cx, sent);
         }
     }
 
@@ -402,9 +403,12 @@ impl Links {
         Some(sent)
     }
 
-    fn fail(&mut self, cx: &Context, node: NodeId, errand: Errand) {
+    fn fail(&mut self, cx: &Context, Sent { node, epoch, errand, .. }: Sent) {
+        let has_returned = cx.view.member(node).is_some_and(|member| epoch < member.return_epoch);
         match errand {
             Errand::Operation(operation) => self.woken.push_back(operation),
+            // The node's catch-up covers every write that was acknowledged before its return.
+            Errand::Straggler(_) | Errand::Hints(_) if has_returned => {}
             Errand::Straggler(slot) => self.hint(cx, node, [slot]),
             Errand::Hints(slots) => self.hint(cx, node, slots),
             Errand::Ping | Errand::Inquiry(_) => {}

@@ -6,7 +6,7 @@ use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS, Peer};
 
-use crate::{begin_move, monday, set_intent, seven_nodes};
+use crate::{MOMENT, begin_move, monday, set_intent, seven_nodes};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -139,4 +139,27 @@ fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up
     cluster.run_for(cluster.lease() / 2);
 
     assert_eq!((cluster.copy_on(sleeper, block), repaired(&cluster)), (Some("tuesday"), before));
+}
+
+#[test]
+fn a_write_that_a_node_refuses_only_after_its_return_leaves_no_hint() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [sleeper, ..] = cluster.holders(block);
+    cluster.stop(sleeper, Ending::Kill);
+    let events = cluster.hold_all(Traffic::Events);
+    cluster.launch(sleeper);
+    cluster.run_for(MOMENT);
+    let requests = cluster.hold(Traffic::Io, &[guest.gateway], &[sleeper]);
+    cluster.write(guest, block, "tuesday");
+    assert!(cluster.is_holding(requests));
+
+    cluster.release(events);
+    cluster.wait_until(|cluster| cluster.copy_on(sleeper, block) == Some("tuesday"));
+    cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
+    let repaired = |cluster: &Cluster| cluster.counters(sleeper).merge_received_bytes.repair;
+    let before = repaired(&cluster);
+    cluster.release(requests);
+    cluster.run_for(cluster.lease() * 2);
+
+    assert_eq!(repaired(&cluster), before);
 }
