@@ -69,6 +69,11 @@ impl Attached {
         matches!(self.stage, Stage::Draining(_))
     }
 
+    pub(crate) fn is_detaching(&self, disk: &Disk) -> bool {
+        let is_ordered = disk.attachment.is_none();
+        matches!(self.stage, Stage::Detaching(fence) if fence.generation == disk.generation && !is_ordered)
+    }
+
     pub(crate) fn is_unused(&self) -> bool {
         matches!(self.stage, Stage::Detached(_)) && !self.has_guests()
     }

@@ -45,7 +45,8 @@ impl Opening {
 }
 
 impl Claimant {
-    pub(crate) fn answer_openings(&mut self, cx: &Context) -> Answers {
+    /// While the disk `is_detaching`, an admitted client's first request would have to wait for the voters.
+    pub(crate) fn answer_openings(&mut self, cx: &Context, is_detaching: bool) -> Answers {
         let mut answers = Answers { opened: Vec::new(), deadline: None };
         let mut index = 0;
         while let Some(Connection { id, identity, state, .. }) = self.connections.get(index) {
@@ -60,6 +61,9 @@ impl Claimant {
             }
             let knocked_before = opening.knocked;
             match self.decide(cx, identity, &mut opening) {
+                Decision::Admit(..) if is_detaching => {
+                    self.connections[index].state = ConnectionState::Opening(opening)
+                }
                 Decision::Admit(target, claim_since) => {
                     answers.opened.push((id, Ok(target)));
                     if matches!(identity, ClientIdentity::Process { .. }) || target.1.is_some() {

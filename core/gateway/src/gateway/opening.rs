@@ -93,13 +93,16 @@ impl Gateway {
                 attached.demand = Demand::None;
             }
         }
-        let answers = claimant.answer_openings(&self.cx);
+        let disk = self.cx.view.disk_named(name);
+        let is_detaching =
+            disk.is_some_and(|disk| self.disks.get(&disk.id).is_some_and(|it| it.is_detaching(disk)));
+        let disk = disk.map(|disk| disk.id);
+        let answers = claimant.answer_openings(&self.cx, is_detaching);
         let (demand, awaits_bar) = (claimant.demand(&self.cx), !claimant.to_replace(&self.cx).is_empty());
         self.claim_timers.extend(answers.deadline.map(|at| (at, name.to_owned())));
         for (client, target) in answers.opened {
             self.answer_open(client, target);
         }
-        let disk = self.cx.view.disk_named(name).map(|disk| disk.id);
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
             let attached = self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
             (attached.demand, attached.awaits_bar) = (demand, awaits_bar);

@@ -2,7 +2,7 @@
 
 use paddock_gateway::{IoError, OpenError};
 use paddock_membership::{Command, Ownership};
-use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday};
 
@@ -234,4 +234,18 @@ fn a_migration_does_not_outlive_a_take_over_that_comes_before_its_destination_ha
 
     // Otherwise the old guest could arrive there, and take the disk from the new one.
     assert!(matches!(cluster.try_open(cluster.gateway(2), block), Err(OpenError::InUse { .. })));
+}
+
+#[test]
+fn a_client_that_opens_as_the_last_one_closes_does_not_wait_for_the_voters_once_it_is_admitted() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let proposals = cluster.hold_all(Traffic::Events);
+    cluster.close(guest);
+    cluster.run_for(MOMENT);
+    cluster.lose(proposals);
+
+    let next = cluster.open(guest.gateway, block);
+    cluster.hold_all(Traffic::Events);
+    let read = cluster.begin_read(next, block);
+    assert!(!cluster.stalls(read));
 }
