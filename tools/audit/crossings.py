@@ -66,7 +66,7 @@ def restless_operator(t):
 
 @scenario("--nodes 8 --zones 4 --gateways 2 --lease 1s --grace 5s")
 def everything_at_once(t):
-    with snapshots_of(t), machines(t) as running, migrations(t, running):
+    with snapshots_of(t), machines(t) as running, migrations(t, running, gateways_fail=True):
         with estates(t, 3, ["g1", "g2"], HauntedEstate) as check:
             for _ in range(3):
                 storm(t, beside=restless_operator(t))

@@ -37,7 +37,7 @@ def machines(t, *settings):
 
 
 @contextmanager
-def migrations(t, running):
+def migrations(t, running, gateways_fail=False):
     """Each machine moves to and fro, with requests in flight. A move that cannot begin is given up."""
     moves = Counter()
 
@@ -46,6 +46,7 @@ def migrations(t, running):
         there = next(gateway for gateway in t.gateways() if t.dir / gateway not in machine.path.parents)
         answer = t.attempt("disk", "migrate", machine.disk, "--to", there)
         if "gateway readmit" in answer.stderr:
+            require(gateways_fail, f"{there} is barred from {machine.disk}, although no gateway has failed")
             # That gateway was gone when the machine left it, and so could not tell that the old process has ended.
             t.attempt("gateway", "readmit", there, "--disk", machine.disk)
         elif answer.returncode == 0:
@@ -91,7 +92,7 @@ def vhost_migrations_while_zones_fail(t):
 
 @scenario("--gateways 2 --lease 1s --grace 5s")
 def vhost_migrations_in_a_random_mix(t):
-    with snapshots_of(t), machines(t) as running, migrations(t, running):
+    with snapshots_of(t), machines(t) as running, migrations(t, running, gateways_fail=True):
         for _ in range(3):
             storm(t)
             t.serves(2)

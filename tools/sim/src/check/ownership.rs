@@ -99,7 +99,7 @@ impl Step<'_> {
             }
             None => false,
         };
-        if is_barred || self.readmits(claim.host()) || self.reports_closing(claim.host()) {
+        if is_barred || self.readmits(&disk.name, claim.host()) || self.reports_closing(claim.host()) {
             Ok(())
         } else {
             Err(OwnershipError::NotBarred)
@@ -112,13 +112,17 @@ impl Step<'_> {
         let is_abandoned = disk.ownership.migration().is_some_and(|migration| migration.is_abandoned);
         !claim.protects()
             || is_destination && is_abandoned
-            || claim.hold != Hold::Unneeded && self.any(|event| matches!(event, Event::HoldsUsed(_)))
             || self.any(|event| match *event {
                 Event::Command(
                     Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
                 ) => id == disk.id,
                 Event::Command(Command::Evict { host }) => host == claim.host(),
-                Event::Command(Command::AcceptLoss { .. }) => true,
+                Event::Command(Command::AcceptLoss { ref slots }) => {
+                    disk.slots().iter().any(|it| slots.contains(it))
+                }
+                Event::HoldsUsed(ref holds) => holds.iter().any(|reading| {
+                    claim.hold == Hold::Running(reading.since) && reading.used >= self.later.settings().hold
+                }),
                 Event::Command(Command::Migrate { disk: id, .. }) => id == disk.id && is_destination,
                 Event::Attach { disk: id, to, .. } => {
                     id == disk.id && disk.ownership.is_destination(to.gateway) && self.has_write_waiting(disk)
@@ -134,7 +138,7 @@ impl Step<'_> {
 
     fn check_bars(&self) -> Result<(), Finding> {
         for (name, host) in self.earlier.host_bars() {
-            if self.later.bar(name, host) != Some(&Bar::Host) && !self.readmits(host) {
+            if self.later.bar(name, host) != Some(&Bar::Host) && !self.readmits(name, host) {
                 return Err((name.into(), host, OwnershipError::BarLifted));
             }
         }
@@ -171,10 +175,15 @@ impl Step<'_> {
         )
     }
 
-    fn readmits(&self, host: GatewayId) -> bool {
+    fn readmits(&self, name: &str, host: GatewayId) -> bool {
         self.any(|event| match *event {
-            Event::Command(Command::Readmit { host: readmitted, .. }) => readmitted == host,
-            Event::Command(Command::SetAccess { access, .. }) => access == Access::Only(host),
+            Event::Command(Command::Readmit { host: readmitted, ref disk }) => {
+                readmitted == host && disk.as_deref().is_none_or(|disk| disk == name)
+            }
+            Event::Command(Command::SetAccess { disk, access }) => {
+                let disk = self.later.disk(disk).or(self.earlier.disk(disk));
+                access == Access::Only(host) && disk.is_some_and(|disk| disk.name == name)
+            }
             _ => false,
         })
     }
