@@ -52,8 +52,22 @@ The event log has a ballast of its own, because with a block device it is on ano
 
 Three things I had wrong at first. An empty store had only 4 MiB of ballast, to spare small clusters in memory. Eight seeds of 10,076
 then could not start or discard; the three that I traced wrote whole objects. So the least is now 16 MiB. The store heard of a full file system only at the next look, up to 100 ms later, in which a fast guest can write more than the
-ballast holds; now the first release makes it look at once. And I expected a node whose commit waits for space to go on serving reads. It does not, because gateways take
-a node that leaves a write unanswered for silent. If only its checkpoint waits, it refuses writes and serves reads.
+ballast holds; now the first release makes it look at once. And I expected a node whose commit waits for space to go on serving reads. It did not, because gateways take
+a node that leaves a write unanswered for silent. I took that assertion out of the story, and a review had it put back.
+
+### Reads without ballast
+
+| Option | Verdict |
+| --- | --- |
+| Keep the journal allocated. | Large writes go straight to their extents as part of a commit, so a commit could still wait. |
+| Answer pings at once. | Unanswered writes would still fill the gateway's window and its share of the replica, and shut reads out. |
+| **Refuse whatever waits for the commit (chosen).** | The refusal, `AwaitsSpace`, says no more than a lost reply does, and the commit itself is untouched. The gateway retries, and its link stays open. |
+
+The same refusal makes a discard wait when only the ballast is lacking. Before, discards got `ENOSPC` in 17 of 3,000 seeds, which the simulator
+excused anywhere in a run that had exhausted a drive. It now excuses no discard, and a write only if a full replica of its slot refused a request meanwhile.
+
+A start without ballast can still fail. It must finish a checkpoint before it may reuse a journal, and that writes pages which were never allocated.
+Only allocating every page before its write is accepted would prevent that, and that is not built.
 
 The logger was a sibling: it reported a failed write to the same standard error, and that panics.
 

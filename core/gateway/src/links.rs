@@ -169,7 +169,9 @@ impl Links {
         link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
         match reply.answer {
             Answer::Done => link.plenty_under = Some(reply.epoch),
-            Answer::DoneButCramped | Answer::Refused(Refusal::Full) => link.plenty_under = None,
+            Answer::DoneButCramped | Answer::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
+                link.plenty_under = None
+            }
             _ => {}
         }
         if !link.down && link.unanswered_bytes <= cx.tuning.window_bytes / 2 {

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use paddock_membership::{Format, MemberState};
 use paddock_types::{Allowance, Blocks, LayerId, NodeId, ObjectIndex};
-use paddock_wire::{Ask, Fence, Reply, WriteKind};
+use paddock_wire::{Answer, Ask, Fence, Refusal, Reply, WriteKind};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -68,7 +68,11 @@ impl Writing {
         Self { round, write, stage }
     }
 
-    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
+    pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
+        // A read can end without its repair, so it does not wait until a replica has space.
+        if self.write.cause == Cause::Repair && reply.answer == Answer::Refused(Refusal::AwaitsSpace) {
+            reply.answer = Answer::Refused(Refusal::Full);
+        }
         self.round.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
 

@@ -150,6 +150,13 @@ impl Context {
     }
 
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
+        if !self.store.has_done() {
+            // A peer takes a replica that leaves requests unanswered for dead, and would send it no more reads.
+            let is_request = |token| {
+                matches!(self.jobs[usize::try_from(token).expect("tokens are our own")].job, Job::Answer(_))
+            };
+            self.store.fail_those_awaiting_space(is_request);
+        }
         let (token, result) = self.store.poll_done()?;
         let Submitted { job, bytes, reads } = self.jobs.remove(token.try_into().expect("tokens are our own"));
         self.jobs_bytes.remove(self.owner_of(&job), bytes);

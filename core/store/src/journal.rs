@@ -156,6 +156,15 @@ impl Journal {
         }
     }
 
+    /// Gives the tokens of the chosen replies, which no longer wait for their commits.
+    pub(crate) fn withdraw_replies(&mut self, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
+        let mut tokens = Vec::new();
+        for batch in self.in_flight.iter_mut().map(|flight| &mut flight.batch).chain([&mut self.gathering]) {
+            tokens.extend(batch.replies.extract_if(.., |reply| is_chosen(reply.0)).map(|reply| reply.0));
+        }
+        tokens
+    }
+
     /// Closes the gathering commit if it may start now, and returns its writes.
     pub(crate) fn start(&mut self, boot: Epoch) -> Option<impl Iterator<Item = Action> + use<>> {
         if self.in_flight.is_some() || !self.is_gathering() {

@@ -197,6 +197,11 @@ impl Limits {
         LEAST_BALLAST_BYTES + (backlog + compaction) / BALLAST_STEP_BYTES * BALLAST_STEP_BYTES
     }
 
+    /// Whether the file system is full, and the ballast is down to the quarter that is kept for removals.
+    pub(crate) fn lacks_ballast(&self, stored: Amount) -> bool {
+        self.shortage.is_some_and(|shortage| shortage.ballast_bytes < self.ballast_bytes(stored) / 4)
+    }
+
     /// How many extents shadows may have.
     pub(crate) fn shadows(&self) -> u64 {
         if self.is_short_of_room() {
@@ -222,7 +227,7 @@ impl Limits {
         let wanted = self.ballast_bytes(taken);
         let share = if allowance == Allowance::Ordinary { wanted / 4 } else { wanted / 2 };
         added.data_bytes == 0
-            && shortage.ballast_bytes >= wanted / 4
+            && !self.lacks_ballast(taken)
             && (taken + added).metadata_bytes <= shortage.metadata_bytes + share
     }
 

@@ -87,6 +87,9 @@ pub enum OpError {
     /// Reads of a slot fail for as long as it is listed as lost, and so does the write that finds the loss.
     #[error("the store has lost stamps of this slot")]
     LostStamps,
+    /// The operation cannot finish until the file system has room. A write may still take effect then.
+    #[error("the store waits for space in its file system")]
+    AwaitsSpace,
 }
 
 pub(crate) type Reply = (u64, Result<Done, OpError>);

@@ -100,4 +100,6 @@ pub enum Refusal {
     Full,
     /// No correct peer sends this request.
     Invalid,
+    /// The request cannot finish until the node's file system has room. A write may still take effect then.
+    AwaitsSpace,
 }

@@ -19,6 +19,7 @@ pub(super) fn conclude(
 ) -> Result<Answer, Halt> {
     let done = result.map_err(|error| match error {
         OpError::Full => Halt::Refuse(Refusal::Full),
+        OpError::AwaitsSpace => Halt::Refuse(Refusal::AwaitsSpace),
         OpError::LostStamps => Halt::Refuse(Refusal::NotServing),
     })?;
     // A write stands under the epoch that admitted it, because nothing was answered under a later one until now.

@@ -10,7 +10,7 @@ use super::Store;
 use super::delivery::Wanted;
 use crate::checkpoint::{Checkpoint, Saving};
 use crate::layout::{PAGE, Place};
-use crate::{Action, Io, IoId, Outcome};
+use crate::{Action, Io, IoId, OpError, Outcome};
 
 const MOST_LOADS: usize = 256;
 
@@ -101,6 +101,24 @@ impl Store {
             self.space.next_discard().map(|place| (Action::discard(place.pages()), Purpose::Discard(place)))
         })?;
         Some(self.ios.begin(action, purpose))
+    }
+
+    /// Whether the file system has refused a write, and the store waits to try it again.
+    pub fn waits_for_space(&self) -> bool {
+        self.ios.waits_for_space()
+    }
+
+    /// Fails the chosen operations with [`OpError::AwaitsSpace`] if their results wait for room in the file system.
+    /// That wait may have no end. What they changed stays in its commit, and is not shown before that is durable.
+    pub fn fail_those_awaiting_space(&mut self, is_chosen: impl Fn(u64) -> bool) {
+        if !self.ios.waits_for_space() {
+            return;
+        }
+        let mut tokens = self.queue.withdraw_barriers(&is_chosen);
+        if self.ios.refused.iter().any(|io| matches!(self.ios.purposes[io.id.0], Purpose::Commit)) {
+            tokens.extend(self.journal.withdraw_replies(&is_chosen));
+        }
+        self.done.extend(tokens.into_iter().map(|token| (token, Err(OpError::AwaitsSpace))));
     }
 
     pub fn complete(&mut self, id: IoId, outcome: Outcome) {

@@ -58,6 +58,21 @@ impl Job {
     }
 }
 
+impl Queue {
+    /// Takes out the chosen barriers, and gives their tokens. No other job depends on a barrier.
+    pub(super) fn withdraw_barriers(&mut self, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
+        let mut tokens = Vec::new();
+        self.waiting.retain(|(token, job)| {
+            let is_withdrawn = matches!(job, Job::Op(Op::Barrier, _)) && is_chosen(*token);
+            if is_withdrawn {
+                tokens.push(*token);
+            }
+            !is_withdrawn
+        });
+        tokens
+    }
+}
+
 impl Store {
     /// Starts an operation. Its result comes out of [`Store::poll_done`] with the same token.
     pub fn submit(&mut self, token: u64, op: Op) {

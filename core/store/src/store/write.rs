@@ -79,9 +79,13 @@ impl Store {
             (old, Presence::Present) if self.has_room() => self.plan(object, old.unwrap_or_default(), blocks),
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
             // The wait may have no end, and reads of the slot would queue behind this write.
-            (_, Presence::Present) if self.ios.waits_for_space() => {
-                self.done.push_back((token, Err(OpError::Full)));
-                return Attempt::Over;
+            (old, Presence::Present) if self.ios.waits_for_space() => {
+                let plan = self.plan(object, old.unwrap_or_default(), blocks);
+                if !plan.runs.is_empty() {
+                    self.done.push_back((token, Err(self.refusal(writer, blocks))));
+                    return Attempt::Over;
+                }
+                plan
             }
             _ => return Attempt::Later,
         };
@@ -91,7 +95,7 @@ impl Store {
             // The versions that beat it may not be durable themselves.
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
-            self.done.push_back((token, Err(OpError::Full)));
+            self.done.push_back((token, Err(self.refusal(writer, blocks))));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
             if let Admission::Reserve { bytes } = admission {
                 *self.drawn.entry(writer).or_default() += bytes;
@@ -130,8 +134,18 @@ impl Store {
         if fits {
             self.promises.make(object, versions, Promise { writer, amount, until });
         }
-        self.done.push_back((token, if fits { Ok(Done::Ok) } else { Err(OpError::Full) }));
+        self.done.push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(writer, versions)) }));
         Attempt::Over
+    }
+
+    /// A guest discards in order to free space, so a discard that lacks only the ballast waits and does not fail.
+    fn refusal(&self, writer: Writer, blocks: &Blocks) -> OpError {
+        let is_discard = writer != Writer::Local && !blocks.versions().any(Version::has_data);
+        if is_discard && (self.ios.waits_for_space() || self.space.limits.lacks_ballast(self.stored())) {
+            OpError::AwaitsSpace
+        } else {
+            OpError::Full
+        }
     }
 
     /// Marks a block as damaged, unless it has been written since it was read.

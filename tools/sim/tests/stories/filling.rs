@@ -275,8 +275,47 @@ fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
     // An overwrite takes no room from the store, so it is accepted. Its commit needs new pages of the journal.
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
+    assert_eq!(cluster.read(guest, block.plus(1)), "");
+    // By now a gateway has given up on any replica that has not answered the write.
+    (0..12).for_each(|_| assert!(cluster.stalls(write)));
+    assert_eq!(cluster.read(guest, block.plus(1)), "");
     cluster.free_drive(first);
     assert_eq!((cluster.finish(write), cluster.read(guest, block)), (Ok(""), "tuesday"));
+}
+
+#[test]
+fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_window() {
+    let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
+    (1..=4).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    cluster.settle();
+    let holders = cluster.holders(block);
+    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+
+    let writes = [1, 2, 3, 4].map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
+    for _ in 0..12 {
+        assert!(cluster.stalls(writes[3]));
+        assert_eq!(cluster.read(guest, block), "monday");
+    }
+    holders.into_iter().for_each(|node| cluster.free_drive(node));
+    assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
+}
+
+#[test]
+fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
+    cluster.settle();
+    let holders = cluster.holders(block);
+    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    cluster.comes_within(cluster.lease(), |_| false);
+
+    let discard = cluster.begin_zero(guest, block);
+    assert!(cluster.stalls(discard));
+    assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
+    holders.into_iter().for_each(|node| cluster.free_drive(node));
+    assert_eq!((cluster.finish(discard), cluster.read(guest, block)), (Ok(""), ""));
 }
 
 #[test]
