@@ -37,6 +37,8 @@ pub struct MemoryDevice {
 struct FileSystem {
     /// What other programs have left for the store's file and its ballast together.
     pages: u64,
+    /// The other program has taken the ballast's space too.
+    is_exhausted: bool,
     /// How often the store is told of the free space, and when next.
     period: Duration,
     next_look: Time,
@@ -81,14 +83,20 @@ impl MemoryDevice {
     pub fn fill_file_system(&mut self, now: Time, left: Room, period: Duration) {
         let pages = self.current.0.len() as u64 + (left.free_bytes + left.ballast_bytes) / PAGE;
         let next_look = now + period.mul_f64(self.random.f64());
-        self.file_system = Some(FileSystem { pages, period, next_look });
+        self.file_system =
+            Some(FileSystem { pages, is_exhausted: left.ballast_bytes == 0, period, next_look });
     }
 
     /// The other program deletes its files.
     pub fn free_file_system(&mut self) {
         if let Some(file_system) = &mut self.file_system {
-            file_system.pages = u64::MAX / PAGE;
+            (file_system.pages, file_system.is_exhausted) = (u64::MAX / PAGE, false);
         }
+    }
+
+    /// Whether another program has filled the file system, left no ballast, and not deleted its files since.
+    pub fn is_exhausted(&self) -> bool {
+        self.file_system.is_some_and(|file_system| file_system.is_exhausted)
     }
 
     /// Takes the store's operations and finishes those that are due. Call it after every submission,

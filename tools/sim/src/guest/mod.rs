@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use paddock_gateway::{ClientId, Extent, Io, IoError, Outcome};
 use paddock_membership::ClientIdentity;
-use paddock_types::{DiskId, Epoch, Generation};
+use paddock_types::{DiskId, Epoch, Generation, Time};
 
 pub(crate) use self::sector::Sectors;
 pub use self::sector::Value;
@@ -44,6 +44,7 @@ pub(crate) struct Operation {
     pub(crate) admission: Admission,
     /// The newest as it began.
     pub(crate) epoch: Epoch,
+    pub(crate) began: Time,
     pub(crate) rank: Rank,
     /// For a read, each sector's floor as it began.
     floors: Vec<Rank>,
@@ -82,6 +83,7 @@ impl Guests {
         kind: Kind,
         sectors: Range<u64>,
         epoch: Epoch,
+        began: Time,
     ) -> (u64, Io) {
         let Client { host, disk, admission, .. } = self.clients[&client];
         let tag = self.draw_tag();
@@ -104,8 +106,10 @@ impl Guests {
             Kind::Zero => Io::Zero { offset, length },
             Kind::Status => Io::Status { offset, length },
         };
-        self.pending
-            .insert(tag, Operation { client, host, disk, kind, sectors, admission, epoch, rank, floors });
+        self.pending.insert(
+            tag,
+            Operation { client, host, disk, kind, sectors, admission, epoch, began, rank, floors },
+        );
         (tag, io)
     }
 

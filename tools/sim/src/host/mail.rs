@@ -118,6 +118,8 @@ pub(crate) enum Effect {
         installed: Epoch,
     },
     Answer(Link, Reply),
+    /// A replica of these slots has refused a request for lack of room, and its store is indeed full.
+    RefusedAsFull(Vec<SlotId>),
     Persist(Write),
     Install(Arc<View>),
     Census(Arc<Census>),

@@ -8,7 +8,10 @@ use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
 use paddock_membership::{Attachment, ClientIdentity, Disk, Event, Report, View};
 use paddock_replica::{self as replica, Replica};
 use paddock_store::{MemoryDevice, Store};
-use paddock_types::{DiskId, GatewayId, Generation, Mark, NodeId, Peer, Position, Time};
+use paddock_types::{
+    Allowance, DiskId, GatewayId, Generation, Mark, NodeId, OBJECT_BYTES, Peer, Position, Time,
+};
+use paddock_wire::{Answer, Refusal};
 
 use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
 use crate::check::Meters;
@@ -281,6 +284,12 @@ impl Process {
             (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Merge });
         loop {
             while let Some(output) = replica.poll(reading) {
+                if let replica::Output::Reply { reply, .. } = &output
+                    && reply.answer == Answer::Refused(Refusal::Full)
+                    && is_full(replica.store())
+                {
+                    out.push(Effect::RefusedAsFull(replica.store().slots().map(|(slot, _)| slot).collect()));
+                }
                 let to_control = |input| Effect::Hand(Input::Control(input));
                 out.push(match output {
                     replica::Output::Reply { link, reply } => Effect::Answer(Link::numbered(link), reply),
@@ -388,4 +397,9 @@ impl Process {
         }
         gateway.deadline()
     }
+}
+
+/// Whether the largest request may not fit.
+fn is_full(store: &Store) -> bool {
+    store.waits_for_space() || store.free_bytes(Allowance::Ordinary) < OBJECT_BYTES
 }

@@ -27,9 +27,11 @@ const VISIT: u32 = 10;
 
 impl Run {
     pub(super) fn calm(&mut self) -> Result<(), Violation> {
-        // Without its ballast a node promises nothing but to wait for space.
-        if self.world.totals.has(Fault::ExhaustedDrive) {
-            self.world.all().for_each(|host| self.world.free_drive(host));
+        // Without its ballast a node may neither start nor write until there is space.
+        for host in self.world.all() {
+            if self.world.host(host).media.device.is_exhausted() {
+                self.world.free_drive(host);
+            }
         }
         if self.world.setup.capacity_bytes < AMPLE_BYTES || self.world.totals.has(Fault::FullDrive) {
             self.mend()?;

@@ -1,15 +1,17 @@
 //! Carries out what a thread's turn asked for, and shows it to the checks.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_group::Exit;
-use paddock_membership::{Departure, Event, Intent, MemberState, Refusal, View};
+use paddock_membership::{Departure, Disk, Event, Intent, MemberState, Refusal, View};
+use paddock_types::{SlotId, Time};
 
 use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, VM_TAGS, World};
 use crate::check::Violation;
 use crate::guest::{Client, Kind, Operation};
-use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway};
+use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway, locate};
 
 use crate::totals::{Fault, Work};
 use crate::trace::{summary, trace};
@@ -42,6 +44,7 @@ impl World {
                     _ => self.post(host, link.host, Packet::Reply(link, reply)),
                 }
             }
+            Effect::RefusedAsFull(slots) => self.note_full_replica(slots),
             Effect::Persist(write) => {
                 let earlier = self.hosts[host.0].media.writing.replace(write);
                 assert!(earlier.is_none(), "two writes to the file are outstanding");
@@ -213,17 +216,11 @@ impl World {
             Kind::Zero => !is_whole(operation.sectors.start) || !is_whole(operation.sectors.end),
             Kind::Read | Kind::Status => false,
         };
+        let in_a_block = self.guests.sectors.in_a_block();
+        let blocks = operation.sectors.start / in_a_block..operation.sectors.end.div_ceil(in_a_block);
         match error {
             IoError::Fenced if !has_claim => Some(Work::FailedAsFenced),
-            IoError::NoSpace if needs_space && self.totals.has(Fault::SmallStores) => {
-                Some(Work::FailedAsFull)
-            }
-            IoError::NoSpace if needs_space && self.totals.has(Fault::FullDrive) => Some(Work::FailedAsFull),
-            // A discard must be logged, and so needs the ballast at least.
-            IoError::NoSpace
-                if (needs_space || operation.kind == Kind::Zero)
-                    && self.totals.has(Fault::ExhaustedDrive) =>
-            {
+            IoError::NoSpace if needs_space && self.met_full_replica(disk, blocks, operation.began) => {
                 Some(Work::FailedAsFull)
             }
             IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_rotten) => {
@@ -231,6 +228,20 @@ impl World {
             }
             _ => None,
         }
+    }
+
+    /// Whether a replica of one of these blocks has been full, and has refused a write, at this time or later.
+    pub(crate) fn met_full_replica(&self, disk: Option<&Disk>, mut blocks: Range<u64>, since: Time) -> bool {
+        let Some(disk) = disk else {
+            // The disk has been removed, and with it the record of its slots.
+            return self.full_at.values().any(|&at| at >= since);
+        };
+        blocks.any(|block| self.full_at.get(&locate(disk, block).0.slot).is_some_and(|&at| at >= since))
+    }
+
+    fn note_full_replica(&mut self, slots: Vec<SlotId>) {
+        let now = self.now();
+        self.full_at.extend(slots.into_iter().map(|slot| (slot, now)));
     }
 
     fn exit(&mut self, host: HostId, exit: &Exit) -> Result<(), Violation> {

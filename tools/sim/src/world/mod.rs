@@ -19,7 +19,7 @@ use std::time::Duration;
 use paddock_gateway::{ClientId, IoError, OpenError, Outcome};
 use paddock_group::{Census, Role};
 use paddock_membership::{ClientIdentity, Command, Event, State, View};
-use paddock_types::{DiskId, NodeId, Peer, Position, Time};
+use paddock_types::{DiskId, NodeId, Peer, Position, SlotId, Time};
 use paddock_wire::Reply;
 
 use self::connections::Connections;
@@ -74,6 +74,8 @@ pub(crate) struct World {
     exposures: Vec<Exposure>,
     /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
     seats_forgot_at: Time,
+    /// When a replica of each slot last refused a request because it was full.
+    full_at: BTreeMap<SlotId, Time>,
     /// What each running process has installed.
     positions: BTreeMap<HostId, Position>,
     /// When the last message on each link is due, to tell when another passes it.
@@ -131,6 +133,7 @@ impl World {
             has_unaccepted_loss: true,
             retired: Vec::new(),
             agenda: Agenda::new(),
+            full_at: BTreeMap::new(),
             by_peer: BTreeMap::new(),
             connections: Connections::default(),
             fences: Fences::default(),
@@ -254,7 +257,7 @@ impl World {
     }
 
     pub(crate) fn submit(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> u64 {
-        let (tag, io) = self.guests.begin(client, kind, sectors.clone(), self.head().epoch());
+        let (tag, io) = self.guests.begin(client, kind, sectors.clone(), self.head().epoch(), self.now());
         trace!(self, Guests, "client {} begins {tag}: sectors {sectors:?}, {io:?}", client.0);
         self.hand(self.guests.clients[&client].host, Input::Gateway(ToGateway::Submit(client, tag, io)));
         tag

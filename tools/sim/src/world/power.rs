@@ -35,7 +35,7 @@ impl World {
             Ok(store) => store,
             // The process ends, and its service manager starts it again. With its ballast it must not come to that.
             Err(OpenError::Device(error))
-                if error.kind() == ErrorKind::StorageFull && self.totals.has(Fault::ExhaustedDrive) =>
+                if error.kind() == ErrorKind::StorageFull && self.host(id).media.device.is_exhausted() =>
             {
                 self.sightings.push_back(Sighting::Stopped(id));
                 return Ok(());

@@ -11,7 +11,7 @@ use super::{BLOCKS, Cue, Phase, Vms};
 use crate::check::{Attempt, Violation};
 use crate::guest::{Sectors, Value};
 use crate::host::{HostId, Input, ToGateway};
-use crate::totals::{Fault, Work};
+use crate::totals::Work;
 use crate::trace::trace;
 use crate::world::{World, process_identity};
 
@@ -80,6 +80,7 @@ pub(super) struct Request {
     writes: bool,
     /// The tag that the gateway knows it by. `None` while there is no connection.
     sent: Option<(u64, Attempt)>,
+    began: Time,
 }
 
 impl Role {
@@ -313,7 +314,7 @@ impl Vms {
     /// Does nothing if the block has a request already. Without a connection, the request waits for one.
     pub(super) fn request(&mut self, world: &mut World, id: u64, block: u64, writes: bool) {
         if !self.clients[&id].requests.contains_key(&block) {
-            let request = Request { tag: self.draw_tag(), writes, sent: None };
+            let request = Request { tag: self.draw_tag(), writes, sent: None, began: world.now() };
             self.client(id).requests.insert(block, request);
             self.send(world, id, block);
         }
@@ -343,7 +344,9 @@ impl Vms {
             "vm {id} sends {tag}: block {block}, {}",
             if writes { "write" } else { "read" }
         );
-        self.client(id).requests.insert(block, Request { tag, writes, sent: Some((sent_as, attempt)) });
+        self.client(id)
+            .requests
+            .insert(block, Request { tag, writes, sent: Some((sent_as, attempt)), began: world.now() });
         match &mut self.client(id).undelivered {
             Some(undelivered) => undelivered.extend(writes.then_some((sent_as, io))),
             None => world.hand(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
@@ -361,7 +364,7 @@ impl Vms {
                 |_: &u64, request: &mut Request| request.sent.is_some_and(|(tag, _)| tag == sent_as);
             Some((id, client.requests.extract_if(.., is_answered).next()?))
         });
-        let Some((id, (block, Request { tag, writes, sent: Some((_, attempt)) }))) = found else {
+        let Some((id, (block, Request { tag, writes, sent: Some((_, attempt)), began }))) = found else {
             return Ok(());
         };
         let Client { disk, role, .. } = self.clients[&id];
@@ -373,7 +376,9 @@ impl Vms {
                 if writes {
                     continuity.fail(attempt, self.next_tag + 1);
                 }
-                return self.failed(world, id, tag, writes, error);
+                let written = world.head().disk_named(&self.disks[disk].name);
+                let lacked_room = writes && world.met_full_replica(written, block..block + 1, began);
+                return self.failed(world, id, tag, lacked_room, error);
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
             (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
@@ -403,7 +408,7 @@ impl Vms {
         world: &mut World,
         id: u64,
         tag: u64,
-        writes: bool,
+        lacked_room: bool,
         error: IoError,
     ) -> Result<(), Violation> {
         match error {
@@ -413,11 +418,7 @@ impl Vms {
                     self.stop(world, id);
                 }
             }
-            IoError::NoSpace
-                if writes
-                    && [Fault::SmallStores, Fault::FullDrive, Fault::ExhaustedDrive]
-                        .into_iter()
-                        .any(|it| world.totals.has(it)) => {}
+            IoError::NoSpace if lacked_room => {}
             IoError::Damaged if world.has_lasting_rot() => {}
             _ => return Err(Violation::NeedlessError { tag, error }),
         }
