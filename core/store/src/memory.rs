@@ -94,6 +94,11 @@ impl MemoryDevice {
         }
     }
 
+    /// Whether another program has filled the file system, and not deleted its files since.
+    pub fn is_filled(&self) -> bool {
+        self.file_system.is_some_and(|file_system| file_system.pages < u64::MAX / PAGE)
+    }
+
     /// Whether another program has filled the file system, left no ballast, and not deleted its files since.
     pub fn is_exhausted(&self) -> bool {
         self.file_system.is_some_and(|file_system| file_system.is_exhausted)

@@ -33,7 +33,8 @@ impl Run {
                 self.world.free_drive(host);
             }
         }
-        if self.world.setup.capacity_bytes < AMPLE_BYTES || self.world.totals.has(Fault::FullDrive) {
+        let is_any_filled = self.world.all().any(|host| self.world.host(host).media.device.is_filled());
+        if self.world.setup.capacity_bytes < AMPLE_BYTES || is_any_filled {
             self.mend()?;
             self.read_while_full()?;
             self.world.all().for_each(|host| self.world.free_drive(host));
