@@ -230,13 +230,18 @@ impl World {
         }
     }
 
-    /// Whether a replica of one of these blocks has been full, and has refused a write, at this time or later.
-    pub(crate) fn met_full_replica(&self, disk: Option<&Disk>, mut blocks: Range<u64>, since: Time) -> bool {
+    /// Whether a replica of the slot has been full, and has refused a write, at this time or later.
+    pub(crate) fn was_full(&self, slot: SlotId, since: Time) -> bool {
+        self.full_at.get(&slot).is_some_and(|&at| at >= since)
+    }
+
+    /// The same, for the slot of any of these blocks.
+    fn met_full_replica(&self, disk: Option<&Disk>, mut blocks: Range<u64>, since: Time) -> bool {
         let Some(disk) = disk else {
             // The disk has been removed, and with it the record of its slots.
             return self.full_at.values().any(|&at| at >= since);
         };
-        blocks.any(|block| self.full_at.get(&locate(disk, block).0.slot).is_some_and(|&at| at >= since))
+        blocks.any(|block| self.was_full(locate(disk, block).0.slot, since))
     }
 
     fn note_full_replica(&mut self, slots: Vec<SlotId>) {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use paddock_gateway::{ClientId, Ending, Io, IoError, OpenError, Outcome};
 use paddock_membership::{ClientIdentity, View};
-use paddock_types::{BLOCK_BYTES, Position, Time};
+use paddock_types::{BLOCK_BYTES, Position, SlotId, Time};
 
 use super::{BLOCKS, Cue, Phase, Vms};
 use crate::check::{Attempt, Violation};
 use crate::guest::{Sectors, Value};
-use crate::host::{HostId, Input, ToGateway};
+use crate::host::{HostId, Input, ToGateway, locate};
 use crate::totals::Work;
 use crate::trace::trace;
 use crate::world::{World, process_identity};
@@ -81,6 +81,8 @@ pub(super) struct Request {
     /// The tag that the gateway knows it by. `None` while there is no connection.
     sent: Option<(u64, Attempt)>,
     began: Time,
+    /// Where the gateway sends it. By the time of its answer, the name may belong to another disk.
+    slot: Option<SlotId>,
 }
 
 impl Role {
@@ -314,7 +316,8 @@ impl Vms {
     /// Does nothing if the block has a request already. Without a connection, the request waits for one.
     pub(super) fn request(&mut self, world: &mut World, id: u64, block: u64, writes: bool) {
         if !self.clients[&id].requests.contains_key(&block) {
-            let request = Request { tag: self.draw_tag(), writes, sent: None, began: world.now() };
+            let request =
+                Request { tag: self.draw_tag(), writes, sent: None, began: world.now(), slot: None };
             self.client(id).requests.insert(block, request);
             self.send(world, id, block);
         }
@@ -328,6 +331,8 @@ impl Vms {
         };
         let (sent_as, Request { tag, writes, .. }) = (self.draw_tag(), self.clients[&id].requests[&block]);
         let disk = &mut self.disks[disk];
+        let view = world.host(host).process.as_ref().and_then(|process| process.gateway_view.as_ref());
+        let slot = view.and_then(|view| view.disk_named(&disk.name)).map(|it| locate(it, block).0.slot);
         let attempt = disk.continuity.send(role.guest().unwrap_or(at), at, tag, block);
         let offset = block * BLOCK_BYTES as u64;
         let io = if writes {
@@ -346,7 +351,7 @@ impl Vms {
         );
         self.client(id)
             .requests
-            .insert(block, Request { tag, writes, sent: Some((sent_as, attempt)), began: world.now() });
+            .insert(block, Request { tag, writes, sent: Some((sent_as, attempt)), began: world.now(), slot });
         match &mut self.client(id).undelivered {
             Some(undelivered) => undelivered.extend(writes.then_some((sent_as, io))),
             None => world.hand(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
@@ -364,7 +369,8 @@ impl Vms {
                 |_: &u64, request: &mut Request| request.sent.is_some_and(|(tag, _)| tag == sent_as);
             Some((id, client.requests.extract_if(.., is_answered).next()?))
         });
-        let Some((id, (block, Request { tag, writes, sent: Some((_, attempt)), began }))) = found else {
+        let Some((id, (block, Request { tag, writes, sent: Some((_, attempt)), began, slot }))) = found
+        else {
             return Ok(());
         };
         let Client { disk, role, .. } = self.clients[&id];
@@ -376,8 +382,7 @@ impl Vms {
                 if writes {
                     continuity.fail(attempt, self.next_tag + 1);
                 }
-                let written = world.head().disk_named(&self.disks[disk].name);
-                let lacked_room = writes && world.met_full_replica(written, block..block + 1, began);
+                let lacked_room = writes && slot.is_some_and(|slot| world.was_full(slot, began));
                 return self.failed(world, id, tag, lacked_room, error);
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
