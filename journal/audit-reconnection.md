@@ -48,3 +48,33 @@ One run of each, with the program of `da74f96` and its data in memory. The figur
 **A wrong guess.** `hostile_guest` first compared the neighbours' median request, and passed on the old program: 0.79 ms before,
 and 0.83 ms during the attack. Clients that wait send few requests, so the fast ones just before the stall outnumbered the slow ones.
 The scenario now weighs each request by how long it took.
+
+## On the new program
+
+The first run against host ownership found one wrong answer, in all `ghosts_*`: a migration's source could lift its own bar by
+opening a second connection beside its fenced one, and then overwrite the destination's data. That was fixed.
+
+All 116 scenarios then ran at `bc1699f`, with data in memory, on a busy machine. 112 passed, with 9,671,146 requests. None of
+the other four showed a wrong answer:
+
+| Scenario | What happened | Outcome |
+| --- | --- | --- |
+| `streams_in_a_full_cluster_that_rots` | In a full cluster, a node that was killed for a second while the disks were read had not caught up after 90 s. | Open. We suspect that the reads wrote back into the other replicas' reserve, which a catch-up may not use. |
+| `catch_up_copies_what_was_missed` | 349 bytes were counted as `repair`. | Fixed in `1c99195`. Eight runs of eight passed afterwards. |
+| `impossible_requests` | The scenario opened a new disk from the process that still had the removed one of that name open, and was refused. | The scenario was wrong. It now requires that refusal, and opens the new disk from another process. |
+| `hostile_gateway` | The scenario's ending could not start the gateway that it had revoked. | The scenario was wrong. It now issues a new credential. |
+
+In an earlier run, `ghosts_on_the_nodes_own_gateways` failed because a host was barred with no take-over. The system had kept its rules:
+a guest had ended while its gateway was down, the audit waited out the hold because it did not recognise `export`'s refusal, and the
+export then took the disk. The audit now asks `disk info` whether a disk is held.
+
+A soak of 100 s at `7158878` gave no wrong answer, but failed because one node's descriptors rose from a median of 100 to 107.
+A run so short cannot tell a leak from the effects of one storm, and no longer one has been made since.
+
+## One scenario was not put back
+
+The scenarios for `accept-loss` first expected guests to go on with no error when the last copy had everything. That contradicts
+promise 2. Any write may have been acknowledged by the two lost holders alone, and the survivor cannot tell whether one was. A system that
+passed the first version would therefore, in a run that it cannot tell apart, give a running guest old data with no error.
+The scenarios now require that every client of an affected disk is failed and stays out while it reconnects, also if its gateway
+was down when the loss was accepted.
