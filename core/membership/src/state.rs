@@ -29,6 +29,8 @@ pub struct State {
     pub(crate) distrusted: OrdMap<(NodeId, SlotId), Epoch>,
     /// A node, a slot of which its copy is unverified, and a replica that it must merge from (see `verification`).
     pub(crate) unverified: OrdSet<(NodeId, SlotId, NodeId)>,
+    /// A slot, a replica that has lost data in it, and a node whose copy that replica can therefore no longer verify.
+    pub(crate) lost_verifiers: OrdSet<(SlotId, NodeId, NodeId)>,
     pub(crate) loss_accepted: OrdSet<SlotId>,
     /// When a loss was last accepted in each slot. Unlike `loss_accepted`, this outlasts the rebuild.
     pub(crate) accepted_losses: OrdMap<SlotId, Epoch>,
@@ -104,6 +106,7 @@ impl State {
             slots: Slots::default(),
             distrusted: OrdMap::new(),
             unverified: OrdSet::new(),
+            lost_verifiers: OrdSet::new(),
             loss_accepted: OrdSet::new(),
             accepted_losses: OrdMap::new(),
             crowded: OrdSet::new(),

@@ -8,6 +8,9 @@
 //!
 //! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise they would wait for
 //! each other, and a blackout from which all three return would need an operator.
+//!
+//! The exception is a verifier that loses data before it has verified. Rebuilt from the unverified copy, it would
+//! confirm whatever that copy holds. So it is not rebuilt, and the slot is lost until an operator accepts that (R12).
 
 use paddock_types::{Epoch, Mark, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +71,11 @@ impl State {
         self.slots.nodes(slot).is_some_and(|holders| holders.into_iter().any(waits_for_it))
     }
 
+    /// Whether the node's copy waits for `verifier`, which has lost the writes that it was to supply.
+    pub fn has_lost_verifier(&self, node: NodeId, slot: SlotId, verifier: NodeId) -> bool {
+        self.lost_verifiers.contains(&(slot, verifier, node)) && self.unverified.contains(&(node, slot, verifier))
+    }
+
     /// Each unverified copy, as its node and slot, with a replica that it waits for.
     pub fn unverified_copies(&self) -> impl Iterator<Item = (NodeId, SlotId, NodeId)> {
         self.unverified.iter().copied()
@@ -86,8 +94,12 @@ impl State {
         pair.into_iter().all(|node| self.is_present(node) || self.known(node).continuity.idle_from > since)
     }
 
-    /// Returns whether the copy was unverified.
+    /// The node's copy is whole, or is given up. Returns whether it was unverified.
     pub(crate) fn forget_verifiers(&mut self, node: NodeId, slot: SlotId) -> bool {
+        let of_slot = self.lost_verifiers.range((slot, NodeId(0), NodeId(0))..=(slot, NodeId(u32::MAX), NodeId(u32::MAX)));
+        for entry in Vec::from_iter(of_slot.copied().filter(|&(_, by, of)| by == node || of == node)) {
+            self.lost_verifiers.remove(&entry);
+        }
         let verifiers = Vec::from_iter(self.verifiers(node, slot));
         for &verifier in &verifiers {
             self.unverified.remove(&(node, slot, verifier));

@@ -7,7 +7,8 @@ use crate::safety::two_of;
 use crate::{Holder, Refusal, Step};
 
 impl Change<'_> {
-    pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
+    /// `is_checked` says whether the voters remembered the node, which they do not after a blackout.
+    pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses, is_checked: bool) {
         let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
         let slots: Vec<_> = match lost {
             Losses::None => return,
@@ -20,6 +21,32 @@ impl Change<'_> {
                 // The operator accepted the earlier loss, not this one.
                 self.state.loss_accepted.remove(&slot);
             }
+            self.note_lost_verifier(node, slot, is_checked);
+        }
+    }
+
+    /// Records which other copies of the slot the node can no longer verify, because it has lost data.
+    ///
+    /// They include those that are not unverified yet, since nodes return from a blackout in any order.
+    fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId, is_checked: bool) {
+        let holders = self.state.slots.nodes(slot).expect("the node holds the slot");
+        let others = || holders.into_iter().filter(|&other| other != verifier);
+        for (node, third) in others().zip(others().rev()) {
+            let state = &*self.state;
+            let may_be_down = !is_checked || !state.is_present(node);
+            let will_need_it = may_be_down && state.has_missed_writes_of(third, [node, verifier]);
+            if will_need_it || state.verifiers(node, slot).any(|it| it == verifier) {
+                self.state.lost_verifiers.insert((slot, verifier, node));
+            }
+        }
+    }
+
+    /// The node's drive has been checked, so it needs no verifier for the writes that it had until now.
+    pub(super) fn waive_verification(&mut self, node: NodeId) {
+        let state = &*self.state;
+        let is_needless = |&(slot, by, of): &_| of == node && !state.has_lost_verifier(node, slot, by);
+        for entry in Vec::from_iter(state.lost_verifiers.iter().copied().filter(is_needless)) {
+            self.state.lost_verifiers.remove(&entry);
         }
     }
 

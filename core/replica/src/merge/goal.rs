@@ -84,6 +84,8 @@ impl Goal {
         let eligible = |node: NodeId| match self.aim {
             Aim::Patrol(peer) => node == peer && cx.view.is_source(node, id),
             Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),
+            // That copy may lack the very write that ours has lost, and ours would then verify it.
+            Aim::Rebuild if cx.view.has_lost_verifier(node, id, cx.me) => false,
             Aim::Fill => cx.view.is_verified_source(node, id),
             Aim::Read | Aim::CatchUp | Aim::Rebuild | Aim::Repair => cx.view.is_source(node, id),
         };

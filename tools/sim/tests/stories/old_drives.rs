@@ -149,6 +149,39 @@ fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on
 }
 
 #[test]
+fn a_verifier_that_has_lost_its_drive_is_not_rebuilt_from_the_unverified_copy() {
+    let mut scene = Scene::during_a_reboot();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    cluster.wipe(partner);
+    cluster.start(partner);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_returns_first() {
+    let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    cluster.wipe(partner);
+    start_all_but(&mut cluster, old);
+    cluster.start(old);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
+
+    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
+    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
+    let guest = cluster.open(cluster.gateway(2), block);
+    assert_eq!(cluster.read(guest, block), "monday");
+    cluster.settle();
+}
+
+#[test]
 fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.holders(block);
