@@ -31,7 +31,10 @@ blackout are reported gone in one epoch, so none of them meets that condition.
   After that none of the 6 stalled when stopped together. Stopped in turn, the same 3 stalled if the nodes had only just started, and none did after 7 idle seconds.
 - **So did a blackout during a rebuild.** At first a verifier that was not trusted could not be rebuilt from the copy that waited for it, lest two lost drives
   go unnoticed. The simulator's operator then had to accept a loss in 31 of 500 runs that never had two losses at once. A rebuild keeps what
-  the drive has, so the verifier is now rebuilt first and verifies afterwards. If all three replicas run, nothing waits.
+  the drive has, so the verifier is now rebuilt first and verifies afterwards.
+- **That cure went too far.** A verifier that was wiped *after* the writes was rebuilt from the unverified copy too, and then confirmed it: a silent stale read.
+  A review found it, because the story of that case had been replaced by one that wipes before the blackout. The state now records a verifier's loss if it is found while the
+  other copy is unverified or its node may be down, and only then is the slot lost. Both stories stand, and a third has the wiped verifier return first.
 - **Old answers counted.** A read held answers from A and C and waited for B. A merged from B, the gateway lifted its requirement, and
   the read ended with the answers that it already had (1 of 5,000 seeds). Operations now start again at that moment.
 - **A voter can remember nothing useful.** If A starts on the old drive, sends heartbeats and crashes before it has returned, the voters have heard a mark of

@@ -73,7 +73,8 @@ impl State {
 
     /// Whether the node's copy waits for `verifier`, which has lost the writes that it was to supply.
     pub fn has_lost_verifier(&self, node: NodeId, slot: SlotId, verifier: NodeId) -> bool {
-        self.lost_verifiers.contains(&(slot, verifier, node)) && self.unverified.contains(&(node, slot, verifier))
+        self.lost_verifiers.contains(&(slot, verifier, node))
+            && self.unverified.contains(&(node, slot, verifier))
     }
 
     /// Each unverified copy, as its node and slot, with a replica that it waits for.
@@ -96,7 +97,9 @@ impl State {
 
     /// The node's copy is whole, or is given up. Returns whether it was unverified.
     pub(crate) fn forget_verifiers(&mut self, node: NodeId, slot: SlotId) -> bool {
-        let of_slot = self.lost_verifiers.range((slot, NodeId(0), NodeId(0))..=(slot, NodeId(u32::MAX), NodeId(u32::MAX)));
+        let of_slot = self
+            .lost_verifiers
+            .range((slot, NodeId(0), NodeId(0))..=(slot, NodeId(u32::MAX), NodeId(u32::MAX)));
         for entry in Vec::from_iter(of_slot.copied().filter(|&(_, by, of)| by == node || of == node)) {
             self.lost_verifiers.remove(&entry);
         }

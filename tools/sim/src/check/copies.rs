@@ -58,15 +58,16 @@ impl World {
             for &(sector, tag) in of_block {
                 let history = &self.guests.histories[&(disk.id, sector)];
                 let within = usize::try_from(sector % in_a_block).expect("a block has few sectors");
-                // A holder that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
-                let keeps = |(host, values): &&(HostId, Option<Vec<Value>>)| {
-                    let has_it = |values: &Vec<Value>| history.is_kept_by(values[within]);
-                    self.is_hurt(*host)
-                        || values.as_ref().map_or_else(|| self.may_stay_damaged(disk, sector, tag), has_it)
+                let has_it = |(_, values): &(HostId, Option<Vec<Value>>)| match values {
+                    Some(values) => history.is_kept_by(values[within]),
+                    None => self.may_stay_damaged(disk, sector, tag),
                 };
+                // A holder that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
+                let kept = copies.iter().filter(|copy| self.is_hurt(copy.0) || has_it(copy)).count();
                 // A rollback that nobody noticed takes a copy that a move may then fail to replace.
-                let needed = if self.is_exposed(disk, sector / in_a_block) { 1 } else { 2 };
-                if copies.iter().filter(keeps).count() < needed {
+                let is_last_copy =
+                    || copies.iter().any(has_it) && self.has_moved_without(disk, sector / in_a_block, tag);
+                if kept < 2 && !is_last_copy() {
                     let holders = copies.each_ref().map(|(host, values)| match values {
                         Some(values) => format!("{} with {:?}", self.host(*host).name, values[within]),
                         None => format!("{} with a damaged copy", self.host(*host).name),

@@ -70,7 +70,15 @@ pub enum Violation {
     #[error("faults have stopped, but {waiting}")]
     Stalled { waiting: String },
     #[error("operation {tag} read {found:?} from {export}, which can only hold one of {possible:?}")]
-    WrongHistory { export: String, tag: u64, found: Option<u64>, possible: Vec<u64> },
+    WrongHistory {
+        export: String,
+        block: u64,
+        tag: u64,
+        found: Option<u64>,
+        possible: Vec<u64>,
+        /// The writes that gave the place one of these values. There are none if nobody wrote what was found.
+        disputed: Vec<u64>,
+    },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
     Stranger { disk: DiskId },
     #[error("{cause} (request {tag}, block {block} of {disk})")]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use paddock_group::SeatState;
 use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, State};
-use paddock_types::Time;
+use paddock_types::{ObjectIndex, Time};
 
 use super::archive::Archive;
 use super::vms::Vms;
@@ -194,7 +194,7 @@ impl Run {
                 }
             }
             if let Some(waiting) = finish(self)? {
-                if self.awaits_verification_by(silent) {
+                if self.awaits_only_verification_by(silent) {
                     self.world.totals.did(Work::StallsForVerification, 1);
                     self.world.hold(silent, Thread::ALL, self.world.now());
                     return Ok(());
@@ -209,9 +209,20 @@ impl Run {
     }
 
     /// After a blackout, a drive that cannot be checked waits for the one replica that shares all its writes (R10).
-    fn awaits_verification_by(&self, silent: HostId) -> bool {
-        let node = self.world.host(silent).node();
-        self.world.head().unverified_copies().any(|(.., verifier)| Some(verifier) == node)
+    /// That excuses only the requests that touch such a slot.
+    fn awaits_only_verification_by(&self, silent: HostId) -> bool {
+        let (world, node) = (&self.world, self.world.host(silent).node());
+        let awaits =
+            |slot| world.head().unverified_copies().any(|(_, of, by)| of == slot && Some(by) == node);
+        let touches = |operation: &Operation| {
+            let objects =
+                operation.sectors.clone().map(|it| ObjectIndex::containing(world.guests.sectors.offset(it)));
+            let disk = world.head().disk(operation.disk);
+            disk.is_some_and(|disk| objects.map(|index| disk.slot_of(index)).any(awaits))
+        };
+        let mut unopened = self.unopened_disks();
+        world.guests.pending.values().all(touches)
+            && unopened.all(|disk| disk.slots().into_iter().any(awaits))
     }
 
     pub(super) fn read_everything(&mut self) -> Result<(), Violation> {
@@ -419,17 +430,15 @@ impl Run {
         ))
     }
 
-    /// Of the disks that exist. One that was removed may take more zones to make anew than there are.
     fn unopened(&self) -> Option<String> {
-        let mut disks = self
-            .workload
-            .disks
-            .iter()
-            .enumerate()
-            .filter_map(|(at, plan)| Some((at, self.world.head().disk(plan.id?)?)));
-        disks
-            .find(|&(at, _)| self.workload.client(&self.world, at).is_none())
-            .map(|(_, disk)| format!("{} cannot be opened", disk.name))
+        self.unopened_disks().next().map(|disk| format!("{} cannot be opened", disk.name))
+    }
+
+    /// Of the disks that exist. One that was removed may take more zones to make anew than there are.
+    fn unopened_disks(&self) -> impl Iterator<Item = &Disk> {
+        let plans = self.workload.disks.iter().enumerate();
+        let unopened = plans.filter(|&(at, _)| self.workload.client(&self.world, at).is_none());
+        unopened.filter_map(|(_, plan)| self.world.head().disk(plan.id?))
     }
 
     fn unswept(&self) -> Option<String> {
@@ -503,16 +512,21 @@ fn is_complete(world: &World) -> bool {
     })
 }
 
-/// Whether slots are lost only because an unverified copy waits for a replica that is gone for good (R10).
+/// Whether slots are lost only because an unverified copy waits for a replica that is gone for good, or that
+/// lost its data in the blackout or after it (R10).
 fn has_lost_a_verifier(world: &World) -> bool {
     let has_lost_it = |slot| {
         let mut copies = world.head().unverified_copies();
-        copies.any(|(_, of, verifier)| of == slot && world.retired.contains(&world.host_of(verifier)))
+        copies.any(|(node, of, verifier)| {
+            let host = world.host_of(verifier);
+            let has_lost_data = world.is_hurt(host) && world.may_have_lost_verifier(node, verifier);
+            of == slot && (world.retired.contains(&host) || has_lost_data)
+        })
     };
     world.head().lost_slots().into_iter().all(has_lost_it)
 }
 
 /// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good.
 fn stranded_gateway(world: &World) -> Option<HostId> {
-    world.wary_gateways().next().filter(|_| is_complete(world) && world.has_moved_since_a_rollback())
+    world.wary_gateways().find(|&host| is_complete(world) && world.is_stranded_by_a_move(host))
 }

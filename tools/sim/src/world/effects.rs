@@ -21,6 +21,9 @@ impl World {
         if let Effect::Opened(client, result) = &effect {
             self.note_opened(host, *client, result.is_ok());
         }
+        if let Effect::Done(tag, Ok(_)) = effect {
+            self.write_log.succeed(self.agenda.now(), tag);
+        }
         match effect {
             Effect::Hand(input) => self.hand_past_dams(host, input),
             Effect::Send(peer, packet) => self.send(host, peer, packet),
@@ -107,15 +110,19 @@ impl World {
                     Events, "position {}, term {}: {:?}", entry.position, entry.term, proposal.event
                 );
                 self.check_departure(earlier, head, &proposal.event)?;
+                self.note_absence(earlier, head, &proposal.event);
             }
         }
         self.note_removed_disks(earlier, head);
+        self.note_ancestry(head);
         if earlier.seats().ne(head.seats()) {
             self.seats_forgot_at = self.now();
         }
         if earlier.epoch() != head.epoch() {
             trace!(self, Events, "{}", summary(head));
             self.follow_losses(earlier, head)?;
+            self.follow_absences(earlier, head);
+            self.note_healed_blocks();
         }
         Ok(())
     }

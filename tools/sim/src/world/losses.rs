@@ -73,6 +73,11 @@ impl World {
         self.open_losses().any(|loss| loss.host == host)
     }
 
+    /// Whether the host's drive has gone back so far that the cluster must notice, when the node returns.
+    pub(super) fn awaits_distrust(&self, host: HostId) -> bool {
+        self.open_losses().any(|loss| loss.host == host && loss.harm == Harm::Erasure && !loss.returned)
+    }
+
     pub(crate) fn has_losses(&self) -> bool {
         self.open_losses().next().is_some()
     }
@@ -222,6 +227,7 @@ impl World {
 
     /// Looks for rot and unnoticed rollbacks that have been repaired since. This reads whole stores, so it is done only on demand.
     pub(crate) fn review_rot(&mut self) {
+        self.note_healed_blocks();
         if self.open_losses().any(|loss| loss.is_unnoticed) && self.has_healed_exposures() {
             for loss in self.losses.iter_mut().filter(|loss| loss.is_unnoticed) {
                 loss.made_good |= is_whole(self.order.head(), &self.hosts[loss.host.0]);
@@ -280,6 +286,15 @@ impl World {
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
             return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
         }
+        let is_news = |loss: &Loss| {
+            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_) | Harm::LateErasure);
+            loss.host == id && (is_erasure && !loss.returned || loss.harm == Harm::Rot)
+        };
+        if doubted || head.distrusted_slots(node).next().is_some() && self.losses.iter().any(is_news) {
+            self.has_unaccepted_loss = true;
+            self.note_return_with_loss(node, earlier, head);
+        }
+        let host = &self.hosts[id.0];
         // A return is judged by the last old disk that its process was given. If another has been put in since,
         // that process never stored anything, so nothing more was lost.
         let is_answered = |loss: &Loss| {
@@ -309,7 +324,7 @@ impl World {
             unnoticed.extend(trusted.then(|| loss.had.take()));
         }
         for had in unnoticed {
-            self.expose(id, had, head);
+            self.expose(id, had, earlier, head);
         }
         Ok(())
     }
@@ -338,7 +353,6 @@ impl World {
     fn record(&mut self, host: HostId, harm: Harm, takes_log: bool) {
         if self.open_losses().any(|loss| loss.host != host) {
             self.totals.suffered(Fault::SecondLoss);
-            self.expose_what_it_would_verify(host);
         }
         if takes_log && self.host(host).node().is_some_and(|node| self.head().is_seat(node)) {
             self.totals.suffered(Fault::OldSeatDisk);

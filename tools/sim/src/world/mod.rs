@@ -3,6 +3,7 @@
 //! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
 //! whoever drives it: a seeded [`run`](mod@crate::run), or a [`crate::story`].
 
+mod absences;
 mod connections;
 mod dams;
 mod effects;
@@ -10,6 +11,7 @@ mod losses;
 mod post;
 mod power;
 mod rollbacks;
+mod write_log;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -22,13 +24,15 @@ use paddock_membership::{ClientIdentity, Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, SlotId, Time};
 use paddock_wire::Reply;
 
+use self::absences::Absences;
 use self::connections::Connections;
 pub(crate) use self::connections::process_identity;
 pub(crate) use self::dams::Dam;
 pub use self::dams::Traffic;
 use self::losses::Loss;
 pub use self::power::Ending;
-use self::rollbacks::Exposure;
+use self::rollbacks::{Ancestry, Exposure};
+use self::write_log::WriteLog;
 use crate::agenda::Agenda;
 use crate::check::{Fences, Order, Progress, Violation};
 use crate::dice::Dice;
@@ -72,6 +76,9 @@ pub(crate) struct World {
     fences: Fences,
     losses: Vec<Loss>,
     exposures: Vec<Exposure>,
+    ancestry: Ancestry,
+    absences: Absences,
+    pub(crate) write_log: WriteLog,
     /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
     seats_forgot_at: Time,
     /// When a replica of each slot last refused a request because it was full.
@@ -139,6 +146,9 @@ impl World {
             fences: Fences::default(),
             losses: Vec::new(),
             exposures: Vec::new(),
+            ancestry: Ancestry::new(),
+            absences: Absences::default(),
+            write_log: WriteLog::default(),
             seats_forgot_at: Time::ZERO,
             positions: BTreeMap::new(),
             last_due: BTreeMap::new(),
@@ -272,6 +282,9 @@ impl World {
 
     /// Puts an input in its thread's inbox, and wakes the thread soon. A stopped host drops it.
     pub(crate) fn hand(&mut self, host: HostId, input: Input) {
+        if let Input::Gateway(ToGateway::Submit(_, tag, _)) = input {
+            self.write_log.begin(self.agenda.now(), tag);
+        }
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let thread = input.thread();
         process.schedule(thread).inbox.push_back(input);

@@ -35,6 +35,9 @@ impl World {
     }
 
     pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
+        if let Packet::Request(_, request) = &packet {
+            self.write_log.see(self.agenda.now(), &request.ask);
+        }
         let Some(packet) = self.pass_dams(from, to, packet) else { return };
         if let (Some(progress), Packet::Request(_, request)) = (&mut self.progress, &packet) {
             progress.see(self.agenda.now(), from, &request.ask);

@@ -54,6 +54,7 @@ impl World {
             contacts: self.nodes().map(|(host, _)| self.host(host).name.clone()).collect(),
             tuning: self.setup.tunings.group,
         };
+        self.note_start(config.session);
         let now = self.now();
         let clock = Clock::new(now, Time::from_micros(self.dice.pick(&[0, 1 << 36])));
         let host = &mut self.hosts[id.0];
@@ -80,6 +81,7 @@ impl World {
             self.sightings.push_back(Sighting::Leaving(id));
             return self.hand(id, Input::Control(ToControl::Goodbye));
         }
+        self.note_stop(id);
         let host = &mut self.hosts[id.0];
         host.process = None;
         host.media.device.kill();

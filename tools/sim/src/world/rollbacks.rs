@@ -1,12 +1,12 @@
 //! Rollbacks that the cluster does not notice, and exactly which wrong answers the limits of promise 7 allow after one.
 //!
-//! A run goes on after such a rollback, under every check. It is cut short only if a check then fails on a block that
-//! the rollback left on fewer replicas, and that neither an unverified copy nor a gateway's own evidence protects.
+//! A run goes on after such a rollback, under every check. It is cut short only if a check then fails on a write that
+//! the rollback left on fewer replicas, and for which neither the cluster nor a gateway had reason to wait.
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{Disk, State};
-use paddock_types::{DiskId, Epoch, Generation, NodeId, ObjectId, SlotId, Version};
+use paddock_membership::{Disk, Holder, State};
+use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version};
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Violation};
@@ -17,21 +17,36 @@ use crate::trace::trace;
 /// The version of every block on a drive.
 pub(super) type Versions = BTreeMap<(ObjectId, u16), Version>;
 
+/// Every disk that there has been, with the lineage that it was cloned from. Flattening does not erase that.
+pub(super) type Ancestry = BTreeMap<Lineage, (Disk, Option<Lineage>)>;
+
+/// A block of which a drive has lost versions that some other replica lacked.
+#[derive(Debug)]
+struct LostBlock {
+    newest: Version,
+    /// When each of those versions was first sent, unless the cluster must wait for its last copy.
+    sent: Vec<Time>,
+    /// When the newest was first seen on two replicas again.
+    healed_at: Option<Time>,
+}
+
+type LostBlocks = BTreeMap<(ObjectId, u16), LostBlock>;
+
 /// What one unnoticed rollback has put at risk.
 #[derive(Debug)]
 pub(super) struct Exposure {
-    /// The versions that the drive lost, and that some other replica lacked. `None` if rot hides which they are.
-    blocks: Option<Versions>,
-    /// Those that are left out of `blocks` because a verifier has them. They are safe unless it loses them too.
-    with_verifier: Versions,
+    node: NodeId,
+    returned_at: Time,
+    /// The node's slots, with the replicas that they had at its return.
+    slots: BTreeMap<SlotId, [Holder; 3]>,
+    /// `None` if rot on the node's drive hides which they are. Then any earlier write to its slots may be lost.
+    blocks: Option<LostBlocks>,
     /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
     /// The epoch of the return. A gateway learns of the rollback only when it installs that.
     epoch: Epoch,
     /// The disks that were removed since, while no gateway's evidence protected them. A read can outlast its disk.
     removed: Vec<Disk>,
-    /// How many slots had been handed over by then.
-    handovers: u64,
 }
 
 pub(super) fn versions_on(media: &Media) -> Option<Versions> {
@@ -40,7 +55,7 @@ pub(super) fn versions_on(media: &Media) -> Option<Versions> {
 
 impl World {
     /// The node has returned with an old drive, and is still trusted. Before the rollback it `had` these versions.
-    pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, head: &State) {
+    pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, earlier: &State, head: &State) {
         let node = self.host(host).node().expect("only nodes have drives");
         let found = self.inspect(host).map(|copy| copy.store.mark()).unwrap_or_default();
         let mut guarded = BTreeMap::new();
@@ -54,7 +69,8 @@ impl World {
                 }
             }
         }
-        let (blocks, with_verifier) = had.and_then(|had| self.at_risk(node, had, head)).unzip();
+        let is_forgotten = self.is_forgotten(node, earlier, head);
+        let blocks = had.and_then(|had| self.at_risk(node, had, is_forgotten, head));
         trace!(
             self,
             Events,
@@ -62,46 +78,78 @@ impl World {
             self.host(host).name
         );
         self.totals.did(Work::UnnoticedRollbacks, 1);
-        let (with_verifier, handovers) =
-            (with_verifier.unwrap_or_default(), self.totals.count(Work::Handovers));
         self.exposures.push(Exposure {
+            node,
+            returned_at: self.now(),
+            slots: head.slots_of(node).filter_map(|id| Some((id, head.slot(id)?.holders))).collect(),
             blocks,
-            with_verifier,
             guarded,
             epoch: head.epoch(),
             removed: Vec::new(),
-            handovers,
         });
     }
 
-    /// The versions that the node has lost and some other replica lacks: those that no verifier has, and the rest.
-    fn at_risk(&self, node: NodeId, had: Versions, head: &State) -> Option<(Versions, Versions)> {
-        let (drives, mut exposed, mut with_verifier) = (self.drives()?, Versions::new(), Versions::new());
-        for (key @ (ObjectId { slot: id, .. }, _), version) in had {
-            let has_it = |holder: NodeId| drives[&holder].get(&key).is_some_and(|&copy| copy >= version);
-            let Some(slot) = head.slot(id).filter(|slot| slot.is_old_holder(node)) else { continue };
-            let is_harmless =
-                has_it(node) || slot.all_holders().all(|holder| holder == node || has_it(holder));
-            if is_harmless || !head.trusts(node, id) {
+    /// The writes that the node has lost and some other replica lacks, but for those that the cluster must wait for.
+    fn at_risk(&self, node: NodeId, had: Versions, is_forgotten: bool, head: &State) -> Option<LostBlocks> {
+        let (drives, mut exposed) = (self.readable_drives(), LostBlocks::new());
+        let own = drives.get(&node)?;
+        for (key @ (object, block), newest) in had {
+            let Some(slot) = head.slot(object.slot).filter(|slot| slot.is_old_holder(node)) else { continue };
+            let copy_of = |holder: NodeId| drives.get(&holder).and_then(|drive| drive.get(&key)).copied();
+            let has = |holder: NodeId, stamp: Stamp| copy_of(holder).is_some_and(|copy| copy.stamp >= stamp);
+            let others = Vec::from_iter(slot.all_holders().filter(|&holder| holder != node));
+            let has_newest = |&holder: &NodeId| copy_of(holder) >= Some(newest);
+            if has_newest(&node) || others.iter().all(has_newest) || !head.trusts(node, object.slot) {
                 continue;
             }
-            if head.verifiers(node, id).any(has_it) {
-                with_verifier.insert(key, version);
-            } else {
-                exposed.insert(key, version);
-            }
+            // The cluster must wait for a partner that has the write, whose drive is rotten, or that it will distrust.
+            let is_awaited = |partner: NodeId, stamp: Stamp| {
+                has(partner, stamp)
+                    || !drives.contains_key(&partner)
+                    || self.awaits_distrust(self.host_of(partner))
+            };
+            let must_wait = |stamp: Stamp, sent: Time| {
+                let pair = Vec::from_iter(slot.old_holders().into_iter().filter(|&holder| holder != node));
+                let mut roles = pair.iter().zip(pair.iter().rev());
+                is_forgotten
+                    && roles.any(|(&third, &partner)| {
+                        self.was_known_behind(third, sent) && is_awaited(partner, stamp)
+                    })
+            };
+            let found = own.get(&key).map(|copy| copy.stamp).unwrap_or_default();
+            let lost = self.write_log.stamps_above(object.index, block, found);
+            let lost =
+                lost.filter(|&(stamp, _)| stamp <= newest.stamp && !others.iter().all(|&it| has(it, stamp)));
+            let sent = lost.filter(|&(stamp, sent)| !must_wait(stamp, sent)).map(|(_, sent)| sent).collect();
+            exposed.insert(key, LostBlock { newest, sent, healed_at: None });
         }
-        Some((exposed, with_verifier))
+        Some(exposed)
     }
 
-    /// The host has lost data, while an earlier loss was not yet made good.
-    pub(super) fn expose_what_it_would_verify(&mut self, host: HostId) {
-        let (head, node) = (self.order.head(), self.hosts[host.0].node());
-        let verifies = |slot| head.unverified_copies().any(|(_, of, by)| of == slot && Some(by) == node);
-        for Exposure { blocks, with_verifier, .. } in &mut self.exposures {
-            if let Some(blocks) = blocks {
-                blocks.extend(with_verifier.extract_if(.., |(object, _), _| verifies(object.slot)));
+    /// Notes the lost versions that are on two replicas again. Any quorum finds those, so they excuse no later read.
+    pub(super) fn note_healed_blocks(&mut self) {
+        let mut blocks = self.exposures.iter().filter_map(|it| it.blocks.as_ref()).flatten();
+        if blocks.all(|(_, lost)| lost.healed_at.is_some() || lost.sent.is_empty()) {
+            return;
+        }
+        let (drives, head, now) = (self.readable_drives(), self.order.head(), self.now());
+        for (key, lost) in self.exposures.iter_mut().filter_map(|it| it.blocks.as_mut()).flatten() {
+            // A newcomer may have been filled before the repair, and then its handover takes a copy away.
+            let Some(slot) = head.slot(key.0.slot).filter(|slot| slot.moving.is_none()) else { continue };
+            let has_it =
+                |node: &NodeId| drives.get(node).and_then(|drive| drive.get(key)) == Some(&lost.newest);
+            if slot.old_holders().into_iter().filter(has_it).count() >= 2 {
+                lost.healed_at.get_or_insert(now);
             }
+        }
+    }
+
+    pub(super) fn note_ancestry(&mut self, head: &State) {
+        for disk in head.disks() {
+            self.ancestry.entry(disk.lineage).or_insert_with(|| {
+                let base = head.base(disk.top).and_then(|base| head.layer(base));
+                (disk.clone(), base.map(|layer| layer.lineage))
+            });
         }
     }
 
@@ -116,13 +164,17 @@ impl World {
         }
     }
 
-    fn drives(&self) -> Option<BTreeMap<NodeId, Versions>> {
-        self.nodes().map(|(host, node)| Some((node, versions_on(&self.host(host).media)?))).collect()
+    /// The drives on which no rot hides a stamp.
+    fn readable_drives(&self) -> BTreeMap<NodeId, Versions> {
+        self.nodes().filter_map(|(host, node)| Some((node, versions_on(&self.host(host).media)?))).collect()
     }
 
     /// Whether the replicas have made up for every unnoticed rollback, as far as they ever can, and the gateways know.
     pub(super) fn has_healed_exposures(&self) -> bool {
-        let (Some(drives), None) = (self.drives(), self.wary_gateways().next()) else { return false };
+        let drives = self.readable_drives();
+        if drives.len() < self.nodes().count() || self.wary_gateways().next().is_some() {
+            return false;
+        }
         let has_yet_to_learn = |exposure: &Exposure| {
             let mut views = exposure
                 .guarded
@@ -133,9 +185,10 @@ impl World {
         if self.exposures.iter().any(has_yet_to_learn) {
             return false;
         }
-        let is_alone = |(key @ (object, _), version): (&(ObjectId, u16), &Version)| {
+        let is_alone = |(key @ (object, _), lost): (&(ObjectId, u16), &LostBlock)| {
             let holders = self.head().slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
-            let copies = holders.filter(|node| drives[node].get(key).is_some_and(|copy| copy >= version));
+            let copies =
+                holders.filter(|node| drives[node].get(key).is_some_and(|&copy| copy >= lost.newest));
             self.head().layer(object.layer).is_some() && copies.count() == 1
         };
         !self.exposures.iter().filter_map(|exposure| exposure.blocks.as_ref()).flatten().any(is_alone)
@@ -149,49 +202,100 @@ impl World {
         })
     }
 
-    /// Whether any slot has changed replicas since a rollback went unnoticed.
-    pub(crate) fn has_moved_since_a_rollback(&self) -> bool {
-        self.exposures.iter().any(|exposure| exposure.handovers < self.totals.count(Work::Handovers))
+    /// Whether the gateway waits because of a rollback in a slot of its disks that has changed replicas since.
+    pub(crate) fn is_stranded_by_a_move(&self, host: HostId) -> bool {
+        let Some(process) = &self.host(host).process else { return false };
+        let node = process.gateway.as_ref().and_then(|gateway| gateway.report().rolled_back);
+        let disks = self.head().disks().filter(|disk| process.admissions.contains_key(&disk.id));
+        disks.flat_map(Disk::slots).any(|slot| {
+            self.exposures
+                .iter()
+                .any(|exposure| Some(exposure.node) == node && self.has_moved(exposure, slot))
+        })
     }
 
-    /// Whether an unnoticed rollback has taken a copy of some version of the block.
-    pub(crate) fn is_exposed(&self, disk: &Disk, block: u64) -> bool {
-        self.exposures.iter().any(|exposure| exposure.includes(disk, block))
+    fn has_moved(&self, exposure: &Exposure, id: SlotId) -> bool {
+        exposure.slots.get(&id).zip(self.head().slot(id)).is_some_and(|(&then, now)| then != now.holders)
+    }
+
+    /// Whether an unnoticed rollback has taken a copy of the write, and its slot has been handed over since.
+    pub(crate) fn has_moved_without(&self, disk: &Disk, block: u64, write: u64) -> bool {
+        self.exposures.iter().any(|exposure| {
+            self.has_moved(exposure, locate(disk, block).0.slot)
+                && self.has_lost(exposure, disk, block, write, None)
+        })
     }
 
     /// Turns a violation into [`Violation::LateRollback`] if the limits of promise 7 allow it.
     pub(crate) fn allow_for_rollbacks(&self, violation: Violation) -> Violation {
-        let of_sector =
-            |disk, sector: u64| Some((self.head().disk(disk)?, sector / self.guests.sectors.in_a_block()));
+        let in_a_block = self.guests.sectors.in_a_block();
         let is_allowed = match violation {
-            Violation::History { anomaly: Anomaly::Garbage, .. } => false,
-            Violation::History { disk, sector, .. } => {
-                self.may_read_stale(disk, sector / self.guests.sectors.in_a_block())
+            Violation::History { disk, sector, tag, anomaly } => {
+                self.may_cause(anomaly, disk, sector / in_a_block, tag)
             }
-            Violation::Discontinuity { ref disk, block, cause: Discontinuity::History(anomaly), .. } => {
-                anomaly != Anomaly::Garbage
-                    && self.head().disk_named(disk).is_some_and(|disk| self.may_read_stale(disk.id, block))
+            Violation::Discontinuity { ref disk, block, tag, cause: Discontinuity::History(anomaly) } => {
+                self.head().disk_named(disk).is_some_and(|disk| self.may_cause(anomaly, disk.id, block, tag))
             }
-            Violation::TooFewCopies { disk, sector, .. } => {
-                of_sector(disk, sector).is_some_and(|(disk, block)| self.is_exposed(disk, block))
-            }
-            // The blocks of a snapshot or clone may come from any disk's layers, but none from the guests' own.
-            Violation::WrongHistory { found: Some(_), .. } => self.exposures.iter().any(|exposure| {
-                exposure
-                    .blocks
-                    .as_ref()
-                    .is_none_or(|blocks| blocks.keys().any(|it| !self.is_a_guest_s(it.0.slot)))
+            Violation::TooFewCopies { disk, sector, tag, .. } => self.head().disk(disk).is_some_and(|disk| {
+                self.exposures.iter().any(|it| self.has_lost(it, disk, sector / in_a_block, tag, None))
             }),
+            Violation::WrongHistory { ref export, block, tag, ref disputed, .. } => {
+                disputed.iter().any(|&write| self.may_show_loss(export, block, write, tag))
+            }
             _ => false,
         };
         if is_allowed { Violation::LateRollback(Box::new(violation)) } else { violation }
     }
 
-    /// Whether an unnoticed rollback has taken a copy of the block, and no gateway's evidence protects the disk.
-    fn may_read_stale(&self, id: DiskId, block: u64) -> bool {
-        self.exposures.iter().any(|exposure| match self.head().disk(id) {
-            Some(disk) => exposure.includes(disk, block) && !self.is_guarded(exposure, disk, self.head()),
-            None => exposure.removed.iter().any(|disk| disk.id == id && exposure.includes(disk, block)),
+    /// Whether the anomaly is about a write that a rollback took, and no gateway's evidence protects the disk.
+    fn may_cause(&self, anomaly: Anomaly, id: DiskId, block: u64, request: u64) -> bool {
+        let (write, read) = match anomaly {
+            Anomaly::Garbage => return false,
+            Anomaly::Stale { since, .. } | Anomaly::WentBack { since, .. } => (since, Some(request)),
+            // The wrong answer was an earlier read's, and only the repair has shown it.
+            Anomaly::Reappeared(write) | Anomaly::Missed(write) | Anomaly::Lost(write) => (write, None),
+        };
+        self.exposures.iter().any(|exposure| {
+            let disk = match self.head().disk(id) {
+                Some(disk) if self.is_guarded(exposure, disk, self.head()) => None,
+                Some(disk) => Some(disk),
+                None => exposure.removed.iter().find(|disk| disk.id == id),
+            };
+            disk.is_some_and(|disk| self.has_lost(exposure, disk, block, write, read))
+        })
+    }
+
+    /// Whether a rollback took the write from the export's own disk, or from one that it descends from.
+    fn may_show_loss(&self, export: &str, block: u64, write: u64, read: u64) -> bool {
+        let name = export.split('@').next();
+        let mut next = self.ancestry.values().find(|(disk, _)| Some(disk.name.as_str()) == name);
+        let mut read = Some(read);
+        while let Some((disk, base)) = next {
+            if self.exposures.iter().any(|exposure| self.has_lost(exposure, disk, block, write, read)) {
+                return true;
+            }
+            // A clone may have copied the older block before its base was repaired.
+            (next, read) = (base.and_then(|base| self.ancestry.get(&base)), None);
+        }
+        false
+    }
+
+    /// Whether the rollback took a version that `write` gave the block, and no repair came before `read` began.
+    fn has_lost(&self, exposure: &Exposure, disk: &Disk, block: u64, write: u64, read: Option<u64>) -> bool {
+        let (object, range) = locate(disk, block);
+        let Some(span) = self.write_log.span_of(write) else { return false };
+        let Some(blocks) = &exposure.blocks else {
+            return exposure.slots.contains_key(&object.slot) && *span.start() < exposure.returned_at;
+        };
+        let began = read.and_then(|tag| self.write_log.span_of(tag)).map(|span| *span.start());
+        blocks.iter().any(|(&(of, within), lost)| {
+            // A fold, a sweep or a write of part of the block may have made the older data permanent before that.
+            let is_healed = lost.healed_at.zip(began).is_some_and(|(healed, began)| healed < began)
+                && self.head().layer(of.layer).is_some()
+                && self.write_log.stamps_above(of.index, within, lost.newest.stamp).next().is_none();
+            (of.slot, of.index, within) == (object.slot, object.index, range.start)
+                && lost.sent.iter().any(|sent| span.contains(sent))
+                && !is_healed
         })
     }
 
@@ -208,20 +312,5 @@ impl World {
             && !was_folded
             && disk.ownership.migration().is_none()
             && !self.totals.has(Fault::SecondLoss)
-    }
-
-    fn is_a_guest_s(&self, slot: SlotId) -> bool {
-        let mut users = self.head().disks().filter(|disk| disk.slots().contains(&slot)).peekable();
-        users.peek().is_some() && users.all(|disk| self.guests.histories.keys().any(|key| key.0 == disk.id))
-    }
-}
-
-impl Exposure {
-    fn includes(&self, disk: &Disk, block: u64) -> bool {
-        let (object, range) = locate(disk, block);
-        let is_it = |&(lost, within): &(ObjectId, u16)| {
-            (lost.slot, lost.index, within) == (object.slot, object.index, range.start)
-        };
-        self.blocks.as_ref().is_none_or(|blocks| blocks.keys().any(is_it))
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct Archive {
     clients: BTreeMap<ClientId, Client>,
     /// Where a disk was ever to migrate. Reads there may be ahead of the migration, and need not be stable.
     destinations: BTreeSet<(String, GatewayId)>,
+    /// The place, value and tag of every write.
+    writes: Vec<(usize, u64, u64)>,
     names: u64,
     next_tag: u64,
     gap: Duration,
@@ -73,6 +75,7 @@ impl Archive {
             pending,
             clients,
             destinations,
+            writes: Vec::new(),
             names: 0,
             next_tag: ARCHIVE_TAGS,
             gap,
@@ -168,6 +171,7 @@ impl Archive {
         };
         if let (Some(value), Some(contents)) = (writes, self.contents.get_mut(export)) {
             contents.allow(place, value);
+            self.writes.push((place, value, tag));
             self.changed(export);
         }
         trace!(world, Events, "the archive begins {tag} on {export}, place {place}, writing {writes:?}");
@@ -217,8 +221,15 @@ impl Archive {
             (Ok(outcome), None, Some(contents)) => {
                 let (found, possible) = (value_of(outcome), contents.possible(place));
                 let Some(value) = found.filter(|value| possible.contains(value)) else {
+                    let of_place = || self.writes.iter().filter(|write| write.0 == place);
+                    let was_written = found == Some(ZERO) || of_place().any(|write| Some(write.1) == found);
+                    let disputed = of_place().filter(|(_, value, _)| {
+                        was_written && (possible.contains(value) || found == Some(*value))
+                    });
                     return Err(Violation::WrongHistory {
                         export,
+                        block: PLACES[place].0 / BLOCK,
+                        disputed: disputed.map(|&(.., tag)| tag).collect(),
                         tag,
                         found,
                         possible: possible.into_iter().collect(),

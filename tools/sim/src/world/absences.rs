@@ -1,0 +1,113 @@
+//! The simulator's own record of who was away and which voters restarted.
+//!
+//! Condition 4 of promise 7 is judged from this record. It must not ask the state which copies are unverified,
+//! because a cluster that failed to wait would then excuse its own stale reads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_membership::{Event, MemberState, Session, State};
+use paddock_types::{NodeId, Time};
+
+use super::World;
+use crate::host::HostId;
+
+#[derive(Debug, Default)]
+pub(super) struct Absences {
+    /// Since when the cluster has known that each node is missing writes, until it is `Up` again.
+    behind_since: BTreeMap<NodeId, Time>,
+    /// The voters' processes that were running when each process started, and when it stopped.
+    voters_at_start: BTreeMap<Session, BTreeSet<Session>>,
+    voters_at_stop: BTreeMap<Session, BTreeSet<Session>>,
+    /// The processes whose departure was logged together with a mark.
+    left_a_mark: BTreeSet<Session>,
+    /// The processes that a voter told, as they returned, that it remembered their predecessor.
+    remembered: BTreeSet<Session>,
+    /// A node, and another that returned without its data when the first may have needed it as a verifier.
+    lost_verifiers: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl World {
+    pub(super) fn note_start(&mut self, session: Session) {
+        self.absences.voters_at_start.insert(session, self.running_voters());
+    }
+
+    pub(super) fn note_stop(&mut self, host: HostId) {
+        let session = *self.host(host).sessions.last().expect("it has run");
+        self.absences.voters_at_stop.insert(session, self.running_voters());
+    }
+
+    fn running_voters(&self) -> BTreeSet<Session> {
+        let voters =
+            self.nodes().filter(|&(host, node)| self.host(host).is_running() && self.head().is_seat(node));
+        voters.filter_map(|(host, _)| self.host(host).sessions.last().copied()).collect()
+    }
+
+    /// Call this after the epoch's returns have been judged.
+    pub(super) fn follow_absences(&mut self, earlier: &State, head: &State) {
+        let now = self.now();
+        for (node, member) in head.members() {
+            if member.state == MemberState::Up {
+                self.absences.behind_since.remove(&node);
+            } else if earlier.is_present(node) && !member.state.is_present() {
+                self.absences.behind_since.entry(node).or_insert(now);
+            }
+        }
+    }
+
+    pub(super) fn note_absence(&mut self, earlier: &State, head: &State, event: &Event) {
+        match *event {
+            Event::Leave { node, mark: Some(_), .. } => {
+                self.absences.left_a_mark.extend(earlier.member(node).map(|member| member.session));
+            }
+            // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
+            Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard.is_some() => {
+                let (node, now) = (NodeId::of(&arrival.name), self.now());
+                let returns = earlier.member(node).zip(head.member(node));
+                if returns.is_some_and(|(was, is)| was.return_epoch != is.return_epoch) {
+                    self.absences.behind_since.entry(node).or_insert(now);
+                    self.absences.remembered.insert(arrival.session);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether the node was known to be away or catching up at `time`, and has not been `Up` since.
+    pub(super) fn was_known_behind(&self, node: NodeId, time: Time) -> bool {
+        self.absences.behind_since.get(&node).is_some_and(|&since| since < time)
+    }
+
+    /// Whether every voter that heard the node has restarted before this return, and none logged its last mark.
+    pub(super) fn is_forgotten(&self, node: NodeId, earlier: &State, head: &State) -> bool {
+        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
+        let Absences { voters_at_start, voters_at_stop, left_a_mark, .. } = &self.absences;
+        let voters = voters_at_stop.get(&was.session).zip(voters_at_start.get(&is.session));
+        // A heartbeat may be delivered after its sender has died, to a voter that has restarted since.
+        let sessions = &self.host(self.host_of(node)).sessions;
+        let was_heard_late = self.absences.remembered.contains(&is.session)
+            && sessions.windows(2).any(|pair| pair == [was.session, is.session]);
+        was.session != is.session
+            && !was_heard_late
+            && !left_a_mark.contains(&was.session)
+            && voters.is_some_and(|(before, after)| before.is_disjoint(after))
+    }
+
+    /// The node has returned without some of its data. After a blackout, or while another node is not `Up`, that
+    /// may leave the other's drive with nobody to verify it.
+    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {
+        let is_remembered =
+            head.member(node).is_some_and(|it| self.absences.remembered.contains(&it.session));
+        for (other, member) in earlier.members() {
+            let host = self.host(self.host_of(other));
+            let is_serving = host.is_running() && host.sessions.last() == Some(&member.session);
+            if !is_remembered || !is_serving || member.state != MemberState::Up {
+                self.absences.lost_verifiers.insert((other, node));
+            }
+        }
+    }
+
+    /// Whether `verifier` has lost data at a time when the node may have needed it to verify its drive.
+    pub(crate) fn may_have_lost_verifier(&self, node: NodeId, verifier: NodeId) -> bool {
+        self.absences.lost_verifiers.contains(&(node, verifier))
+    }
+}

@@ -1,0 +1,56 @@
+//! When each guest's request ran, and when each stamp was first sent, so that a write can be matched with its versions.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+
+use paddock_types::{ObjectIndex, Stamp, Time};
+use paddock_wire::Ask;
+
+#[derive(Debug, Default)]
+pub(crate) struct WriteLog {
+    /// By tag, from a request's first sending until it succeeded, if it ever did.
+    requests: BTreeMap<u64, RangeInclusive<Time>>,
+    /// When a stamp was first sent for a range of an object's blocks. A fold or a flattening sends it again, for
+    /// another layer, so the layer is no part of the key.
+    stamps: BTreeMap<(ObjectIndex, Stamp), BTreeMap<(u16, u16), Time>>,
+}
+
+impl WriteLog {
+    pub(crate) fn begin(&mut self, now: Time, tag: u64) {
+        self.requests.entry(tag).or_insert(now..=Time::NEVER);
+    }
+
+    pub(crate) fn succeed(&mut self, now: Time, tag: u64) {
+        if let Some(span) = self.requests.get_mut(&tag) {
+            *span = *span.start()..=now;
+        }
+    }
+
+    pub(super) fn see(&mut self, now: Time, ask: &Ask) {
+        let Ask::Write { index, blocks, .. } = ask else { return };
+        let mut start = blocks.range().start;
+        for span in &blocks.spans {
+            let end = start.saturating_add(span.count);
+            self.stamps.entry((*index, span.version.stamp)).or_default().entry((start, end)).or_insert(now);
+            start = end;
+        }
+    }
+
+    pub(super) fn span_of(&self, tag: u64) -> Option<&RangeInclusive<Time>> {
+        self.requests.get(&tag)
+    }
+
+    /// The block's stamps above `floor`, each with the time when it was first sent.
+    pub(super) fn stamps_above(
+        &self,
+        index: ObjectIndex,
+        block: u16,
+        floor: Stamp,
+    ) -> impl Iterator<Item = (Stamp, Time)> {
+        let later = self.stamps.range((Bound::Excluded((index, floor)), Bound::Unbounded));
+        later.take_while(move |((of, _), _)| *of == index).filter_map(move |(&(_, stamp), ranges)| {
+            let with_block = ranges.iter().filter(|&(&(start, end), _)| (start..end).contains(&block));
+            Some((stamp, with_block.map(|(_, &sent)| sent).min()?))
+        })
+    }
+}
