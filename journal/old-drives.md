@@ -62,6 +62,9 @@ Until that answer comes, only a gateway notices, by a mark that falls.
 Drives now go back to any moment, and a new fault aims at the case above. A run is cut short only when a wrong answer actually comes, on a block that
 the rules do not protect. In seeds 200,000 to 207,999, 2,678 rollbacks went unnoticed. 36 runs were cut short, 7,964 passed, and none failed.
 
+At first the simulator asked the cluster which copies were unverified. With the wait removed, the runs that were cut short rose from 4 to 14 in 3,000 seeds, and none
+failed. It now keeps its own record of absences and of voters' restarts, and excuses only the lost write. The same mutant fails 11 of seeds 200,000 to 203,999.
+
 ## What 80,000 fresh seeds found
 
 - **A rollback, and rot in the verifier's copy.** The unverified copy merged from its verifier and skipped the damaged stamp there, as a merge does

@@ -80,7 +80,7 @@ impl Listing {
         };
         let is_backed = |node| {
             self.answers.contains_key(&node)
-                && cx.view.verifiers(node, self.round.slot_id()).all(|it| self.answers.contains_key(&it))
+                && cx.view.is_backed(node, self.round.slot_id(), |it| self.answers.contains_key(&it))
         };
         slot.is_write_quorum(has_caught_up)
             || slot.is_write_quorum(is_backed)

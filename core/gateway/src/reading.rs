@@ -171,7 +171,7 @@ impl Reading {
             self.has_vouched(node)
                 || self.tally.has_heard(node)
                     && !self.round.is_untrusted(cx, node)
-                    && cx.view.verifiers(node, self.round.slot_id()).all(|it| self.tally.has_heard(it))
+                    && cx.view.is_backed(node, self.round.slot_id(), |it| self.tally.has_heard(it))
         };
         if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
             return false;

@@ -47,8 +47,7 @@ impl State {
     fn has_two_usable_copies(&self, slot: SlotId, runs: impl Fn(NodeId) -> bool) -> bool {
         let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         // A verifier that was already being rebuilt keeps what it has acknowledged since, and verifies afterwards.
-        let can_verify = |node, verifier| runs(verifier) && !self.has_lost_verifier(node, slot, verifier);
-        let is_usable = |node| is_intact(node) && self.verifiers(node, slot).all(|it| can_verify(node, it));
+        let is_usable = |node| is_intact(node) && self.is_backed(node, slot, &runs);
         self.slots.nodes(slot).is_none_or(|holders| two_of(holders, is_usable))
     }
 

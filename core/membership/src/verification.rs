@@ -77,6 +77,11 @@ impl State {
             && self.unverified.contains(&(node, slot, verifier))
     }
 
+    /// Whether every verifier of the node's copy is among those that `answers` picks, and still has its writes.
+    pub fn is_backed(&self, node: NodeId, slot: SlotId, answers: impl Fn(NodeId) -> bool) -> bool {
+        self.verifiers(node, slot).all(|it| answers(it) && !self.has_lost_verifier(node, slot, it))
+    }
+
     /// Each unverified copy, as its node and slot, with a replica that it waits for.
     pub fn unverified_copies(&self) -> impl Iterator<Item = (NodeId, SlotId, NodeId)> {
         self.unverified.iter().copied()
