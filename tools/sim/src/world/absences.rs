@@ -24,6 +24,8 @@ pub(super) struct Absences {
     remembered: BTreeSet<Session>,
     /// A node, and another that returned without its data when the first may have needed it as a verifier.
     lost_verifiers: BTreeSet<(NodeId, NodeId)>,
+    /// A node's last serving process, and another node that returned from a blackout without its data before that one did.
+    losses_while_down: BTreeSet<(Session, NodeId)>,
 }
 
 impl World {
@@ -103,7 +105,22 @@ impl World {
             if !is_remembered || !is_serving || member.state != MemberState::Up {
                 self.absences.lost_verifiers.insert((other, node));
             }
+            if !is_serving && self.is_forgotten(node, earlier, head) {
+                self.absences.losses_while_down.insert((member.session, node));
+            }
         }
+    }
+
+    /// Whether `partner` returned from a blackout without its data while the node, which returns now, was still down.
+    pub(super) fn has_returned_first_with_loss(
+        &self,
+        partner: NodeId,
+        node: NodeId,
+        earlier: &State,
+    ) -> bool {
+        earlier
+            .member(node)
+            .is_some_and(|it| self.absences.losses_while_down.contains(&(it.session, partner)))
     }
 
     /// Whether `verifier` has lost data at a time when the node may have needed it to verify its drive.

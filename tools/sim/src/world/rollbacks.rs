@@ -69,8 +69,7 @@ impl World {
                 }
             }
         }
-        let is_forgotten = self.is_forgotten(node, earlier, head);
-        let blocks = had.and_then(|had| self.at_risk(node, had, is_forgotten, head));
+        let blocks = had.and_then(|had| self.at_risk(node, had, earlier, head));
         trace!(
             self,
             Events,
@@ -90,9 +89,9 @@ impl World {
     }
 
     /// The writes that the node has lost and some other replica lacks, but for those that the cluster must wait for.
-    fn at_risk(&self, node: NodeId, had: Versions, is_forgotten: bool, head: &State) -> Option<LostBlocks> {
+    fn at_risk(&self, node: NodeId, had: Versions, earlier: &State, head: &State) -> Option<LostBlocks> {
         let (drives, mut exposed) = (self.readable_drives(), LostBlocks::new());
-        let own = drives.get(&node)?;
+        let (own, is_forgotten) = (drives.get(&node)?, self.is_forgotten(node, earlier, head));
         for (key @ (object, block), newest) in had {
             let Some(slot) = head.slot(object.slot).filter(|slot| slot.is_old_holder(node)) else { continue };
             let copy_of = |holder: NodeId| drives.get(&holder).and_then(|drive| drive.get(&key)).copied();
@@ -102,11 +101,14 @@ impl World {
             if has_newest(&node) || others.iter().all(has_newest) || !head.trusts(node, object.slot) {
                 continue;
             }
-            // The cluster must wait for a partner that has the write, whose drive is rotten, or that it will distrust.
+            // The cluster must wait for a partner that has the write, whose drive is rotten, or that
+            // lost its data in the same blackout.
             let is_awaited = |partner: NodeId, stamp: Stamp| {
                 has(partner, stamp)
                     || !drives.contains_key(&partner)
                     || self.awaits_distrust(self.host_of(partner))
+                    || self.has_returned_first_with_loss(partner, node, earlier)
+                        && !head.trusts(partner, object.slot)
             };
             let must_wait = |stamp: Stamp, sent: Time| {
                 let pair = Vec::from_iter(slot.old_holders().into_iter().filter(|&holder| holder != node));
