@@ -3,8 +3,9 @@
 //! A configuration written on a cluster's first day lists one node. Every answer names the seats, and
 //! a file remembers them, so that commands still work when that one node is away or long gone.
 
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
 pub(super) struct Contacts {
@@ -38,14 +39,23 @@ impl Contacts {
             && add_new(&mut addresses, named)
         {
             // Remembering is a convenience: the folder may well be read-only.
-            let draft = path.with_extension(std::process::id().to_string());
-            let _ = fs::write(&draft, format!("{named}\n")).and_then(|()| fs::rename(&draft, path));
+            _ = remember(path, named);
         }
     }
 
     fn addresses(&self) -> MutexGuard<'_, Vec<String>> {
         self.addresses.lock().expect("no holder panics")
     }
+}
+
+/// The list is needed most after a blackout, so a power cut must not leave it empty. Each process has a draft of
+/// its own, because several commands may run at once.
+fn remember(path: &Path, named: &str) -> io::Result<()> {
+    let draft = path.with_extension(std::process::id().to_string());
+    let mut file = File::create(&draft)?;
+    writeln!(file, "{named}")?;
+    file.sync_all()?;
+    fs::rename(&draft, path)
 }
 
 /// Returns whether any was new.
