@@ -102,7 +102,9 @@ impl World {
         for (other, member) in earlier.members() {
             let host = self.host(self.host_of(other));
             let is_serving = host.is_running() && host.sessions.last() == Some(&member.session);
-            if !is_remembered || !is_serving || member.state != MemberState::Up {
+            // A node becomes `Up` without waiting for a copy whose verifier is `Out`.
+            let was_waiting = earlier.unverified_copies().any(|(of, _, by)| (of, by) == (other, node));
+            if was_waiting || !is_remembered || !is_serving || member.state != MemberState::Up {
                 self.absences.lost_verifiers.insert((other, node));
             }
             if !is_serving && self.is_forgotten(node, earlier, head) {
