@@ -98,13 +98,21 @@ rebuilt. All three replicas ran, and reads waited until somebody made room.
 | Option | Verdict |
 | --- | --- |
 | Merge from the verifier although it is not trusted. | The unverified replica may have no room either. |
-| Rebuild the stamps without the data, as above. | Nobody has accepted a loss here, and the slot would count as having three copies when maintenance is planned. |
-| **Let the read hear the verifier (chosen).** | It needs no space. The read hears all three replicas, so it finds whatever the rebuild and the merge would have found. |
+| Let the read hear the verifier, without counting it in a quorum. | Built first, and taken back. It needs no space, but a node with an old or empty drive then answers before it has caught up, and promise 7 had to be reworded for it. |
+| Rebuild the stamps without the data, whenever a rebuild does not fit. | A trusted copy is a source for newcomers, so every such slot would bear the cost below, although reads seldom need it. |
+| **The same, but only when reads wait for the rebuild (chosen).** | The replica refuses every read until it has merged every version from both others. |
 
-The verifier's answer can supply the winning version. It counts in no quorum, and never shows that a write was unacknowledged, because its drive may have lost that write.
-A gateway that has seen a rollback had the same wait, which a story showed and no seed had. So every untrusted replica answers as unmerged, and the gateway asks one only if it must hear it.
+A gateway that has seen a rollback had the same wait, which a story showed and no seed had. The cluster does not know of that evidence, so the gateway sends
+its read to the untrusted replica. The replica refuses it, and takes it as the sign that reads wait. A gateway that lies gains only a rebuild of stamps where the data did not fit anyway.
 That story found a second fault. The read put off asking for the data of a replica that was catching up, took it for late, dropped its answer, and began again without end.
 A replica that must be heard is now asked at once.
+
+I first rejected this option because the slot would count as having three copies when maintenance is planned. So the rebuild is followed by an ordinary catch-up,
+which ends only when the data fits. Until then status says `CATCHING_UP`, and `maintenance begin` refuses other zones.
+
+**What it costs.** No copy is given up, but the slot no longer stalls if a second replica is lost. Suppose that a block's only data is on one replica, because the third missed the write,
+and that this replica goes `Out` before the third has caught up. The block then reads as `EIO`, and the slot can move on without it, as if the rebuilt copy had rotted. With an untrusted copy the slot
+would have waited for that replica or for `accept-loss`.
 
 ## Figures
 

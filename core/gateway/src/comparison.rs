@@ -44,13 +44,9 @@ impl Comparison {
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        // A replica answers before it is rebuilt, and may then lack any of the layer.
-        let is_trusted = !self.round.is_untrusted(cx, node);
         let fits = |answer| match answer {
             Answer::Blocks(blocks) | Answer::Unmerged(blocks)
-                if is_trusted
-                    && blocks.range() == self.range
-                    && (!self.with_data || blocks.is_complete()) =>
+                if blocks.range() == self.range && (!self.with_data || blocks.is_complete()) =>
             {
                 Some((node, blocks))
             }

@@ -25,7 +25,7 @@ pub(crate) struct Reading {
     question: Question,
     tally: Tally,
     asked_for_data: SmallVec<[NodeId; 2]>,
-    /// The holders that have answered although they could not catch up, or have not been rebuilt.
+    /// The holders that have answered although they have had no room to catch up.
     unmerged: SmallVec<[NodeId; 2]>,
     /// Until then, the read waits for the data of every holder that is up.
     compare_until: Time,
@@ -133,7 +133,7 @@ impl Reading {
             return None;
         }
         match self.tally.judge(self.standard(cx)) {
-            Verdict::Found(finding) if self.minds_damage(cx) && shows_damage(above, &finding.blocks) => {
+            Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
                 if self.has_heard_every_copy(cx) {
                     // A clone's base may yet have what a read needs.
                     return Some(if self.question.carries_damage {
@@ -162,15 +162,13 @@ impl Reading {
 
     /// A holder that could not catch up (R9) may lack a write that it once acknowledged, if its disk was rolled
     /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
-    /// copy is unverified, only together with its verifiers (R10). A replica that is not trusted may
-    /// have to be heard, but never counts.
+    /// copy is unverified, only together with its verifiers (R10).
     fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
         let slot = self.round.slot;
         let is_silent = |node| !links.may_answer(cx, node) || self.round.is_untrusted(cx, node);
         let is_backed = |node| {
             self.has_vouched(node)
                 || self.tally.has_heard(node)
-                    && !self.round.is_untrusted(cx, node)
                     && cx.view.is_backed(node, self.round.slot_id(), |it| self.tally.has_heard(it))
         };
         if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
@@ -194,13 +192,13 @@ impl Reading {
     fn standard<'a>(&self, cx: &'a Context) -> Standard<'a> {
         let rewrite_before = match (self.question.target, self.question.caution) {
             (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, Caution::None) => None,
-            (_, Caution::HearAll) if self.has_heard_all(cx) => None,
+            (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
         let keeps_damage = self.unmerged.iter().any(|&node| !cx.view.is_verified(node, self.round.slot_id()));
-        let burial = (self.question.may_bury && self.has_heard_all(cx))
+        let burial = (self.question.may_bury && self.has_heard_all())
             .then_some(Burial { given_up: &cx.given_up, keeps_damage });
-        let all_vouch = self.has_heard_all(cx) && self.unmerged.is_empty();
+        let all_vouch = self.has_heard_all() && self.unmerged.is_empty();
         Standard {
             slot: self.round.slot,
             with_data: self.question.with_data,
@@ -217,22 +215,16 @@ impl Reading {
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
         self.question.is_for_all()
             && finding.remedies.contains(&Remedy::Rewrite)
-            && !self.has_heard_all(cx)
-            && self.round.slot.all_holders().all(|node| {
-                !self.round.is_untrusted(cx, node) && (self.tally.has_heard(node) || imminent(node))
-            })
+            && !self.has_heard_all()
+            && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
     }
 
-    fn minds_damage(&self, cx: &Context) -> bool {
-        self.question.with_data && !(self.question.carries_damage && self.has_heard_all(cx))
+    fn minds_damage(&self) -> bool {
+        self.question.with_data && !(self.question.carries_damage && self.has_heard_all())
     }
 
-    /// An untrusted replica may have lost a write, so its answer cannot show that the write was never acknowledged.
-    fn has_heard_all(&self, cx: &Context) -> bool {
-        self.round
-            .slot
-            .all_holders()
-            .all(|node| self.tally.has_heard(node) && !self.round.is_untrusted(cx, node))
+    fn has_heard_all(&self) -> bool {
+        self.round.slot.all_holders().all(|node| self.tally.has_heard(node))
     }
 
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
@@ -343,6 +335,7 @@ impl Reading {
             let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
                 continue;
             };
+            // An untrusted replica refuses the read, but learns from it that reads wait for its rebuild.
             if self.round.is_untrusted(cx, node) && !self.must_hear(cx, node) {
                 continue;
             }

@@ -34,8 +34,7 @@ pub enum Answer {
     Refused(Refusal),
     /// As `Done`, from a holder that is nearly full: ask for room before the next write.
     DoneButCramped,
-    /// As `Blocks`, from a holder that has returned and has no room to catch up on the object (R9), or that awaits
-    /// a rebuild: its own, or its verifier's (R10).
+    /// As `Blocks`, from a holder that has returned and has no room to catch up on the object (R9).
     Unmerged(Blocks),
     /// `caught_up` is false if the holder has returned and has yet to merge the slot (R9).
     Listed {

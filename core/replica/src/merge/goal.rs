@@ -23,6 +23,8 @@ pub(super) struct Goal {
     pub copies_damage: bool,
     /// Whether to store stamps without their data. See [`Goal::may_leave_data`].
     pub leaves_data: bool,
+    /// This node has refused a read of the slot, because it is not trusted.
+    pub has_waiting_read: bool,
     /// A hint came too late for this goal's passes.
     pub repair_after: bool,
     /// The patrol came by while the slot was busy, as it may on every round.
@@ -49,6 +51,7 @@ impl Goal {
             damaged,
             copies_damage: false,
             leaves_data: false,
+            has_waiting_read: false,
             repair_after: false,
             patrol_after: None,
         }
@@ -69,13 +72,17 @@ impl Goal {
         !self.copies_damage && !self.damaged.is_empty() && self.damaged.len() + unknown >= 2
     }
 
-    /// After an accepted loss, no read of the slot is answered until a second holder is rebuilt. If the data does not
-    /// fit, that would take until somebody makes room. So the rebuild stores the stamps alone, as those of damaged
-    /// blocks: a read then knows which version is the newest, and waits for the holder that has its data.
+    /// Reads may have to wait for a rebuild: after an accepted loss, if this node is another replica's verifier, or if
+    /// a gateway has evidence of a rollback (R10). If the data does not fit, they would wait until somebody makes room.
+    /// So the rebuild stores the stamps alone, as those of damaged blocks: a read then knows which version is the
+    /// newest, and waits for the holder that has its data.
+    ///
+    /// Any other rebuild waits for room, because a trusted copy is a source for newcomers, with or without its data.
     pub(super) fn may_leave_data(&self, cx: &Context, id: SlotId) -> bool {
-        !self.leaves_data
-            && self.aim == Aim::Rebuild
-            && cx.view.slot(id).is_some_and(|slot| slot.loss_accepted)
+        let is_awaited = self.has_waiting_read
+            || cx.view.is_verifier(cx.me, id)
+            || cx.view.slot(id).is_some_and(|slot| slot.loss_accepted);
+        !self.leaves_data && self.aim == Aim::Rebuild && is_awaited
     }
 
     /// Sources are merged one after another, so that each block comes from one of them. Only when one

@@ -49,8 +49,6 @@ pub(crate) enum Readiness {
     Merged,
     /// What it lacks does not fit. It stays so until the whole slot has been merged.
     NoRoom,
-    /// It cannot merge from a verifier before that is rebuilt, which may have to wait for room (R10).
-    AwaitsRebuild,
     Merging,
 }
 
@@ -108,17 +106,19 @@ impl Merge {
         if !self.is_behind(slot) {
             return Readiness::Merged;
         }
-        let awaits_rebuild = cx.view.verifiers(cx.me, slot).any(|verifier| !cx.view.trusts(verifier, slot));
-        let readiness = |object| match self.ahead.get(&object) {
-            Some(&readiness) => readiness,
-            None if awaits_rebuild => Readiness::AwaitsRebuild,
-            None => {
+        let readiness = |object| {
+            self.ahead.get(&object).copied().unwrap_or_else(|| {
                 self.work.set(cx, Scope::Object(object), Aim::Read);
                 Readiness::Merging
-            }
+            })
         };
         let objects = layers.iter().map(|&layer| ObjectId { slot, layer, index });
         objects.map(readiness).fold(Readiness::Merged, Ord::max)
+    }
+
+    /// A gateway asks an untrusted replica only when it cannot do without its answer (R10).
+    pub(crate) fn note_waiting_read(&mut self, slot: SlotId) {
+        self.work.note_waiting_read(slot);
     }
 
     pub(crate) fn repair(&mut self, cx: &Context, slot: SlotId) {
@@ -205,6 +205,12 @@ impl Merge {
             }
             (Scope::Object(_), _) => return false,
             (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
+            (_, Aim::Rebuild) if outcome == Outcome::StampsOnly => {
+                // The node stays `CatchingUp` until it has the data too, so that no other zone is stopped meanwhile.
+                self.notices.rebuilt(cx, slot);
+                self.work.set(cx, scope, Aim::CatchUp);
+                return false;
+            }
             (_, Aim::Rebuild) if reached => self.notices.rebuilt(cx, slot),
             (_, Aim::CatchUp) if reached && !cx.view.is_verified(cx.me, slot) => {
                 self.notices.rebuilt(cx, slot)

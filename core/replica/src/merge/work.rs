@@ -53,6 +53,8 @@ pub(super) struct Ended {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Reached,
+    /// A rebuild has every version, but had no room for all of their data.
+    StampsOnly,
     /// Only a read gives up for that. Any other goal waits for space.
     NoRoom,
     TenureOver,
@@ -79,6 +81,12 @@ impl Work {
         match self.goals.get_mut(&Scope::Slot(slot)).filter(|goal| !matches!(goal.aim, Aim::Patrol(_))) {
             Some(goal) => goal.repair_after |= !goal.merged.is_empty() || !goal.running.is_empty(),
             None => self.set(cx, Scope::Slot(slot), Aim::Repair),
+        }
+    }
+
+    pub(super) fn note_waiting_read(&mut self, slot: SlotId) {
+        if let Some(goal) = self.goals.get_mut(&Scope::Slot(slot)) {
+            goal.has_waiting_read = true;
         }
     }
 
@@ -216,7 +224,7 @@ impl Work {
                 return drop(self.remove(pass.scope));
             }
             Err(Failure::Store(OpError::Full)) if goal.may_leave_data(cx, pass.scope.slot()) => {
-                // The repair fetches the data once there is room, and until then status shows that it is missing.
+                // The data is fetched once there is room, and until then status shows that it is missing.
                 (goal.leaves_data, goal.repair_after) = (true, true);
             }
             Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend),
@@ -265,9 +273,14 @@ impl Work {
             }
             Some(Next::AwaitPass) => {}
             Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
-            next @ (Some(Next::Reached) | None) => {
+            Some(Next::Reached) | None => {
                 let goal = self.remove(scope).expect("the goal was just looked at");
-                let outcome = if next.is_some() { Outcome::Reached } else { Outcome::TenureOver };
+                let outcome = match slot {
+                    None => Outcome::TenureOver,
+                    // After an accepted loss there may be no source left to catch up from.
+                    Some(slot) if goal.leaves_data && !slot.loss_accepted => Outcome::StampsOnly,
+                    Some(_) => Outcome::Reached,
+                };
                 self.ended.push_back(Ended::of(scope, &goal, outcome));
                 if goal.repair_after {
                     self.set(cx, scope, Aim::Repair);

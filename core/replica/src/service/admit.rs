@@ -181,19 +181,16 @@ fn plan_read(
         return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
     }
     let slot = disk.slot_of(index);
+    if !may_vouch(cx, slot)? {
+        merge.note_waiting_read(slot);
+        return Err(NOT_READY);
+    }
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
-    let shape = if may_vouch(cx, slot)? {
-        match merge.catch_up(cx, slot, &layers, index) {
-            Readiness::Merged => Shape::Blocks,
-            Readiness::NoRoom | Readiness::AwaitsRebuild if cx.speaks_of_room() => Shape::Unmerged,
-            Readiness::NoRoom | Readiness::AwaitsRebuild | Readiness::Merging => return Err(Halt::Wait),
-        }
-    } else if cx.speaks_of_room() {
-        // This copy counts in no quorum, but it may have the last copy of a write that another drive lost (R10).
-        Shape::Unmerged
-    } else {
-        return Err(NOT_READY);
+    let shape = match merge.catch_up(cx, slot, &layers, index) {
+        Readiness::Merged => Shape::Blocks,
+        Readiness::NoRoom if cx.speaks_of_room() => Shape::Unmerged,
+        Readiness::NoRoom | Readiness::Merging => return Err(Halt::Wait),
     };
     Ok(Plan { slot, fence, shape, op: Op::Read { slot, layers, index, range, with_data } })
 }

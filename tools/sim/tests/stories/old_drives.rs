@@ -3,6 +3,7 @@
 use paddock_gateway::IoError;
 use paddock_membership::{Code, Command, Intent, MemberState};
 use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
+use paddock_wire::Refusal;
 
 use crate::{MOMENT, minutes, monday, set_intent, seven_nodes, strand_tuesday};
 
@@ -478,6 +479,46 @@ fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     Scene { cluster, guest, block, old, partner, behind, backup }
 }
 
+/// The node was rebuilt without some of its data, and must not pass for a whole copy before it has fetched that.
+fn catches_up_only_when_it_has_room(cluster: &mut Cluster, node: HostId, block: Block) {
+    assert!(is_trusted(cluster, node, block));
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.member(node).state == MemberState::Up));
+
+    cluster.set_capacity(node, 64 << 20);
+    cluster.settle();
+    assert!((1..=100).all(|number| cluster.copy_on(node, block.plus(number)) == Some("sunday")));
+}
+
+#[test]
+fn a_replica_with_no_room_to_be_rebuilt_stays_untrusted_while_no_read_needs_it() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [wiped, ..] = cluster.holders(block);
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    cluster.wipe(wiped);
+    start_small(&mut cluster, wiped);
+
+    assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
+    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, wiped, block)));
+}
+
+#[test]
+fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
+    let mut scene = with_a_verifier_that_cannot_be_rebuilt();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
+    let merges = cluster.hold(Traffic::Merges, &[partner], &[old, behind]);
+    start_small(&mut cluster, partner);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    assert!(cluster.state().is_verifier(cluster.id(partner), cluster.slot_id(block)));
+    for block in [block, block.plus(100)] {
+        assert_eq!(cluster.read_at(partner, block, cluster.state().epoch()), Err(Refusal::NotReady));
+    }
+
+    cluster.release(merges);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
 #[test]
 fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
     let mut scene = with_a_verifier_that_cannot_be_rebuilt();
@@ -489,7 +530,7 @@ fn a_verifier_with_no_room_to_be_rebuilt_is_heard_so_that_reads_go_on() {
     start_small(&mut cluster, partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
     assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
-    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, partner, block)));
+    catches_up_only_when_it_has_room(&mut cluster, partner, block);
 }
 
 #[test]
@@ -527,5 +568,5 @@ fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt
 
     start_small(&mut cluster, partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
-    assert!(!cluster.comes_within(minutes(1), |cluster| is_trusted(cluster, partner, block)));
+    catches_up_only_when_it_has_room(&mut cluster, partner, block);
 }
