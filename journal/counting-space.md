@@ -114,6 +114,20 @@ which ends only when the data fits. Until then status says `CATCHING_UP`, and `m
 and that this replica goes `Out` before the third has caught up. The block then reads as `EIO`, and the slot can move on without it, as if the rebuilt copy had rotted. With an untrusted copy the slot
 would have waited for that replica or for `accept-loss`.
 
+## Catching up on stamps in the reserve
+
+Once metadata counted, the audit's `streams_in_a_full_cluster_that_rots` left a node catching up for ever. All three stores held 101,564,416 bytes of data, and the
+returned node lacked 29,172 bytes of metadata. While it was down, reads of an unswept disk had stored stamps on the other two (R8), for which they may use half of the reserve.
+The catch-up was allowed the quarter that a discard gets, and had 6,132 bytes left of it.
+
+| Option | Verdict |
+| --- | --- |
+| Half of the reserve for all that a catch-up stores. | Any node that has missed more data than it can hold would use up what folds and reads need. |
+| The whole reserve for stamps. | The second half is promised to writes that were on their way. |
+| **Half of the reserve for a write that adds only metadata (chosen).** | It is what those reads had. The store decides what a write adds, because an overwrite can need a new table too. |
+
+Data that a fold or a read put into the reserve still waits for room before it reaches the third replica.
+
 ## Figures
 
 Of the first 2,068 seeds with full drives none failed. In 1,890 every disk was read through while the file systems or stores were still full, and in 40 a read waited

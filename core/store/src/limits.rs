@@ -151,9 +151,12 @@ impl Limits {
 
     /// Whether a write may add this much to what is taken. A limit to which it adds nothing never refuses it.
     pub(crate) fn admits(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
-        // A discard over a snapshot adds metadata alone, and must work when data is refused.
-        let is_discard = added.data_bytes == 0 && allowance == Allowance::Ordinary;
-        let kept_quarters = if is_discard { 3 } else { kept_quarters(allowance) };
+        let kept_quarters = match allowance {
+            // A discard over a snapshot adds metadata alone, and must work when data is refused.
+            Allowance::Ordinary if added.data_bytes == 0 => 3,
+            Allowance::HalfReserveForMetadata if added.data_bytes == 0 => 2,
+            _ => kept_quarters(allowance),
+        };
         LIMITS.into_iter().all(|limit| {
             let after = self.level(limit, taken + added);
             after == self.level(limit, taken)
@@ -263,7 +266,7 @@ impl Limits {
 
 fn kept_quarters(allowance: Allowance) -> u64 {
     match allowance {
-        Allowance::Ordinary => 4,
+        Allowance::Ordinary | Allowance::HalfReserveForMetadata => 4,
         Allowance::HalfReserve => 2,
         Allowance::WholeReserve => 0,
     }

@@ -8,4 +8,6 @@ pub enum Allowance {
     HalfReserve,
     /// For writes that were already on their way, which are few at any time.
     WholeReserve,
+    /// As `HalfReserve` for a write that adds only metadata, and as `Ordinary` for one that adds data.
+    HalfReserveForMetadata,
 }

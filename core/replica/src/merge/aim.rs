@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_types::{NodeId, ObjectId, SlotId, whole_slot};
+use paddock_types::{Allowance, NodeId, ObjectId, SlotId, whole_slot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
@@ -61,6 +61,18 @@ impl Scope {
 impl Aim {
     pub(super) fn queue(self) -> Queue {
         Queue { urgency: self.urgency(), is_patrol: matches!(self, Self::Patrol(_)) }
+    }
+
+    /// While this node was absent, reads may have stored stamps in half of the other replicas' reserves (R8).
+    /// With less than that for the same stamps, it would never catch up in a full cluster.
+    pub(super) fn allowance(self) -> Allowance {
+        match self {
+            Self::CatchUp | Self::Rebuild | Self::Repair | Self::Patrol(_) => {
+                Allowance::HalfReserveForMetadata
+            }
+            // A read can do without the merge, and a move can wait.
+            Self::Read | Self::Fill => Allowance::Ordinary,
+        }
     }
 
     pub(super) fn urgency(self) -> Urgency {

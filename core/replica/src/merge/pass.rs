@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use paddock_store::{Done, Op, OpError};
-use paddock_types::{Allowance, BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
+use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
 use paddock_wire::{Answer, Part, Query, Refusal, Reply, Summary};
 
 use super::aim::{Aim, Scope};
@@ -231,7 +231,7 @@ impl Pass {
             blocks.data.clear();
         }
         if cx.view.layer(object.layer).is_some() {
-            let write = Op::Write { object, blocks, allowance: Allowance::Ordinary };
+            let write = Op::Write { object, blocks, allowance: self.aim.allowance() };
             self.submit(cx, Step::Store { since: cx.now }, write);
         }
     }

@@ -1,7 +1,7 @@
 //! A full cluster refuses writes that need space, and does everything else.
 
 use paddock_gateway::IoError;
-use paddock_membership::Command;
+use paddock_membership::{Command, MemberState};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday, strand_tuesday};
@@ -116,6 +116,33 @@ fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_
 
     assert_eq!(cluster.read(new, stranded), "lost");
     assert_eq!(cluster.read_from(&[first, second], new, stranded), "lost");
+}
+
+#[test]
+fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_reserve() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let block = cluster.create_disk_of("web-1", 4 << 30);
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, 2 << 20);
+        cluster.settle();
+    }
+    let old = cluster.open(cluster.gateway(1), block);
+    fill(&mut cluster, old, block);
+    let [absent, ..] = cluster.holders(block);
+    cluster.stop(absent, Ending::Goodbye);
+    cluster.stop(old.gateway, Ending::PowerLoss);
+    let new = cluster.take_over(cluster.gateway(2), block);
+
+    // Each read stores a zero, in case the absent node has a write of the dead gateway, until there is no room for that.
+    let mut reads = (1..1000).map(|object| block.plus(object * 1024));
+    let waiting = reads.find_map(|block| {
+        let read = cluster.begin_read(new, block);
+        (!cluster.comes_within(cluster.lease(), |cluster| cluster.has_ended(read))).then_some(read)
+    });
+
+    cluster.set_capacity(absent, 2 << 20);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.member(absent).state == MemberState::Up));
+    assert_eq!(cluster.finish(waiting.expect("the reads used their half of the reserve")), Ok(""));
 }
 
 #[test]
