@@ -41,6 +41,8 @@ pub(super) struct Loss {
     had: Option<Versions>,
     /// The node came back with that drive, and is still trusted.
     is_unnoticed: bool,
+    /// The slots whose rebuild has stored the stamps, and has yet to fetch the data.
+    lacks_data: Vec<SlotId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -253,12 +255,16 @@ impl World {
         for loss in self.losses.iter_mut().filter(|loss| !loss.made_good) {
             let node = self.hosts[loss.host.0].node().expect("only nodes lose data");
             let is_gone = head.slots_of(node).next().is_none() && !head.is_seat(node);
+            loss.lacks_data.extend(earlier.distrusted_slots(node).filter(|&slot| head.trusts(node, slot)));
+            loss.lacks_data.retain(|&slot| !head.is_verified(node, slot));
             loss.made_good = match loss.harm {
                 Harm::Rot => false,
                 _ if loss.is_unnoticed => false,
                 Harm::Destruction => is_gone && head.member(node).is_some_and(|member| !member.is_target()),
                 _ => {
-                    loss.returned && head.distrusted_slots(node).next().is_none()
+                    loss.returned
+                        && head.distrusted_slots(node).next().is_none()
+                        && loss.lacks_data.is_empty()
                         || is_gone && self.retired.contains(&loss.host)
                 }
             };
@@ -376,6 +382,7 @@ impl World {
             next_tag: self.guests.next_tag,
             had: None,
             is_unnoticed: false,
+            lacks_data: Vec::new(),
         });
         self.note_compounding();
     }
