@@ -99,7 +99,7 @@ rebuilt. All three replicas ran, and reads waited until somebody made room.
 | --- | --- |
 | Merge from the verifier although it is not trusted. | The unverified replica may have no room either. |
 | Let the read hear the verifier, without counting it in a quorum. | Built first, and taken back. It needs no space, but a node with an old or empty drive then answers before it has caught up, and promise 7 had to be reworded for it. |
-| Rebuild the stamps without the data, whenever a rebuild does not fit. | A trusted copy is a source for newcomers, so every such slot would bear the cost below, although reads seldom need it. |
+| Rebuild the stamps without the data, whenever a rebuild does not fit. | Reads seldom need it, and on an old drive the stamps take the place of older data, which `accept-loss` may yet want. |
 | **The same, but only when reads wait for the rebuild (chosen).** | The replica refuses every read until it has merged every version from both others. |
 
 A gateway that has seen a rollback had the same wait, which a story showed and no seed had. The cluster does not know of that evidence, so the gateway sends
@@ -107,12 +107,14 @@ its read to the untrusted replica. The replica refuses it, and takes it as the s
 That story found a second fault. The read put off asking for the data of a replica that was catching up, took it for late, dropped its answer, and began again without end.
 A replica that must be heard is now asked at once.
 
-I first rejected this option because the slot would count as having three copies when maintenance is planned. So the rebuild is followed by an ordinary catch-up,
-which ends only when the data fits. Until then status says `CATCHING_UP`, and `maintenance begin` refuses other zones.
+I first rejected this option because the slot would count as having three copies when maintenance is planned. So the rebuild goes on until the data fits.
+Until then status says `CATCHING_UP`, and `maintenance begin` refuses other zones.
 
-**What it costs.** No copy is given up, but the slot no longer stalls if a second replica is lost. Suppose that a block's only data is on one replica, because the third missed the write,
-and that this replica goes `Out` before the third has caught up. The block then reads as `EIO`, and the slot can move on without it, as if the rebuilt copy had rotted. With an untrusted copy the slot
-would have waited for that replica or for `accept-loss`.
+That was not enough. My first version recorded the slot as rebuilt, and the simulator's audit of copies failed five fresh seeds with full drives, 47104314 among them: a write had one
+copy of its data, and the cluster would have moved on after a second failure instead of stalling (promise 1). The cluster now records `RebuiltStamps`, which leaves the copy
+unverified, with both other replicas as its verifiers. The rules for such a copy exist already. It fills no newcomer, and the slot is stalled or lost when a verifier is.
+
+**What it costs.** The slot has no more redundancy than it had with an untrusted replica, and no less. In an object that did not fit, a read counts that replica only if it hears both others.
 
 ## Catching up on stamps in the reserve
 

@@ -162,6 +162,13 @@ pub enum Event {
     },
     /// How long these holds have lasted. One that has had its time expires.
     HoldsUsed(Vec<HoldUsed>),
+    /// An untrusted node has merged every version of these slots from both other replicas, but had no room for
+    /// the data. Its copies are then trusted, and unverified until it says `Rebuilt` (R10).
+    RebuiltStamps {
+        node: NodeId,
+        return_epoch: Epoch,
+        slots: Vec<SlotId>,
+    },
 }
 
 impl Event {
@@ -214,7 +221,9 @@ impl Event {
     /// An upper estimate of its size on the wire.
     pub fn bytes(&self) -> usize {
         let listed = match self {
-            Self::Rebuilt { slots, .. } | Self::Command(Command::AcceptLoss { slots }) => slots.len() * 3,
+            Self::Rebuilt { slots, .. }
+            | Self::RebuiltStamps { slots, .. }
+            | Self::Command(Command::AcceptLoss { slots }) => slots.len() * 3,
             Self::Filled { moves, .. } => moves.len() * 12,
             Self::Arrive(arrival) => match &arrival.lost {
                 Losses::Slots(slots) => 512 + slots.len() * 3,

@@ -78,6 +78,7 @@ impl Event {
         match self {
             Self::CaughtUp { .. }
             | Self::Rebuilt { .. }
+            | Self::RebuiltStamps { .. }
             | Self::Filled { .. }
             | Self::Attach { .. }
             | Self::Detach { .. }

@@ -93,6 +93,22 @@ impl Change<'_> {
         })
     }
 
+    /// The data that the node lacks may be on either other replica alone, so both become its verifiers. The copy
+    /// then fills no newcomer, and the slot stalls if one of them is lost, as it would have before (promise 1).
+    pub(super) fn rebuilt_stamps(&mut self, node: NodeId, return_epoch: Epoch, slots: &[SlotId]) -> Outcome {
+        self.current(node, return_epoch)?;
+        any(slots, |&slot| {
+            let holders = self.state.slots.nodes(slot).into_iter().flatten();
+            let others = Vec::from_iter(holders.filter(|&other| other != node));
+            // A replica that has lost its data since the merge can no longer supply what is missing.
+            require(others.iter().all(|&other| self.state.trusts(other, slot)))?;
+            require(self.state.distrusted.remove(&(node, slot)).is_some())?;
+            self.state.unverified.extend(others.into_iter().map(|other| (node, slot, other)));
+            self.causes.count("slot", "rebuilt without data");
+            Ok(())
+        })
+    }
+
     pub(super) fn accept_loss(&mut self, slots: &[SlotId]) -> Outcome {
         let lost: Vec<_> = slots.iter().copied().filter(|&slot| self.state.is_lost(slot)).collect();
         if lost.is_empty() {

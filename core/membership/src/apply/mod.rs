@@ -103,6 +103,9 @@ impl Change<'_> {
             Event::GraceUsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
             Event::ReservationUsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
             Event::Retire { node } => self.retire(node),
+            Event::RebuiltStamps { node, return_epoch, ref slots } => {
+                self.rebuilt_stamps(node, return_epoch, slots)
+            }
             Event::Rebuilt { node, return_epoch, ref slots } => self.rebuilt(node, return_epoch, slots),
             Event::Filled { node, return_epoch, ref moves } => self.filled(node, return_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),

@@ -23,6 +23,8 @@ pub(super) struct Goal {
     pub copies_damage: bool,
     /// Whether to store stamps without their data. See [`Goal::may_leave_data`].
     pub leaves_data: bool,
+    /// The rebuild has done so, and now waits for room for the data.
+    pub has_all_stamps: bool,
     /// This node has refused a read of the slot, because it is not trusted.
     pub has_waiting_read: bool,
     /// A hint came too late for this goal's passes.
@@ -51,6 +53,7 @@ impl Goal {
             damaged,
             copies_damage: false,
             leaves_data: false,
+            has_all_stamps: false,
             has_waiting_read: false,
             repair_after: false,
             patrol_after: None,
@@ -77,12 +80,11 @@ impl Goal {
     /// So the rebuild stores the stamps alone, as those of damaged blocks: a read then knows which version is the
     /// newest, and waits for the holder that has its data.
     ///
-    /// Any other rebuild waits for room, because a trusted copy is a source for newcomers, with or without its data.
+    /// Any other rebuild waits for room, because the stamps could take the place of older data that is still of use.
     pub(super) fn may_leave_data(&self, cx: &Context, id: SlotId) -> bool {
-        let is_awaited = self.has_waiting_read
-            || cx.view.is_verifier(cx.me, id)
-            || cx.view.slot(id).is_some_and(|slot| slot.loss_accepted);
-        !self.leaves_data && self.aim == Aim::Rebuild && is_awaited
+        let is_awaited = self.has_waiting_read || cx.view.is_verifier(cx.me, id);
+        let is_accepted = cx.view.slot(id).is_some_and(|slot| slot.loss_accepted);
+        !self.leaves_data && self.aim == Aim::Rebuild && (is_accepted || is_awaited && !self.has_all_stamps)
     }
 
     /// Sources are merged one after another, so that each block comes from one of them. Only when one

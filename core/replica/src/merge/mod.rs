@@ -207,8 +207,7 @@ impl Merge {
             (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
             (_, Aim::Rebuild) if outcome == Outcome::StampsOnly => {
                 // The node stays `CatchingUp` until it has the data too, so that no other zone is stopped meanwhile.
-                self.notices.rebuilt(cx, slot);
-                self.work.set(cx, scope, Aim::CatchUp);
+                self.notices.rebuilt_stamps(cx, slot);
                 return false;
             }
             (_, Aim::Rebuild) if reached => self.notices.rebuilt(cx, slot),

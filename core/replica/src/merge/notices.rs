@@ -16,8 +16,9 @@ const SLOTS_PER_NOTICE: usize = 16_384;
 #[derive(Debug, Default)]
 pub(super) struct Notices {
     rebuilt: BTreeSet<SlotId>,
+    rebuilt_stamps: BTreeSet<SlotId>,
     filled: BTreeMap<SlotId, Epoch>,
-    /// Those of both that no notice has named yet.
+    /// Those of all three that no notice has named yet.
     unsaid: BTreeSet<SlotId>,
     caught_up: bool,
     due: Option<Time>,
@@ -27,6 +28,12 @@ pub(super) struct Notices {
 impl Notices {
     pub(super) fn rebuilt(&mut self, cx: &Context, slot: SlotId) {
         self.rebuilt.insert(slot);
+        self.unsaid.insert(slot);
+        self.soon(cx);
+    }
+
+    pub(super) fn rebuilt_stamps(&mut self, cx: &Context, slot: SlotId) {
+        self.rebuilt_stamps.insert(slot);
         self.unsaid.insert(slot);
         self.soon(cx);
     }
@@ -55,6 +62,7 @@ impl Notices {
     /// Drops what the view shows, or has overtaken.
     pub(super) fn review(&mut self, cx: &Context) {
         self.rebuilt.retain(|&slot| !(cx.view.trusts(cx.me, slot) && cx.view.is_verified(cx.me, slot)));
+        self.rebuilt_stamps.retain(|&slot| !cx.view.trusts(cx.me, slot));
         self.filled.retain(|&slot, &mut epoch| {
             cx.view
                 .slot(slot)
@@ -73,6 +81,11 @@ impl Notices {
         let is_due = |slot: &SlotId| repeats || unsaid.contains(slot);
         for slots in Vec::from_iter(self.rebuilt.iter().copied().filter(is_due)).chunks(SLOTS_PER_NOTICE) {
             events.push(Event::Rebuilt { node, return_epoch, slots: slots.to_vec() });
+        }
+        for slots in
+            Vec::from_iter(self.rebuilt_stamps.iter().copied().filter(is_due)).chunks(SLOTS_PER_NOTICE)
+        {
+            events.push(Event::RebuiltStamps { node, return_epoch, slots: slots.to_vec() });
         }
         let moves = Vec::from_iter(self.filled.clone().into_iter().filter(|(slot, _)| is_due(slot)));
         if !moves.is_empty() {

@@ -53,7 +53,7 @@ pub(super) struct Ended {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
     Reached,
-    /// A rebuild has every version, but had no room for all of their data.
+    /// A rebuild has every version, but had no room for all of their data. It goes on, to fetch that.
     StampsOnly,
     /// Only a read gives up for that. Any other goal waits for space.
     NoRoom,
@@ -271,16 +271,18 @@ impl Work {
                 goal.copies_damage = true;
                 self.stirred.insert(scope);
             }
+            // After an accepted loss there may be no source left to fetch the data from, so the rebuild ends.
+            Some(Next::Reached) if goal.leaves_data && slot.is_some_and(|slot| !slot.loss_accepted) => {
+                self.ended.push_back(Ended::of(scope, goal, Outcome::StampsOnly));
+                goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
+                *goal = Goal { has_all_stamps: true, ..Goal::new(goal.aim, goal.tenure) };
+                self.park(cx, scope, cx.tuning.resend);
+            }
             Some(Next::AwaitPass) => {}
             Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
-            Some(Next::Reached) | None => {
+            next @ (Some(Next::Reached) | None) => {
                 let goal = self.remove(scope).expect("the goal was just looked at");
-                let outcome = match slot {
-                    None => Outcome::TenureOver,
-                    // After an accepted loss there may be no source left to catch up from.
-                    Some(slot) if goal.leaves_data && !slot.loss_accepted => Outcome::StampsOnly,
-                    Some(_) => Outcome::Reached,
-                };
+                let outcome = if next.is_some() { Outcome::Reached } else { Outcome::TenureOver };
                 self.ended.push_back(Ended::of(scope, &goal, outcome));
                 if goal.repair_after {
                     self.set(cx, scope, Aim::Repair);

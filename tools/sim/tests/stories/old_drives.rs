@@ -502,6 +502,22 @@ fn a_replica_with_no_room_to_be_rebuilt_stays_untrusted_while_no_read_needs_it()
 }
 
 #[test]
+fn a_replica_that_has_only_the_stamps_does_not_make_up_for_a_second_failure() {
+    let mut scene = with_a_verifier_that_cannot_be_rebuilt();
+    scene.black_out_everything();
+    let Scene { mut cluster, guest, block, old, partner, .. } = scene;
+    start_small(&mut cluster, partner);
+    assert_eq!(cluster.read(guest, block.plus(100)), "sunday");
+    let slot = cluster.slot_id(block);
+    cluster.wait_until(|cluster| cluster.state().is_verified(cluster.id(old), slot));
+
+    cluster.stop(old, Ending::PowerLoss);
+    cluster.wait_until(|cluster| !cluster.member(old).state.is_present());
+    assert!(cluster.state().is_stalled(slot));
+    assert!(!cluster.state().is_verified_source(cluster.id(partner), slot));
+}
+
+#[test]
 fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
     let mut scene = with_a_verifier_that_cannot_be_rebuilt();
     scene.black_out_everything();
