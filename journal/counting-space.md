@@ -67,9 +67,63 @@ The same refusal makes a discard wait when only the ballast is lacking. Before, 
 excused anywhere in a run that had exhausted a drive. It now excuses no discard, and a write only if a full replica of its slot refused a request meanwhile.
 
 A start without ballast can still fail. It must finish a checkpoint before it may reuse a journal, and that writes pages which were never allocated.
-Only allocating every page before its write is accepted would prevent that, and that is not built.
+[The next section](#starting-and-deleting-without-ballast) says what a fix needs. It is not built.
 
 The logger was a sibling: it reported a failed write to the same standard error, and that panics.
+
+### Starting and deleting without ballast
+
+**This is an open defect.** We measured it on `7ef3d14` and shortly before, and weighed the fixes, but built none of them.
+
+It has two independent causes. Three real nodes each ran on a tmpfs of 512 MiB, and were killed after 201 writes. We then emptied one of the two
+ballast files by hand, and a program took every free block every millisecond. Each case was run once.
+
+| Emptied | The nodes | `disk remove` |
+| --- | --- | --- |
+| `store.ballast` | All three failed to start, with `ENOSPC` from the store. | It had not ended after 15 s. |
+| `events.ballast` | All three started, and the event log of the one that we looked at waited for space. | It had not ended after 15 s. |
+
+The simulator excuses a failed start on an exhausted drive, in `World::start`. Without that excuse 20 of the first 147 seeds with full drives
+fail, among them 45, 119 and 223. Its event logs never run out of space, so it cannot show the second cause.
+
+In a store on the device in memory, we counted the pages that each step allocates.
+
+| Step | New pages | Of those, in the journal or before it |
+| --- | --- | --- |
+| A start after 250 scattered writes of 4 KiB to new space | 264 | 0 |
+| The commit of a return | 0 | 0 |
+| Every further start, with only a return since the last | 2 | 0 |
+| Removing a layer, with its checkpoint | 2 | 0 |
+
+So it was the checkpoint that needed space; the journal reused pages that it had written before. The catalogue only appends, so even an idle store needs two new pages at every start.
+With no free block the removal was committed, but its checkpoint waited for those two pages, and freed none of the 260 that it could have.
+
+| Option | Verdict |
+| --- | --- |
+| Allocate the journal and the catalogue once. | Necessary, but not enough. Most of the 264 pages are the places of acknowledged data, which cannot be known ahead. |
+| Start without finishing the checkpoint. | The node could return, but could never reuse its journal, and each return and removal takes more of that. It postpones the failure, as the ballast does. |
+| Let a removal free its blocks before the checkpoint. | The other program may take them first. It also does nothing for a start, or for a commit that waits with a large write. |
+| Allocate each page before its write is accepted. | Only this one lets every checkpoint finish. Its cost is below. |
+
+These are scattered writes of 4 KiB to new space in a sparse file, by a small program and not by the store. Each figure is the range of three runs of 40,000 writes
+on a busy machine. The ext4 was on a loop device in memory, so a real drive may differ.
+
+| Writes a second | ext4, direct I/O, eight threads | tmpfs, one thread |
+| --- | --- | --- |
+| The write alone | 32,300 to 36,600 | 313,000 to 389,000 |
+| `fallocate` first | 8,300 to 9,400 | 237,000 to 336,000 |
+| Another write to the same page first | 23,900 to 29,600 | 235,000 to 286,000 |
+
+A call to `fallocate` for each page is too slow on ext4. Writing the page first costs far less, and is safe where the block has no data. A complete fix needs all of the following.
+
+1. The store allocates a write's data pages, table pages and shadow before it accepts the write, and refuses the write if that fails. So it must choose a new object's places earlier than it does,
+   and a checkpoint must not punch a hole in a page that has just been allocated.
+2. The journal stays allocated ahead of its end, with room that only returns and removals may use.
+3. The catalogue reuses extents that stay allocated.
+4. The event log alternates between two allocated files, because replacing it with a snapshot needs a new file. Its format must then allow for an unused tail.
+
+None of this helps on a copy-on-write file system, where an overwrite needs a new block too. A store that allocates large segments ahead and only appends to them
+would get the first three from one mechanism, which the next design of the store should weigh.
 
 ## One holder full and one absent
 
