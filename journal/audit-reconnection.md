@@ -59,7 +59,7 @@ the other four showed a wrong answer:
 
 | Scenario | What happened | Outcome |
 | --- | --- | --- |
-| `streams_in_a_full_cluster_that_rots` | In a full cluster, a node that was killed for a second while the disks were read had not caught up after 90 s. | Open. We suspect that the reads wrote back into the other replicas' reserve, which a catch-up may not use. |
+| `streams_in_a_full_cluster_that_rots` | In a full cluster, a node that was killed for a second while the disks were read had not caught up after 90 s. | [Fixed](counting-space.md#catching-up-on-stamps-in-the-reserve). The reads had stored stamps in more of the other replicas' reserve than a catch-up could use. |
 | `catch_up_copies_what_was_missed` | 349 bytes were counted as `repair`. | Fixed in `1c99195`. Eight runs of eight passed afterwards. |
 | `impossible_requests` | The scenario opened a new disk from the process that still had the removed one of that name open, and was refused. | The scenario was wrong. It now requires that refusal, and opens the new disk from another process. |
 | `hostile_gateway` | The scenario's ending could not start the gateway that it had revoked. | The scenario was wrong. It now issues a new credential. |

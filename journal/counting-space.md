@@ -182,6 +182,7 @@ The catch-up was allowed the quarter that a discard gets, and had 6,132 bytes le
 | The whole reserve for stamps. | The second half is promised to writes that were on their way. |
 | **Half of the reserve for a write that adds only metadata (chosen).** | It is what those reads had. The store decides what a write adds, because an overwrite can need a new table too. |
 
+The scenario meets this only with some timings: it passed six times of six with the fix, but also twice of twice without. A story stages it every time.
 Data that a fold or a read put into the reserve still waits for room before it reaches the third replica.
 
 ## Figures
