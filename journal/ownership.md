@@ -71,6 +71,10 @@ The same reviewer found two more. `disk apply` on a VM's own host changed its di
 host may share a disk: such a client now replaces the awaited ones with its first write. And `--cancel` gave the disk to the
 destination if the source had closed, so as not to fail a guest that had moved. The destination now keeps only a claim that gives way.
 
+Three of 210,000 fresh seeds then migrated a guest that had just lost its disk. Its destination had not opened the disk yet, so no
+bar applied to it. Our first thought was that the simulated operator was at fault. But the cluster does know that such a disk has no
+guest, so it now refuses the command.
+
 ## Dead connections
 
 The rule that a dead connection's writes never land after its client has reconnected lived in the daemon, where the simulator

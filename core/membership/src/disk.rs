@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, Ownership, Rare, Usual};
+use crate::{Access, History, OwnerChange, Ownership, Rare, Usual};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -28,8 +28,7 @@ pub struct Disk {
     pub ownership: Ownership,
     /// When the ownership or the access last changed.
     pub ownership_changed: Position,
-    /// The latest migration has moved the disk, so it can no longer be cancelled.
-    pub has_migrated: bool,
+    pub last_owner_change: OwnerChange,
     pub history: Rare<History>,
     pub limits: Rare<Limits>,
     #[serde(skip)] // See `encoding.rs`.

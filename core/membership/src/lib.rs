@@ -47,7 +47,9 @@ pub use format::Format;
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};
 pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};
 pub use member::{Absence, Intent, Member, MemberState, Reservation};
-pub use ownership::{Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, Ownership};
+pub use ownership::{
+    Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership,
+};
 pub use paddock_placement::slot_of;
 pub use rare::{Rare, Usual};
 pub use refusal::{Refusal, Unsafe};

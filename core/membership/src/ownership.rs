@@ -43,6 +43,18 @@ pub enum Ownership {
     Migrating(Box<Migration>),
 }
 
+/// How the disk last changed hands, as far as a later command depends on that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OwnerChange {
+    #[default]
+    Ordinary,
+    /// The latest migration has moved the disk, so it can no longer be cancelled.
+    Migrated,
+    /// The disk was taken from its guest, and nobody has had it since. That guest must not be migrated: its
+    /// destination would be a new client, which no bar keeps out.
+    Taken,
+}
+
 /// One host's clients of one disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {

@@ -100,6 +100,12 @@ pub enum Refusal {
     AlreadyMigrated { name: String },
     #[error("{name} is not migrating\n  next:  paddock disk info {name}")]
     NotMigrating { name: String },
+    #[error(
+        "{name} has no VM that could be migrated\n  \
+         cause: it was taken from its last VM, whose memory no longer matches it\n  \
+         next:  stop that VM, and start it afresh on the other host"
+    )]
+    NothingToMigrate { name: String },
 }
 
 /// Why nodes may not stop now.

@@ -135,6 +135,18 @@ fn whatever_takes_a_disk_from_an_absent_host_bars_it_until_it_is_readmitted() {
 }
 
 #[test]
+fn a_guest_that_has_lost_its_disk_cannot_be_migrated_past_its_bar() {
+    let (mut cluster, disk, [_, second, third]) = running_guest();
+    let migrate = Command::Migrate { disk, to: Some(second.gateway) };
+    cluster.command(migrate.clone()).unwrap();
+    cluster.command(Command::TakeOver { disk }).unwrap();
+    assert!(matches!(cluster.command(migrate.clone()), Err(Refusal::NothingToMigrate { .. })));
+
+    cluster.open(third).unwrap();
+    cluster.command(migrate).unwrap();
+}
+
+#[test]
 fn a_destination_that_only_opens_never_gets_the_disk_even_while_the_source_is_absent() {
     let (mut cluster, disk, [source, destination, _]) = running_guest();
     cluster.command(Command::Migrate { disk, to: Some(destination.gateway) }).unwrap();

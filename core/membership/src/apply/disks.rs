@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Access, Disk, Layer, Limits, Ownership, Rare, Refusal};
+use crate::{Access, Disk, Layer, Limits, OwnerChange, Ownership, Rare, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -33,7 +33,7 @@ impl Change<'_> {
             kept: 0,
             ownership: Ownership::Free,
             ownership_changed: self.state.position,
-            has_migrated: false,
+            last_owner_change: OwnerChange::Ordinary,
             history: Rare::default(),
             limits: Rare::default(),
             access,

@@ -5,7 +5,7 @@ use paddock_types::{DiskId, GatewayId, Position};
 
 use super::ownership::Barring;
 use super::{Change, Outcome, require};
-use crate::{Attachment, Bar, Migration, Ownership, Refusal};
+use crate::{Attachment, Bar, Migration, OwnerChange, Ownership, Refusal};
 
 impl Change<'_> {
     pub(super) fn begin_migration(&mut self, id: DiskId, to: GatewayId) -> Outcome {
@@ -15,6 +15,9 @@ impl Change<'_> {
         }
         if self.state.bar(&disk.name, to) == Some(&Bar::Host) {
             return Err(Refusal::Barred { name: disk.name.clone(), host: self.state.host_name(to) });
+        }
+        if disk.last_owner_change == OwnerChange::Taken && disk.ownership.claims().next().is_none() {
+            return Err(Refusal::NothingToMigrate { name: disk.name.clone() });
         }
         if disk.ownership.is_destination(to) {
             self.change_migration(id, |migration| migration.is_abandoned = false);
@@ -27,7 +30,7 @@ impl Change<'_> {
         self.end_migration(id);
         let from = self.disk(id)?.attached_to();
         if from != Some(to) {
-            self.disk_mut(id).has_migrated = false;
+            self.disk_mut(id).last_owner_change = OwnerChange::Ordinary;
             self.change_ownership(id, |ownership| {
                 let source = ownership.owner().cloned();
                 let migration =
@@ -41,7 +44,7 @@ impl Change<'_> {
     pub(super) fn cancel_migration(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         let Some(migration) = disk.ownership.migration() else {
-            return if disk.has_migrated {
+            return if disk.last_owner_change == OwnerChange::Migrated {
                 Err(Refusal::AlreadyMigrated { name: disk.name.clone() })
             } else {
                 Ok(())
@@ -60,7 +63,7 @@ impl Change<'_> {
     pub(super) fn finish_migration(&mut self, id: DiskId) -> Outcome {
         let disk = self.disk(id)?;
         let Some(migration) = disk.ownership.migration() else {
-            return if disk.has_migrated {
+            return if disk.last_owner_change == OwnerChange::Migrated {
                 Ok(())
             } else {
                 Err(Refusal::NotMigrating { name: disk.name.clone() })
@@ -85,13 +88,13 @@ impl Change<'_> {
         let disk = self.disk_mut(id);
         let Some(&Migration { from, to, .. }) = disk.ownership.migration() else { return };
         let access = disk.access.moved_to(to);
-        disk.has_migrated = true;
         self.dispossess_owner(id, Barring::ClientsIfConnected);
         if let Some(from) = from {
             self.fence_host(id, from);
         }
         self.change_ownership(id, |ownership| *ownership = ownership.destination().cloned().into());
         self.change_access(id, access);
+        self.disk_mut(id).last_owner_change = OwnerChange::Migrated;
     }
 
     /// Leaves the disk with the source, and bars what clients the destination has.

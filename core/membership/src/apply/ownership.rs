@@ -8,8 +8,8 @@ use paddock_types::{DiskId, GatewayId, Position};
 use super::{Change, Outcome, require};
 use crate::export::SnapshotClaim;
 use crate::{
-    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, Ownership, Refusal,
-    SnapshotId,
+    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, OwnerChange, Ownership,
+    Refusal, SnapshotId,
 };
 
 /// Whom to bar when a claim is ended against its clients' will.
@@ -100,12 +100,20 @@ impl Change<'_> {
             // Otherwise the destination could take the disk from a guest that was never meant to move.
             self.end_migration(id);
         }
+        self.forget_taking(id);
         self.change_ownership(id, |ownership| {
             ownership.replace_owner(Some(claim));
             if let Ownership::Migrating(migration) = ownership {
                 migration.from = Some(host);
             }
         });
+    }
+
+    fn forget_taking(&mut self, id: DiskId) {
+        let disk = self.disk_mut(id);
+        if disk.last_owner_change == OwnerChange::Taken {
+            disk.last_owner_change = OwnerChange::Ordinary;
+        }
     }
 
     pub(super) fn barred_client_closed(
@@ -237,6 +245,7 @@ impl Change<'_> {
         }
         if let Access::Only(to) = access {
             self.set_bar(&name, to, None);
+            self.forget_taking(id);
         }
         self.change_access(id, access);
         Ok(())
@@ -266,6 +275,7 @@ impl Change<'_> {
             // A host that is thought to be gone may be only cut off, and still writing.
             self.fence_host(id, owner.host());
             self.bar(id, owner, barring);
+            self.disk_mut(id).last_owner_change = OwnerChange::Taken;
         }
     }
 

@@ -42,6 +42,7 @@ impl From<Refusal> for Problem {
             Refusal::Held { .. } => (Kind::Conflict, "in_use"),
             Refusal::Barred { .. } => (Kind::Conflict, "barred"),
             Refusal::AlreadyMigrated { .. } => (Kind::Conflict, "already_migrated"),
+            Refusal::NothingToMigrate { .. } => (Kind::Conflict, "nothing_to_migrate"),
             Refusal::NotMigrating { .. } => (Kind::Conflict, "not_migrating"),
             Refusal::AttachedElsewhere { .. } => (Kind::Conflict, "attached_elsewhere"),
             Refusal::TooFewZones { .. } => (Kind::Unsafe, "too_few_zones"),
