@@ -60,6 +60,8 @@ pub(super) struct Answer {
     /// It has heard the node's last serving process report a mark no older than the one in the log.
     pub(super) is_remembered: bool,
     pub(super) furthest: Progress,
+    /// False while this voter's report that the process was silent may still be counted.
+    pub(super) renews_lease: bool,
 }
 
 /// How far one process has come. It only grows, unless the host is reverted together with its memory.

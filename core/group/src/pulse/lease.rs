@@ -58,6 +58,9 @@ impl Lease {
         self.named = self.named.max(answer.position);
         self.earlier_mark = self.earlier_mark.max(answer.earlier_mark);
         self.is_remembered |= answer.is_remembered;
+        if !answer.renews_lease {
+            return;
+        }
         if self.waiting.len() == MOST_WAITING {
             self.waiting.pop_front();
         }

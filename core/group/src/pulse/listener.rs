@@ -87,10 +87,12 @@ impl Listener {
         };
         self.records.insert(from, record);
         let accuses = !silent.is_empty();
-        if let Peer::Node(seat) = from
-            && standing.votes()
-        {
-            self.verdicts.insert(seat, (now, silent));
+        if let Peer::Node(seat) = from {
+            if standing.votes() {
+                self.verdicts.insert(seat, (now, silent));
+            } else {
+                self.verdicts.remove(&seat);
+            }
         }
         let is_behind = |report: Report| report.store.is_some_and(|store| store.slots_behind > 0);
         let caught_up = last.is_some_and(|last| is_behind(last.report)) && !is_behind(report);
@@ -123,7 +125,8 @@ impl Listener {
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
         let record @ &Record { session, sent, earlier_mark, furthest, .. } = self.records.get(&to)?;
         let is_remembered = record.remembers(to, state);
-        Some(Answer { session, sent, position: state.position(), earlier_mark, is_remembered, furthest })
+        let position = state.position();
+        Some(Answer { session, sent, position, earlier_mark, is_remembered, furthest, renews_lease: true })
     }
 
     pub(super) fn heard_since(&self, since: impl Fn(Time) -> bool) -> Vec<Peer> {

@@ -6,6 +6,7 @@ mod grantors;
 mod lease;
 mod listener;
 mod roll;
+mod suspicions;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub(crate) use self::lease::Grant;
 use self::lease::Lease;
 use self::listener::Listener;
 pub(crate) use self::roll::Roll;
+use self::suspicions::Suspicions;
 use crate::Config;
 
 const BEATS_A_LEASE: u32 = 8;
@@ -62,6 +64,7 @@ pub struct Pulse {
     is_reverted: bool,
     lease: Lease,
     listener: Listener,
+    suspicions: Suspicions,
     beat_at: Time,
     /// When the last beat was sent to all seats, and how many may still be left out after it.
     beaten: (Time, u32),
@@ -116,6 +119,7 @@ impl Pulse {
             is_reverted: false,
             lease: Lease::default(),
             listener: Listener::default(),
+            suspicions: Suspicions::default(),
             beat_at: Time::NEVER,
             beaten: (now, 0),
             early_gap: FIRST_GAP,
@@ -236,6 +240,7 @@ impl Pulse {
         if self.standing.votes() {
             silent = self.listener.silent(now, state);
         }
+        self.suspicions.report(now, &silent, state);
         self.beat(now, &state.seats().collect::<Vec<_>>(), &silent);
         if self.standing.mark.is_some() {
             self.roll_at = now;
@@ -272,7 +277,8 @@ impl Pulse {
 
     /// A seat that may not vote may have an old disk, and must not make an old epoch look current.
     fn answer(&mut self, now: Time, to: Peer, state: &State) {
-        if let Some(answer) = self.listener.answer(to, state).filter(|_| self.standing.cleared) {
+        if let Some(mut answer) = self.listener.answer(to, state).filter(|_| self.standing.cleared) {
+            answer.renews_lease = !self.suspicions.withholds_lease(now, to, answer.session, state);
             self.send(now, to, Body::Answer(answer));
         }
     }
@@ -290,6 +296,7 @@ impl Pulse {
         if answer.position > state.position() {
             self.tell_control(Tidings::Ahead { seat, position: answer.position });
         }
+        self.suspicions.note_answer(seat, answer.sent);
         self.lease.add(seat, answer);
         self.renew_lease(now, state);
     }

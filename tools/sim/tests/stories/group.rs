@@ -38,6 +38,28 @@ fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
     assert_eq!(cluster.read_at(lonely, block, epoch), Err(Refusal::NotServing));
 }
 
+/// Each voter misses the node for just over a lease, and the first hears it again before the second's grant ends.
+#[test]
+fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() {
+    for (head_start, extra) in (1..=4).flat_map(|beats| (0..12).map(move |extra| (beats, extra))) {
+        let (mut cluster, ..) = monday(Sim::new());
+        cluster.run_for(cluster.lease() * 2);
+        let (node, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
+        let [first, second] = cluster.nodes_but(&[node])[..] else { unreachable!() };
+        let to_first = cluster.hold(Traffic::Heartbeats, &[node], &[first]);
+        cluster.run_for(beat * head_start);
+        let to_second = cluster.hold(Traffic::Heartbeats, &[node], &[second]);
+        cluster.run_for(beat * (8 - head_start) + beat * extra / 4);
+        // The leader goes on counting the first voter's report, because it does not hear that withdrawn.
+        cluster.release(to_first);
+        cluster.run_for(beat / 16);
+        let from_first = cluster.hold(Traffic::Heartbeats, &[first], &[node]);
+        cluster.run_for(beat * 4);
+        [to_second, from_first].into_iter().for_each(|hold| cluster.release(hold));
+        cluster.settle();
+    }
+}
+
 #[test]
 fn a_node_whose_disk_hangs_is_reported_gone() {
     let (mut cluster, guest, block) = monday(Sim::new());
