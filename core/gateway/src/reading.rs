@@ -230,9 +230,16 @@ impl Reading {
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
         let gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || !cx.view.trusts(node, self.round.slot_id())
+                || !cx.view.trusts(node, self.round.slot_id()) && !self.may_have_last_data(cx, node)
         };
         self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || gone(node))
+    }
+
+    /// After an accepted loss, two replicas that had room only for the stamps may end their rebuilds before the
+    /// untrusted one that has the data. To fail the read then would give up a block that still exists.
+    fn may_have_last_data(&self, cx: &Context, node: NodeId) -> bool {
+        let slot = self.round.slot_id();
+        !cx.view.trusts(node, slot) && cx.view.loss_accepted_at(slot).is_some()
     }
 
     /// Says whether any of them has yet to answer, and may.
@@ -275,6 +282,9 @@ impl Reading {
         for node in self.round.slot.all_holders() {
             if self.tally.has_heard(node) {
                 self.round.reopen_later(cx, node);
+                self.ask(cx, links, node, true);
+            } else if cx.view.is_present(node) && self.may_have_last_data(cx, node) {
+                // It refuses, but then ends its rebuild without waiting for room.
                 self.ask(cx, links, node, true);
             }
         }

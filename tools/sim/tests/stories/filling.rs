@@ -370,6 +370,30 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_roo
 }
 
 #[test]
+fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_only_data() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    cluster.settle();
+    let ([last, wiped @ ..], slot) = (cluster.holders(block), cluster.slot_id(block));
+    let backup = cluster.back_up(last);
+    cluster.write(guest, block, "wednesday");
+    cluster.run_for(cluster.lease() * 2);
+    cluster.restore(last, backup);
+    wiped.into_iter().for_each(|node| cluster.wipe(node));
+    wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    cluster.start(last);
+    let slow = cluster.hold(Traffic::Notices, &[last], &cluster.everyone());
+    cluster.command(Command::AcceptLoss { slots: vec![slot] });
+    cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
+
+    let guest = cluster.open(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block.plus(100));
+    assert!(cluster.stalls(read), "the block still has a good copy");
+    cluster.release(slow);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
+
+#[test]
 fn with_one_holder_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly_full_and_waits_if_not() {
     for (capacity, is_refused) in [(2 * SMALL_BYTES, true), (1 << 40, false)] {
         let (mut cluster, guest, block) = monday(Sim::new());
