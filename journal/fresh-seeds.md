@@ -92,3 +92,16 @@ and the new failed the same 141.
 
 In 1004000572 the newcomer also fetched every block from all three sources, because each answer took longer than the time after which a source
 counts as late. That tripled the traffic and did not lengthen the merge, and we have not changed it.
+
+## Three bugs in 210,000 seeds at 7ef3d14
+
+**Voters took turns to miss a node (42506020).** One voter reported a node silent, heard it 13 ms later and renewed its lease. A second
+reported it about 65 ms after the first, and the leader added the two reports up, although the lease had never run out. A voter now renews no lease
+until every voter has heard its report withdrawn. A fixed wait would be simpler, but would delay I/O after every partition that heals. If some
+voter does not answer, the wait ends after half a lease. So the race remains only if a report takes over a quarter of a lease to reach the leader, and its withdrawal goes unconfirmed too.
+
+**A read gave up on data that still existed (41101214, 7409066).** After an accepted loss, two full replicas rebuilt only the stamps, and were trusted before
+the third, which had the data. A read did not count an untrusted replica as a copy, and failed. It now waits for that rebuild.
+
+**A gateway minded a rollback that was long repaired (42305721).** It was paused while the cluster noticed the rollback and rebuilt the node. On waking it
+found the node trusted, took the rollback for unnoticed, and waited for a hung replica. The state now lists only the returns after which the node was still trusted.

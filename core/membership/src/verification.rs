@@ -31,12 +31,13 @@ pub struct Continuity {
     pub(crate) marked_before: Epoch,
     /// Its departure logged the last mark that was heard from the node, so the log alone can check its drive.
     pub(crate) has_final_mark: bool,
-    /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive.
+    /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive. A return after which
+    /// the cluster trusted none of its copies is left out, since those are rebuilt whatever a gateway has seen.
     returns: Vec<(Epoch, Mark)>,
 }
 
 impl Continuity {
-    /// The first return at which the node's drive lacked something that it had at `seen`.
+    /// The first return at which the node's drive lacked something that it had at `seen`, and yet was trusted.
     pub fn rollback_behind(&self, seen: Mark) -> Option<Epoch> {
         let is_rollback = |&&(epoch, found): &&(Epoch, Mark)| {
             epoch > seen.boot && found.store == seen.store && found < seen
@@ -44,12 +45,15 @@ impl Continuity {
         self.returns.iter().find(is_rollback).map(|&(epoch, _)| epoch)
     }
 
-    pub(crate) fn record_return(&mut self, epoch: Epoch, found: Mark) {
+    pub(crate) fn record_return(&mut self, epoch: Epoch, found: Mark, is_trusted: bool) {
+        self.has_final_mark = false;
+        if !is_trusted {
+            return;
+        }
         if self.returns.len() == REMEMBERED_RETURNS {
             self.returns.remove(0);
         }
         self.returns.push((epoch, found));
-        self.has_final_mark = false;
     }
 }
 

@@ -38,7 +38,7 @@ impl Change<'_> {
         } else {
             self.require_verification(node);
         }
-        self.come_back(node, arrival, is_checked);
+        self.come_back(node, arrival, is_checked, *lost != Losses::All);
         self.cause(node, if *lost == Losses::None { "returned" } else { "returned with data missing" });
         Ok(())
     }
@@ -68,7 +68,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    fn come_back(&mut self, node: NodeId, arrival: &Arrival, is_checked: bool) {
+    fn come_back(&mut self, node: NodeId, arrival: &Arrival, is_checked: bool, is_trusted: bool) {
         self.state.members.update(node, |member| {
             member.state = MemberState::CatchingUp;
             member.return_epoch = self.epoch;
@@ -77,7 +77,7 @@ impl Change<'_> {
             // Even if it is lower: what the store once had is now accounted for by distrust.
             member.mark = arrival.found;
             member.continuity.marked_before = self.epoch;
-            member.continuity.record_return(self.epoch, arrival.found);
+            member.continuity.record_return(self.epoch, arrival.found, is_trusted);
             // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
             if is_checked {
                 member.continuity.behind_since.get_or_insert(self.epoch);

@@ -287,6 +287,35 @@ fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
 }
 
 #[test]
+fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_replicas() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
+    let [old, silent, third] = cluster.holders(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "tuesday");
+    cluster.run_for(cluster.lease() * 2);
+
+    let asleep = cluster.hold(Traffic::Everything, &cluster.everyone(), &[guest.gateway]);
+    cluster.restore(old, backup);
+    cluster.start(old);
+    cluster.wait_until(|cluster| {
+        cluster.member(old).state == MemberState::Up && is_trusted(cluster, old, block)
+    });
+    // The gateway must get the state as it is now, and not one epoch after another.
+    (0..20).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
+    cluster.pause(silent, &[Thread::Data]);
+    // A restart makes a replica forget which others it has merged from.
+    for node in [old, third] {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.start(node);
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+    }
+    cluster.lose(asleep);
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
 fn a_gateway_is_not_satisfied_by_a_newcomer_that_was_filled_from_the_old_drive() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
