@@ -82,3 +82,13 @@ failed. It now keeps its own record of absences and of voters' restarts, and exc
   and a merge does not count while either of its two replicas is leaving.
 - **A trial that began too soon.** The simulator hangs a replica only when no loss is open. It took a rollback for mended 2 ms after the return, before the gateway
   had installed that epoch and begun, rightly, to wait for both other replicas. The loss now stays open until that gateway has the epoch.
+
+## What 210,000 more seeds found
+
+In two runs (41404560 and 42500431) the copies of a slot differed for ever. An unnoticed rollback had taken one copy of an acknowledged write, and the
+other had rotted. Merges skip a damaged stamp that a single replica has, and no sweep was due, because the gateway was alive. A read that heard that
+replica failed, and the next could return the older data from the other two.
+
+A replica cannot copy every such stamp: a write that is under way may rot on its first replica, and its gateway may then die, which must not cost the block.
+So whoever knows that the write was acknowledged spreads the stamp. The gateway knows for a swept disk, and its read writes the stamp back before it fails.
+A replica knows once the generation has drained, and its repair then copies it. The copies still differ while the disk stays in that generation and no read meets the stamp.

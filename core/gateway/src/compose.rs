@@ -84,6 +84,22 @@ pub(crate) fn cause(finding: &Finding, doubted_before: Generation) -> Cause {
     }
 }
 
+/// The write-back of the damaged stamps that only one replica has, or `None` if there are none.
+pub(crate) fn lone_damage(finding: &Finding) -> Option<Blocks> {
+    if finding.remedies.is_empty() {
+        return None;
+    }
+    let mut write = BlocksBuilder::new(finding.blocks.start);
+    for (version, &remedy) in iter::zip(finding.blocks.versions(), &finding.remedies) {
+        let is_lone = remedy == Remedy::WriteBack && finding.lone.contains(&version.stamp);
+        write.push(
+            if is_lone && version.content == Content::Damaged { version } else { Version::UNWRITTEN },
+            None,
+        );
+    }
+    Some(write.finish()).filter(Blocks::has_damage)
+}
+
 /// The write that applies a finding's remedies. Replicas skip its unwritten blocks.
 pub(crate) fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
     let mut write = BlocksBuilder::new(finding.blocks.start);

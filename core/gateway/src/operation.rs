@@ -10,7 +10,7 @@ use paddock_wire::{Fence, Reply, Target};
 
 use crate::IoError;
 use crate::comparison::Comparison;
-use crate::compose::{cause, discard, overlay, patch, remedy, sure_zeroes};
+use crate::compose::{cause, discard, lone_damage, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
 use crate::links::Links;
 use crate::listing::Listing;
@@ -231,6 +231,11 @@ impl Operation {
         };
         round.end(links);
         match (written, write.cause) {
+            (_, Cause::Repair)
+                if matches!(self.piece.purpose, Purpose::Read) && write.blocks.has_damage() =>
+            {
+                Progress::Ended(Err(IoError::Damaged))
+            }
             (Written::OnQuorum, _) | (_, Cause::Repair) => {
                 Progress::Ended(Ok(found.take().map_or(Yield::Done, |found| Yield::Blocks(found.blocks))))
             }
@@ -267,6 +272,18 @@ impl Operation {
         }
         if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && finding.blocks.has_damage()
         {
+            // On a swept disk a lone stamp was acknowledged, and a rollback took its second copy. Unless it is
+            // written back, the next read may miss it and return the data before it (R6).
+            let is_swept = cx.view.disk(self.subject.disk()).is_some_and(|disk| !disk.unswept);
+            let may_write_back =
+                matches!((self.subject, &self.piece.purpose), (Subject::Disk(_), Purpose::Read))
+                    && self.caution == Caution::None;
+            if is_swept
+                && may_write_back
+                && let Some(blocks) = lone_damage(&finding)
+            {
+                return self.write(cx, blocks, Cause::Repair, Some(finding)).map(|()| None);
+            }
             return Err(IoError::Damaged);
         }
         // All that a sealed layer holds was acknowledged, so any two holders give the same winner.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_types::{BLOCK_BYTES, NodeId, ObjectId};
+use paddock_types::{BLOCK_BYTES, LayerId, NodeId, ObjectId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, State};
@@ -42,8 +42,18 @@ impl State {
         self.damage.values().flatten().any(|block| block.object.layer == disk.top)
     }
 
+    /// Whether a replica that has this stamp as its newest in the layer must have an acknowledged write, and neither a
+    /// dead writer's nor one that is under way (R8).
+    pub fn is_acknowledged(&self, layer: LayerId, stamp: Stamp) -> bool {
+        let Some(disk) = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage)) else {
+            return false;
+        };
+        let has_drained = disk.attachment.is_none() || stamp.generation < disk.generation;
+        disk.history.transfer.is_none() && (layer != disk.top || has_drained && !disk.unswept)
+    }
+
     /// The blocks that are damaged on every running holder. It takes two, because a damaged stamp that only
-    /// one holder has was never acknowledged.
+    /// one holder has may never have been acknowledged.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
         for (&node, blocks) in &self.damage {

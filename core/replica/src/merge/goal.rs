@@ -19,8 +19,10 @@ pub(super) struct Goal {
     pub running: SmallVec<[(NodeId, PassId); 2]>,
     /// The sources that have shown a damaged block with a higher stamp than ours.
     pub damaged: SmallVec<[NodeId; 3]>,
-    /// Whether to store such stamps, over our good data. See [`Goal::must_copy_damage`].
-    pub copies_damage: bool,
+    /// One of those stamps is of a write that is known to have been acknowledged.
+    pub saw_acknowledged_damage: bool,
+    /// Which such stamps to store, over our good data. See [`Goal::damage_to_copy`].
+    pub copies_damage: CopiedDamage,
     /// Whether to store stamps without their data. See [`Goal::may_leave_data`].
     pub leaves_data: bool,
     /// The rebuild has done so, and now waits for room for the data.
@@ -31,6 +33,14 @@ pub(super) struct Goal {
     pub repair_after: bool,
     /// The patrol came by while the slot was busy, as it may on every round.
     pub patrol_after: Option<NodeId>,
+}
+
+/// Which of a source's damaged stamps a pass stores, fewest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CopiedDamage {
+    None,
+    Acknowledged,
+    All,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +61,8 @@ impl Goal {
             merged,
             running,
             damaged,
-            copies_damage: false,
+            saw_acknowledged_damage: false,
+            copies_damage: CopiedDamage::None,
             leaves_data: false,
             has_all_stamps: false,
             has_waiting_read: false,
@@ -60,19 +71,26 @@ impl Goal {
         }
     }
 
-    /// A damaged stamp that only one holder has was never acknowledged, and must not destroy the good copies
+    /// A damaged stamp that only one holder has may never have been acknowledged, and must not destroy the good copies
     /// of the write before it. One that two holders have, or may have had, must not be forgotten, or a read
     /// would return that earlier write. Then the passes are made again, to copy it.
     ///
     /// An unverified copy may itself have had the stamp that its verifier shows, and lost it in a rollback (R10).
-    pub(super) fn must_copy_damage(&self, cx: &Context, id: SlotId) -> bool {
+    /// So may a copy whose rollback nobody noticed, if the write is known to have been acknowledged.
+    pub(super) fn damage_to_copy(&self, cx: &Context, id: SlotId) -> CopiedDamage {
         let may_have_had_it = || cx.view.verifiers(cx.me, id).any(|node| self.damaged.contains(&node));
         let unknown = match self.aim {
             Aim::Fill | Aim::Rebuild => 3usize.saturating_sub(self.merged.len()),
             Aim::Read | Aim::CatchUp => usize::from(may_have_had_it()),
             Aim::Repair | Aim::Patrol(_) => 0,
         };
-        !self.copies_damage && !self.damaged.is_empty() && self.damaged.len() + unknown >= 2
+        if !self.damaged.is_empty() && self.damaged.len() + unknown >= 2 {
+            CopiedDamage::All
+        } else if self.aim == Aim::Repair && self.merged.len() == 2 && self.saw_acknowledged_damage {
+            CopiedDamage::Acknowledged
+        } else {
+            CopiedDamage::None
+        }
     }
 
     /// Reads may have to wait for a rebuild: after an accepted loss, if this node is another replica's verifier, or if

@@ -11,6 +11,7 @@ use paddock_wire::{Answer, Part, Query, Refusal, Reply, Summary};
 
 use super::aim::{Aim, Scope};
 use super::compare;
+use super::goal::CopiedDamage;
 use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::{Job, Local, PassId, Step};
 
@@ -30,7 +31,8 @@ pub(super) struct Pass {
     busy: usize,
     /// The source has a damaged block whose stamp is higher than ours.
     pub saw_damage: bool,
-    pub copies_damage: bool,
+    pub saw_acknowledged_damage: bool,
+    pub copies_damage: CopiedDamage,
     pub leaves_data: bool,
 }
 
@@ -65,7 +67,8 @@ impl Pass {
             queries,
             busy: 0,
             saw_damage: false,
-            copies_damage: false,
+            saw_acknowledged_damage: false,
+            copies_damage: CopiedDamage::None,
             leaves_data: false,
         };
         // Our digests mean nothing until what an earlier tenure left is gone.
@@ -221,7 +224,14 @@ impl Pass {
     fn store(&mut self, cx: &mut Context, object: ObjectId, mut blocks: Blocks) {
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
-            if !self.copies_damage {
+            let is_acknowledged = cx.view.is_acknowledged(object.layer, span.version.stamp);
+            self.saw_acknowledged_damage |= is_acknowledged;
+            let is_copied = match self.copies_damage {
+                CopiedDamage::None => false,
+                CopiedDamage::Acknowledged => is_acknowledged,
+                CopiedDamage::All => true,
+            };
+            if !is_copied {
                 span.version = Version::UNWRITTEN;
             }
         }

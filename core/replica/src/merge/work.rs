@@ -208,6 +208,7 @@ impl Work {
         let Some(pass) = self.passes.remove(&id) else { return };
         let goal = self.goals.get_mut(&pass.scope).expect("a goal's passes end with it");
         goal.running.retain(|&mut (_, running)| running != id);
+        goal.saw_acknowledged_damage |= pass.saw_acknowledged_damage;
         if pass.saw_damage && !goal.damaged.contains(&pass.source) {
             goal.damaged.push(pass.source);
             // Only a look at both other holders can tell what to do about it.
@@ -265,10 +266,10 @@ impl Work {
                 // Nothing else will say so if this source is already late, and another is not.
                 self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
             }
-            Some(Next::Reached) if goal.must_copy_damage(cx, scope.slot()) => {
+            Some(Next::Reached) if goal.damage_to_copy(cx, scope.slot()) > goal.copies_damage => {
+                goal.copies_damage = goal.damage_to_copy(cx, scope.slot());
                 goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
                 goal.merged.clear();
-                goal.copies_damage = true;
                 self.stirred.insert(scope);
             }
             // After an accepted loss there may be no source left to fetch the data from, so the rebuild ends.

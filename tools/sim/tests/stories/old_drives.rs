@@ -110,6 +110,53 @@ fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_no
     assert_eq!(cluster.read(guest, block), "wednesday");
 }
 
+/// The drive of `old` loses "tuesday" without the cluster noticing, and the last copy rots.
+fn lose_one_copy_and_damage_the_other(scene: &mut Scene) {
+    let Scene { cluster, guest, block, old, partner, behind, backup } = scene;
+    // Rot in the very last commit may pass for a torn write.
+    cluster.write_to(&[*old, *partner], *guest, block.plus(1), "later");
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    cluster.restore(*old, backup.clone());
+    cluster.rot_block_unnoticed(*partner, *block);
+    cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    for node in [*old, *partner, *behind] {
+        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
+        assert!(is_trusted(cluster, node, *block));
+    }
+}
+
+#[test]
+fn a_read_that_fails_on_the_last_copy_of_a_write_keeps_later_reads_from_returning_the_one_before() {
+    let mut scene = Scene::with_a_lost_message();
+    lose_one_copy_and_damage_the_other(&mut scene);
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
+    assert_eq!([old, behind].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
+
+    let slow = cluster.hold(Traffic::Io, &[guest.gateway], &[behind]);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.release(slow);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+
+    cluster.hold(Traffic::Io, &[guest.gateway], &[partner]);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    assert_eq!([old, behind].map(|node| cluster.copy_on(node, block)), [None; 2]);
+}
+
+#[test]
+fn replicas_agree_that_a_block_of_a_closed_disk_is_lost_when_its_last_copy_is_damaged() {
+    let mut scene = Scene::with_a_lost_message();
+    lose_one_copy_and_damage_the_other(&mut scene);
+    let Scene { mut cluster, guest, block, old, behind, .. } = scene;
+    assert_eq!([old, behind].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
+
+    cluster.close(guest);
+    cluster.wait_until(|cluster| [old, behind].iter().all(|&node| cluster.copy_on(node, block).is_none()));
+    cluster.wait_until(|cluster| cluster.state().lost_blocks().count() == 1);
+}
+
 #[test]
 fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
