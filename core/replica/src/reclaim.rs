@@ -31,6 +31,15 @@ impl Reclaim {
         self.due.get_or_insert(self.next_search(cx));
     }
 
+    /// Searches every slot at once, for a node that has just returned. The writes that waited for its return come
+    /// next, and would get `ENOSPC` for the space of what was deleted while the node was away.
+    pub(crate) fn search_all(&mut self, cx: &mut Context) {
+        *self = Self::default();
+        for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
+            reclaim(cx, slot);
+        }
+    }
+
     pub(crate) fn deadline(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
     }

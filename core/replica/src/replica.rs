@@ -209,7 +209,9 @@ impl Replica {
         }
         if return_epoch != self.merge.as_ref().map(|merge| merge.return_epoch) {
             self.merge = return_epoch.map(|epoch| Merge::new(&mut self.cx, epoch));
-            self.reclaim.install(&self.cx);
+            if self.merge.is_some() {
+                self.reclaim.search_all(&mut self.cx);
+            }
             self.serve(Service::release);
         }
     }

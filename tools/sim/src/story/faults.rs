@@ -94,6 +94,13 @@ impl Cluster {
         process.and_then(|process| process.replica.as_ref()).is_some_and(|replica| replica.is_admitted())
     }
 
+    /// As [`Self::launch`], with a store of this size.
+    pub fn launch_with_capacity(&mut self, node: HostId, bytes: u64) {
+        let usual = std::mem::replace(&mut self.world.setup.capacity_bytes, bytes);
+        self.launch(node);
+        self.world.setup.capacity_bytes = usual;
+    }
+
     /// Restarts a node with a store of this size.
     pub fn set_capacity(&mut self, node: HostId, bytes: u64) {
         self.world.totals.suffered(Fault::SmallStores);

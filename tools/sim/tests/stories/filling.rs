@@ -68,6 +68,34 @@ fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
     cluster.write(guest, refused, "thursday");
 }
 
+#[test]
+fn a_returning_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_meanwhile() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let (removed, block) = (cluster.create_disk("web-1"), cluster.create_disk("web-2"));
+    for node in cluster.nodes() {
+        cluster.set_capacity(node, SMALL_BYTES);
+        cluster.settle();
+    }
+    let guest = cluster.open(cluster.gateway(1), removed);
+    fill(&mut cluster, guest, removed);
+    let guest = cluster.open(cluster.gateway(2), block);
+    let [returning, silent, _] = cluster.holders(block);
+    cluster.stop(returning, Ending::Goodbye);
+    cluster.command(Command::RemoveDisk { disk: removed.disk, force: true });
+    cluster.run_for(cluster.lease());
+
+    cluster.hold(Traffic::Io, &[guest.gateway], &[silent]);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(cluster.stalls(write));
+    // The write reaches the node while its store records the return, and so is the first thing that it serves.
+    cluster.launch_with_capacity(returning, SMALL_BYTES);
+    cluster.wait_until(|cluster| cluster.member(returning).state.is_present());
+    cluster.hang_disk(returning);
+    cluster.run_for(MOMENT);
+    cluster.resume(returning);
+    assert_eq!(cluster.finish(write), Ok(""));
+}
+
 /// One holder is small, has missed more than it can hold, and has just returned. Gives the last block.
 fn one_returns_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
