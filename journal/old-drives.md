@@ -39,6 +39,10 @@ blackout are reported gone in one epoch, so none of them meets that condition.
   the read ended with the answers that it already had (1 of 5,000 seeds). Operations now start again at that moment.
 - **A voter can remember nothing useful.** If A starts on the old drive, sends heartbeats and crashes before it has returned, the voters have heard a mark of
   it. Only heartbeats of a process that had returned count as a check.
+- **That rule was too narrow for a process that dies as it returns.** In seed 40804694 at commit 7ef3d14 a node was killed 2 ms after its return was logged, before
+  it had reported a mark of the new epoch. There was no blackout, but its next return counted as unchecked. Its verifier was then rolled back, and the slot was lost
+  with two intact drives. The simulator's operator had begun to accept that loss, which hid it. A voter now also remembers a node if it was hearing that very process
+  when the return was logged, and the log has no later mark. A voter that had stopped hearing the process earlier still does not count.
 
 ## A superseded drive, while another replica is `Out`
 

@@ -57,7 +57,8 @@ pub(super) struct Answer {
     pub(super) position: Position,
     /// The highest mark that it heard from the node's earlier processes (R10).
     pub(super) earlier_mark: Option<Mark>,
-    /// It has heard the node's last serving process report a mark no older than the one in the log.
+    /// It has heard the node's last serving process report a mark no older than the one in the log, or
+    /// has heard that process up to its return, and the log has no later mark.
     pub(super) is_remembered: bool,
     pub(super) furthest: Progress,
     /// False while this voter's report that the process was silent may still be counted.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use paddock_membership::{Report, Session, State};
-use paddock_types::{NodeId, Peer, RateLimit, RateLimiter, Time};
+use paddock_types::{Epoch, NodeId, Peer, RateLimit, RateLimiter, Time};
 
 use super::beat::{Answer, Heartbeat, Progress, Stay};
 use super::grantors::Grantors;
@@ -83,6 +83,7 @@ impl Listener {
             furthest,
             earlier_mark,
             serving_mark,
+            return_heard: last.and_then(|last| last.return_heard),
             closed_at,
         };
         self.records.insert(from, record);
@@ -124,7 +125,7 @@ impl Listener {
 
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
         let record @ &Record { session, sent, earlier_mark, furthest, .. } = self.records.get(&to)?;
-        let is_remembered = record.remembers(to, state);
+        let is_remembered = record.remembers(to, state) || record.has_heard_return(to, state);
         let position = state.position();
         Some(Answer { session, sent, position, earlier_mark, is_remembered, furthest, renews_lease: true })
     }
@@ -154,6 +155,22 @@ impl Listener {
             now - record.at < state.settings().lease * FORGET_AFTER || is_member(peer)
         });
         self.ended.retain(|peer, _| self.records.contains_key(peer));
+    }
+
+    /// Notes the returns since the epoch `before` of the processes that this voter is hearing (R10).
+    pub(super) fn follow_returns(&mut self, now: Time, before: Epoch, state: &State) {
+        if state.epoch() == before {
+            return;
+        }
+        let recent = beat_gap(state) * (2 + spared_beats(state));
+        for (node, member) in state.members().filter(|(_, member)| member.return_epoch > before) {
+            if let Some(record) = self.records.get_mut(&Peer::Node(node))
+                && record.session == member.session
+                && now - record.at < recent
+            {
+                record.return_heard = Some(member.return_epoch);
+            }
+        }
     }
 
     pub(super) fn follow_seats(&mut self, now: Time, state: &State) {

@@ -165,6 +165,9 @@ impl Pulse {
         let was = std::mem::replace(&mut self.standing, standing);
         self.view = Some(view.clone());
         self.listener.follow_seats(now, &view);
+        if let Some(before) = &before {
+            self.listener.follow_returns(now, before.epoch(), &view);
+        }
         if standing.votes() && !was.votes() {
             self.listener.start_over();
             for peer in self.listener.heard_since(|at| now - at < beat_gap(&view) * 2) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use paddock_membership::{Heard, Report, Reports, Session, State};
-use paddock_types::{Mark, NodeId, Peer, Time};
+use paddock_types::{Epoch, Mark, NodeId, Peer, Time};
 
 use super::beat::{Progress, Standing, Stay};
 use crate::seats::Fitness;
@@ -35,6 +35,8 @@ pub(super) struct Record {
     pub(super) earlier_mark: Option<Mark>,
     /// The highest from a process that had returned. Any other only repeats what it found on a drive that may be old.
     pub(super) serving_mark: Option<Mark>,
+    /// The latest return that was logged while this voter was hearing the process that made it.
+    pub(super) return_heard: Option<Epoch>,
     pub(super) closed_at: Option<Time>,
 }
 
@@ -47,6 +49,17 @@ impl Record {
     pub(super) fn remembers(&self, peer: Peer, state: &State) -> bool {
         let (Peer::Node(node), Some(mark)) = (peer, self.serving_mark) else { return false };
         state.member(node).is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.mark))
+    }
+
+    /// Whether this voter heard the node up to its latest return, and the log has no mark from after that.
+    ///
+    /// A process that dies as it returns reports no mark of the new epoch. If that passed for a blackout, its intact
+    /// drive would wait for a verifier, and the slot would be lost with that verifier's drive.
+    pub(super) fn has_heard_return(&self, peer: Peer, state: &State) -> bool {
+        let Peer::Node(node) = peer else { return false };
+        state.member(node).is_some_and(|member| {
+            self.return_heard == Some(member.return_epoch) && member.mark.boot < member.return_epoch
+        })
     }
 }
 

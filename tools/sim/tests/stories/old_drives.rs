@@ -179,6 +179,47 @@ fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
 }
 
 #[test]
+fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
+    cluster.stop(old, Ending::Kill);
+    let earlier = cluster.member(old).return_epoch;
+    cluster.launch(old);
+    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    cluster.stop_all(&[old, partner], Ending::Kill);
+    // Every voter installs that return, so that none answers for the one before it.
+    cluster.run_for(MOMENT);
+
+    start_all_but(&mut cluster, partner);
+    assert!(cluster.takes_requests(behind));
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
+fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_vouch_for_its_drive() {
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
+    let survivor = cluster.nodes_but(&[old, partner, behind])[0];
+    cluster.run_for(cluster.lease() * 2);
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[survivor]);
+    cluster.pause(old, Thread::ALL);
+    cluster.wait_until(|cluster| !cluster.member(old).state.is_present());
+    let backup = cluster.back_up(old);
+    cluster.resume(old);
+    cluster.wait_until(|cluster| cluster.member(old).state.is_present());
+    cluster.write(guest, block, "wednesday");
+
+    let others = Vec::from_iter(cluster.everyone().into_iter().filter(|&host| host != survivor));
+    cluster.stop_all(&others, Ending::PowerLoss);
+    cluster.lose(heartbeats);
+    cluster.restore(old, backup);
+    start_all_but(&mut cluster, partner);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
+}
+
+#[test]
 fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on_its_verifier() {
     let mut scene = Scene::during_a_reboot();
     scene.black_out_everything();
