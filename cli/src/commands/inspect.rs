@@ -1,7 +1,5 @@
 //! Reads stopped nodes' stores as they would find them. It needs no cluster, and writes nothing.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -39,7 +37,6 @@ pub(crate) struct Args {
 
 struct StoppedNode {
     name: String,
-    path: PathBuf,
     store: Inspection<StoreFile>,
     view: Option<Arc<View>>,
 }
@@ -66,7 +63,7 @@ struct BlockCopy {
     /// Generation and sequence.
     stamp: Option<String>,
     sha256: Option<String>,
-    /// Where its bytes lie in the store's file.
+    /// Where its bytes lie in the store's file, or will lie once they have left its overflow area.
     file_offset: Option<u64>,
 }
 
@@ -116,7 +113,7 @@ impl StoppedNode {
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
         let node = store.owner().node;
         let name = view.as_ref().map_or_else(|| node.to_string(), |view| view.name_of(node));
-        Ok(Self { name, path, store, view })
+        Ok(Self { name, store, view })
     }
 
     fn summary(&self) -> Summary {
@@ -160,9 +157,8 @@ impl StoppedNode {
         })
     }
 
-    fn sha256_at(&self, offset: u64) -> std::io::Result<String> {
-        let mut bytes = [0; BLOCK_BYTES];
-        File::open(&self.path)?.read_exact_at(&mut bytes, offset)?;
+    fn sha256_at(&mut self, offset: u64) -> std::io::Result<String> {
+        let bytes = self.store.page_at(offset)?;
         Ok(hex::encode(ring::digest::digest(&ring::digest::SHA256, &bytes)))
     }
 }

@@ -24,6 +24,9 @@ const MAGIC: &[u8; 8] = b"PADDOCKG";
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 17;
 pub(crate) const FRAME_HEAD_BYTES: usize = 24;
+/// No [`Write`] ends in this byte, because each ends in a varint. So a file may be padded with it, and whoever reads
+/// the file strips it off. Zero would not do, because a sector that rots to zeroes must not pass for unused.
+pub const PADDING: u8 = 0xFF;
 
 /// One change to the node's file.
 #[derive(Clone, Debug)]
@@ -39,11 +42,12 @@ pub(crate) struct Change {
     pub(crate) whole: bool,
     /// They replace whatever the log had from the first one on.
     pub(crate) entries: Vec<Arc<Entry>>,
+    /// Must stay last, for [`PADDING`].
     pub(crate) committed: Position,
 }
 
 impl Write {
-    /// If so, replace the file atomically (write another, sync, rename, sync the folder). If not, append and sync.
+    /// If so, replace the file atomically (write another, sync, exchange, sync the folder). If not, append and sync.
     pub fn replaces_file(&self) -> bool {
         self.snapshot.is_some()
     }
@@ -206,6 +210,14 @@ mod tests {
             let recovered = recover(&file).unwrap();
             assert!(recovered.appended_bytes.is_none() && recovered.log.tip().position < Position(6));
             assert_eq!(recovered.last.whole, bit / 8 >= starts[4]);
+        }
+    }
+
+    #[test]
+    fn no_write_ends_in_padding() {
+        for committed in (0..64).map(|shift| Position(u64::MAX >> shift)) {
+            let write = Write { snapshot: None, change: Change { committed, ..Change::default() } };
+            assert_ne!(write.to_bytes().last(), Some(&PADDING));
         }
     }
 

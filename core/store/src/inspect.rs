@@ -2,6 +2,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use paddock_types::{BlockRange, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Version};
 
 use crate::contents::Pending;
@@ -63,6 +64,11 @@ impl<D: Device> Inspection<D> {
 
     pub fn objects(&self) -> impl Iterator<Item = (ObjectId, Digest)> {
         self.recovered.contents.index.objects.iter().map(|(&object, record)| (object, record.digest))
+    }
+
+    /// The bytes at an [`InspectedBlock::offset`]. The device may keep them elsewhere than in the store's file.
+    pub fn page_at(&mut self, offset: u64) -> io::Result<Bytes> {
+        read_pages(&mut self.device, offset / PAGE, 1)
     }
 
     /// Each block of the range with its data checked, or None if its stamps are lost.

@@ -37,7 +37,7 @@ pub struct MemoryDevice {
 struct FileSystem {
     /// What other programs have left for the store's file and its ballast together.
     pages: u64,
-    /// The other program has taken the ballast's space too.
+    /// The ballast is used up too.
     is_exhausted: bool,
     /// How often the store is told of the free space, and when next.
     period: Duration,
@@ -210,7 +210,7 @@ impl MemoryDevice {
         store.set_room(Room { free_bytes: unused * PAGE - ballast_bytes, ballast_bytes });
     }
 
-    /// The front of a write that does not fit even with the ballast given back. `None` if all of it fits.
+    /// The front of a write that does not fit even into the ballast. `None` if all of it fits.
     fn cut_short(&self, action: &Action) -> Option<Action> {
         let (Action::Write { offset, .. }, Some(file_system)) = (action, self.file_system) else {
             return None;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_device::Ballast;
+use paddock_device::is_no_space;
 use paddock_group::{Census, Control, Exit, Message, Output, Unencoded, Write};
 use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
 use crate::DaemonError;
+use crate::event_log::EventLog;
 use crate::folder::Folder;
 use crate::shared::{Input, Shared, ToControl, ToData, ToPulse};
 use crate::turns::Turns;
@@ -23,8 +24,6 @@ use crate::turns::Turns;
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing is ordered, and admins' requests must not pile up without end.
 const MAX_OPEN_ORDERS: usize = 4096;
-/// More than the log grows between two snapshots. The ballast has room for the next snapshot besides.
-const LOG_BALLAST_BYTES: u64 = 5 << 20;
 const SPACE_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) struct ControlThread {
@@ -217,31 +216,26 @@ impl ControlThread {
 
 /// The log's thread: the control thread never waits for a disk.
 ///
-/// A write that finds the file system full takes space from the log's ballast, because removing a disk must be
-/// logged before it frees anything. Without ballast the write waits. Any other failure ends the process.
+/// A write that outgrows the room that the log has allocated waits for space. Any other failure ends the process.
 pub(crate) fn write_log(
     shared: &Shared,
     folder: &Folder,
     writes: &mpsc::Receiver<Write>,
 ) -> Result<(), DaemonError> {
-    let mut ballast = Ballast::beside(&folder.log_path());
-    let mut snapshot_bytes = std::fs::metadata(folder.log_path()).map_or(0, |log| log.len());
+    let mut log = folder.open_log()?;
     loop {
-        let _ = ballast.resize(LOG_BALLAST_BYTES + 2 * snapshot_bytes);
+        log.reserve();
         let Ok(write) = writes.recv() else { return Ok(()) };
         let (bytes, mut has_warned) = (write.to_bytes(), false);
-        let persist = if write.replaces_file() { Folder::try_replace_log } else { Folder::append_to_log };
-        while !persist(folder, &bytes)? {
-            if ballast.release(bytes.len() as u64) {
-                continue;
+        let persist = if write.replaces_file() { EventLog::replace } else { EventLog::append };
+        while let Err(error) = persist(&mut log, &bytes) {
+            if !is_no_space(&error) {
+                return Err(DaemonError::file(folder.log_path())(error));
             }
             if !mem::replace(&mut has_warned, true) {
                 warn!("{} waits for space in its file system", folder.log_path().display());
             }
             thread::sleep(SPACE_RETRY);
-        }
-        if write.replaces_file() {
-            snapshot_bytes = bytes.len() as u64;
         }
         shared.control.mailbox.post(ToControl::Persisted);
     }

@@ -9,14 +9,10 @@ use std::path::Path;
 ///
 /// Anybody may read it, whatever the umask: root writes the configuration that the service's user reads.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
-    replace_with_mode(path, contents.as_ref(), 0o644)
-}
-
-pub(crate) fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file = File::create(&draft)?;
-    file.set_permissions(Permissions::from_mode(mode))?;
-    file.write_all(contents)?;
+    file.set_permissions(Permissions::from_mode(0o644))?;
+    file.write_all(contents.as_ref())?;
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_name(path)

@@ -1,26 +1,25 @@
 //! A node's data folder: the event log and the store, locked against any other process.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
-use std::io::{self, Write};
+use std::fs::{DirBuilder, File, TryLockError};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use paddock_device::{Ballast, is_no_space};
+use paddock_device::StoreFile;
 use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
 
-use crate::{DaemonError, NodeConfig, durable};
+use crate::event_log::{self, EventLog};
+use crate::{DaemonError, NodeConfig};
 
 const LOG: &str = "events";
-/// What a crash may leave of replacing it.
-const NEW_LOG: &str = "events.new";
 const STORE: &str = "store";
 
 pub(crate) struct Folder {
     path: PathBuf,
     /// Holds the lock.
-    handle: File,
+    _handle: File,
 }
 
 /// Founds a cluster, by writing its first state into its first node's data folder.
@@ -32,7 +31,8 @@ pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), Dae
     if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
         return Err(DaemonError::FolderNotEmpty(node.data.clone()));
     }
-    folder.replace_log(&paddock_group::genesis(settings, NodeId::of(name)))
+    let genesis = paddock_group::genesis(settings, NodeId::of(name));
+    folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
 }
 
 /// The file or device that holds the node's blocks.
@@ -54,8 +54,8 @@ pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
 
 /// What a node keeps in its data folder.
 pub fn data_files(node: &NodeConfig) -> impl Iterator<Item = PathBuf> {
-    let ballasts = [LOG, STORE].map(|name| Ballast::path_for(&node.data.join(name)));
-    [LOG, NEW_LOG, STORE].into_iter().map(|name| node.data.join(name)).chain(ballasts)
+    let (log, store) = (node.data.join(LOG), store_in(&node.data));
+    [event_log::spare_path(&log), log, StoreFile::overflow_path(&store), store].into_iter()
 }
 
 pub fn is_running(node: &NodeConfig) -> bool {
@@ -67,7 +67,7 @@ impl Folder {
     pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {
         let handle = create(path).map_err(DaemonError::file(path))?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), handle }),
+            Ok(()) => Ok(Self { path: path.into(), _handle: handle }),
             Err(TryLockError::WouldBlock) => Err(DaemonError::FolderInUse(path.into())),
             Err(TryLockError::Error(source)) => Err(DaemonError::File { path: path.into(), source }),
         }
@@ -79,43 +79,11 @@ impl Folder {
 
     /// Empty if there is no log.
     pub(crate) fn read_log(&self) -> Result<Vec<u8>, DaemonError> {
-        let read = || {
-            // A process that was killed may have left bytes unsynced. They count as durable from here on.
-            File::open(self.log_path())?.sync_data()?;
-            self.handle.sync_all()?;
-            fs::read(self.log_path())
-        };
-        match read() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            outcome => outcome.map_err(DaemonError::file(self.log_path())),
-        }
+        event_log::read(&self.log_path()).map_err(DaemonError::file(self.log_path()))
     }
 
-    /// Says whether there was space. If not, the log is as it was.
-    pub(crate) fn append_to_log(&self, bytes: &[u8]) -> Result<bool, DaemonError> {
-        let append = || {
-            let mut log = OpenOptions::new().append(true).open(self.log_path())?;
-            let length = log.metadata()?.len();
-            match log.write_all(bytes) {
-                Ok(()) => log.sync_data().map(|()| true),
-                // A partial frame in front of the next one would look like rot.
-                Err(error) if is_no_space(&error) => log.set_len(length).map(|()| false),
-                Err(error) => Err(error),
-            }
-        };
-        append().map_err(DaemonError::file(self.log_path()))
-    }
-
-    /// Says whether there was space. If not, the log is as it was.
-    pub(crate) fn try_replace_log(&self, bytes: &[u8]) -> Result<bool, DaemonError> {
-        match self.replace_log(bytes) {
-            Err(DaemonError::File { source, .. }) if is_no_space(&source) => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
-    }
-
-    fn replace_log(&self, bytes: &[u8]) -> Result<(), DaemonError> {
-        durable::replace_with_mode(&self.log_path(), bytes, 0o600).map_err(DaemonError::file(self.log_path()))
+    pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
+        EventLog::open(self.log_path()).map_err(DaemonError::file(self.log_path()))
     }
 }
 

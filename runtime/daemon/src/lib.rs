@@ -19,6 +19,7 @@ mod doors;
 pub mod durable;
 mod ending;
 mod error;
+mod event_log;
 mod exposition;
 mod folder;
 mod gateway;

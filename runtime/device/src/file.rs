@@ -5,8 +5,8 @@ use std::io::{self, IoSlice, Seek, SeekFrom};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use paddock_store::{Action, Device, OpenError, Outcome};
@@ -15,9 +15,11 @@ use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
 use rustix::io::Errno;
 use smallvec::SmallVec;
 
-use crate::{Ballast, is_no_space};
+use crate::overflow::Overflow;
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+/// Copying this many pages back from the overflow area holds up the event loop for a few milliseconds.
+const COPIED_PAGES: usize = 256;
 pub(crate) const PUNCH_HOLE: FallocateFlags = FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
 
 /// Performs device operations with ordinary, blocking system calls.
@@ -26,9 +28,18 @@ pub struct StoreFile {
     file: File,
     fixed_bytes: Option<u64>,
     in_memory: bool,
-    ballast: Mutex<Ballast>,
-    /// Ballast has been given back, and the store has not been told yet.
-    has_released: AtomicBool,
+    overflow_path: PathBuf,
+    /// `None` on a block device, and until the overflow file could be created.
+    overflow: Mutex<Option<Overflow<File>>>,
+    /// Whether the overflow area is in use. In normal running, operations test this and take no lock.
+    is_overflowing: AtomicBool,
+    /// A write has gone to the overflow area, and the store has not been told yet.
+    has_overflowed: AtomicBool,
+}
+
+/// Whether a write failed only because the file system or the user's quota is full.
+pub fn is_no_space(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,10 +60,9 @@ impl StoreFile {
         }
         let mut options = OpenOptions::new();
         let file = Self::open_with(path, options.read(true).write(true).create(true).mode(0o600))?;
-        // A new file's contents are durable only once its name is.
-        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let synced = File::open(folder).and_then(|folder| folder.sync_all());
-        synced.map_err(|cause| FileError::Io { path: path.into(), cause })?;
+        let failed = |cause| FileError::Io { path: path.into(), cause };
+        sync_name(path).map_err(failed)?;
+        file.with_overflow(|overflow| overflow.recover(&file.file)).transpose().map_err(failed)?;
         Ok(file)
     }
 
@@ -61,44 +71,122 @@ impl StoreFile {
         Self::open_with(path, OpenOptions::new().read(true))
     }
 
+    /// Where the overflow area of the store in this file lies.
+    pub fn overflow_path(path: &Path) -> PathBuf {
+        path.with_added_extension("overflow")
+    }
+
     fn open_with(path: &Path, options: &OpenOptions) -> Result<Self, FileError> {
         let failed = |cause| FileError::Io { path: path.into(), cause };
         let file = options.open(path).map_err(failed)?;
         match file.try_lock() {
-            Ok(()) => Self::describe(file, path).map_err(failed),
+            Ok(()) => Self::describe(file, path, options).map_err(failed),
             Err(TryLockError::WouldBlock) => Err(FileError::InUse { path: path.into() }),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
 
-    fn describe(mut file: File, path: &Path) -> io::Result<Self> {
+    fn describe(mut file: File, path: &Path, options: &OpenOptions) -> io::Result<Self> {
         let is_device = file.metadata()?.file_type().is_block_device();
         let fixed_bytes = is_device.then(|| file.seek(SeekFrom::End(0))).transpose()?;
         // A device's node lives on a tmpfs too, which says nothing about the device.
         let in_memory = !is_device && rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC;
+        let overflow_path = Self::overflow_path(path);
+        let mut overflow = None;
+        if !is_device && overflow_path.try_exists()? {
+            overflow = Some(Overflow::load(options.open(&overflow_path)?, &file)?);
+        }
         Ok(Self {
             file,
             fixed_bytes,
             in_memory,
-            ballast: Mutex::new(Ballast::beside(path)),
-            has_released: AtomicBool::new(false),
+            overflow_path,
+            is_overflowing: AtomicBool::new(overflow.as_ref().is_some_and(Overflow::is_in_use)),
+            overflow: Mutex::new(overflow),
+            has_overflowed: AtomicBool::new(false),
         })
     }
 
-    pub(crate) fn ballast(&self) -> MutexGuard<'_, Ballast> {
-        self.ballast.lock().expect("no holder panics")
+    /// `None` if there is no overflow area.
+    fn with_overflow<T>(&self, act: impl FnOnce(&mut Overflow<File>) -> T) -> Option<T> {
+        let mut guard = self.overflow.lock().expect("no holder panics");
+        let overflow = guard.as_mut()?;
+        let result = act(overflow);
+        self.is_overflowing.store(overflow.is_in_use(), Ordering::Release);
+        Some(result)
     }
 
-    /// Makes room for a write that got `ENOSPC`. Says whether it is worth trying again.
-    pub(crate) fn release_ballast(&self, bytes: u64) -> bool {
-        let is_released = self.ballast().release(bytes);
-        self.has_released.fetch_or(is_released, Ordering::Relaxed);
-        is_released
+    pub(crate) fn is_overflowing(&self) -> bool {
+        self.is_overflowing.load(Ordering::Acquire)
     }
 
-    /// Whether any ballast has been given back since this was last asked.
-    pub(crate) fn take_release(&self) -> bool {
-        self.has_released.swap(false, Ordering::Relaxed)
+    /// Whether any write has gone to the overflow area since this was last asked.
+    pub(crate) fn take_overflowed(&self) -> bool {
+        self.has_overflowed.swap(false, Ordering::Relaxed)
+    }
+
+    pub(crate) fn free_overflow_bytes(&self) -> u64 {
+        self.with_overflow(|overflow| overflow.free_bytes()).unwrap_or(0)
+    }
+
+    /// Creates the overflow area if it is missing, and brings it as close to this size as the file system allows.
+    pub(crate) fn resize_overflow(&self, wanted_bytes: u64) -> io::Result<()> {
+        let mut overflow = self.overflow.lock().expect("no holder panics");
+        if overflow.is_none() && wanted_bytes > 0 {
+            let mut options = OpenOptions::new();
+            let file = options.read(true).write(true).create(true).mode(0o600).open(&self.overflow_path)?;
+            sync_name(&self.overflow_path)?;
+            *overflow = Some(Overflow::load(file, &self.file)?);
+        }
+        overflow.as_mut().map_or(Ok(()), |overflow| overflow.resize(wanted_bytes))
+    }
+
+    /// Moves some pages from the overflow area to the store's file. Says whether it moved any.
+    pub(crate) fn copy_back(&self) -> io::Result<bool> {
+        match self.with_overflow(|overflow| overflow.copy_back(&self.file, COPIED_PAGES)) {
+            Some(Err(error)) if is_no_space(&error) => Ok(false),
+            outcome => outcome.unwrap_or(Ok(false)),
+        }
+    }
+
+    /// If so, the operation must go through [`Self::execute_with_overflow`].
+    pub(crate) fn needs_overflow(&self, action: &Action) -> bool {
+        if !self.is_overflowing() {
+            return false;
+        }
+        let (offset, length) = match action {
+            Action::Read { offset, length } => (*offset, *length as u64),
+            Action::Write { offset, parts } => (*offset, parts.iter().map(|part| part.len() as u64).sum()),
+            Action::Discard { offset, length } => (*offset, *length),
+            Action::Sync => return true,
+        };
+        self.with_overflow(|overflow| overflow.maps_any(offset..offset + length)) == Some(true)
+    }
+
+    /// For an operation that needs the overflow area, and for a write that got `ENOSPC`. It aligns its own buffers.
+    pub(crate) fn execute_with_overflow(&self, action: &Action) -> io::Result<Outcome> {
+        let outcome = self.with_overflow(|overflow| {
+            match action {
+                Action::Read { offset, length } => return overflow.read(&self.file, *offset, *length),
+                Action::Write { offset, parts } => {
+                    overflow.write(&self.file, *offset, &parts.concat())?;
+                    self.has_overflowed.store(true, Ordering::Relaxed);
+                }
+                Action::Discard { offset, length } => {
+                    overflow.discard(*offset..offset + length);
+                    self.discard(*offset, *length);
+                }
+                Action::Sync => {
+                    overflow.sync(&self.file)?;
+                    self.file.sync_data().map_err(io::Error::other)?;
+                }
+            }
+            Ok(Outcome::Done)
+        });
+        match outcome.unwrap_or(Err(Errno::NOSPC.into())) {
+            Err(error) if is_no_space(&error) => Ok(Outcome::NoSpace(action.clone())),
+            outcome => outcome,
+        }
     }
 
     /// Whether no operation ever waits for a disk.
@@ -114,18 +202,15 @@ impl StoreFile {
     }
 
     pub(crate) fn execute(&self, action: &Action) -> io::Result<Outcome> {
+        if self.needs_overflow(action) {
+            return self.execute_with_overflow(action);
+        }
         match action {
             Action::Read { offset, length } => return self.read(*offset, *length),
-            Action::Write { offset, parts } => {
-                while let Err(error) = self.write(*offset, parts) {
-                    if !is_no_space(&error) {
-                        return Err(error);
-                    }
-                    if !self.release_ballast(parts.iter().map(|part| part.len() as u64).sum()) {
-                        return Ok(Outcome::NoSpace(action.clone()));
-                    }
-                }
-            }
+            Action::Write { offset, parts } => match self.write(*offset, parts) {
+                Err(error) if is_no_space(&error) => return self.execute_with_overflow(action),
+                outcome => outcome?,
+            },
             Action::Discard { offset, length } => self.discard(*offset, *length),
             Action::Sync if self.in_memory => {}
             Action::Sync => self.file.sync_data()?,
@@ -166,6 +251,12 @@ impl StoreFile {
 
         let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
     }
+}
+
+/// A new file's contents are durable only once its name is.
+fn sync_name(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    File::open(folder)?.sync_all()
 }
 
 /// A bad medium costs the blocks on it. Any other error says nothing about the data, and stops the store.

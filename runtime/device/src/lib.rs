@@ -3,11 +3,11 @@
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
 //! [`Driver::tend`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
 
-mod ballast;
 mod batch;
 mod candidate;
 mod driver;
 mod file;
+mod overflow;
 mod pool;
 mod progress;
 mod queue;
@@ -15,10 +15,9 @@ mod ring;
 mod room;
 mod timings;
 
-pub use ballast::{Ballast, is_no_space};
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine, Slice};
-pub use file::{FileError, StoreFile};
+pub use file::{FileError, StoreFile, is_no_space};
 pub use progress::Progress;
 pub use timings::{Timing, Timings};

@@ -36,6 +36,8 @@ struct Request {
     start: usize,
     /// Where the kernel is to go on after a short read or write.
     next: usize,
+    /// The operation needed the overflow area, and was done with blocking calls. The kernel only wakes the loop.
+    outcome: Option<io::Result<Outcome>>,
 }
 
 impl Ring {
@@ -53,7 +55,11 @@ impl Ring {
 
 impl Queue for Ring {
     fn push(&mut self, io: Io) {
-        self.waiting.push_back(self.requests.insert(Request::new(io)));
+        let mut request = Request::new(io);
+        if self.file.needs_overflow(&request.io.action) {
+            request.outcome = Some(self.file.execute_with_overflow(&request.io.action));
+        }
+        self.waiting.push_back(self.requests.insert(request));
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -121,7 +127,7 @@ impl Request {
             Action::Read { length, .. } => *length,
             Action::Write { parts, .. } => parts.iter().map(Bytes::len).sum(),
             Action::Discard { .. } | Action::Sync => {
-                return Self { io, buffer: Vec::new(), start: 0, next: 0 };
+                return Self { io, buffer: Vec::new(), start: 0, next: 0, outcome: None };
             }
         };
         let mut buffer: Vec<u8> = Vec::with_capacity(length + ALIGNMENT);
@@ -131,10 +137,13 @@ impl Request {
             parts.iter().for_each(|part| buffer.extend_from_slice(part));
         }
         buffer.resize(start + length, 0);
-        Self { io, buffer, start, next: start }
+        Self { io, buffer, start, next: start, outcome: None }
     }
 
     fn entry(&mut self, fd: Fd) -> squeue::Entry {
+        if self.outcome.is_some() {
+            return opcode::Nop::new().build();
+        }
         let (done, rest) = ((self.next - self.start) as u64, &mut self.buffer[self.next..]);
         let length = rest.len().try_into().expect("the store's operations are a few MiB at most");
         match self.io.action {
@@ -154,6 +163,9 @@ impl Request {
 
     /// Takes the kernel's answer. None means that the request must go in again.
     fn advance(&mut self, result: Result<usize, Errno>, file: &StoreFile) -> io::Result<Option<Outcome>> {
+        if let Some(outcome) = self.outcome.take() {
+            return outcome.map(Some);
+        }
         self.next += result.unwrap_or(0);
         let is_whole = self.next == self.buffer.len();
         match (&self.io.action, result) {
@@ -162,11 +174,7 @@ impl Request {
             (Action::Discard { .. }, _) => Ok(Some(Outcome::Done)),
             (Action::Read { .. }, Err(errno)) => failed_read(errno).map(Some),
             (Action::Write { .. }, Err(errno)) if is_no_space(&errno.into()) => {
-                if file.release_ballast((self.buffer.len() - self.next) as u64) {
-                    Ok(None)
-                } else {
-                    Ok(Some(Outcome::NoSpace(self.io.action.clone())))
-                }
+                file.execute_with_overflow(&self.io.action).map(Some)
             }
             (_, Err(errno)) => Err(errno.into()),
             // The file ends here, and the rest of the buffer is zeroes already.

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use paddock_store::Store;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-use crate::StoreFile;
+use crate::{StoreFile, is_no_space};
 
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
-const IDLE_PERIOD: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
+const IDLE_PERIOD: Duration = Duration::from_secs(2);
+/// The pause between two steps of emptying the overflow area.
+const COPY_PERIOD: Duration = Duration::from_millis(10);
 /// A thirty-second of the file system, up to this, is left for the group's log and for other programs.
 const MOST_LEFT_BYTES: u64 = 1 << 30;
 
@@ -31,21 +33,31 @@ impl Room {
         self.alarm.as_raw_fd()
     }
 
-    /// Refills the ballast and tells the store how much its file may still grow, unless that has just been done.
+    /// Tends the overflow area and tells the store how much its file may still grow, unless that has just been done.
     pub(crate) fn look(&mut self, file: &StoreFile, store: &mut Store) -> io::Result<()> {
-        let now = Instant::now();
-        // A guest that writes fast would use up the ballast before the next look is due.
-        if !file.take_release() && now < self.due {
+        let is_due = Instant::now() >= self.due;
+        // A guest that writes fast would use up the overflow area before the next look is due.
+        if !file.take_overflowed() && !is_due {
             return Ok(());
         }
-        self.due = now + BUSY_PERIOD;
-        let once = Itimerspec { it_value: IDLE_PERIOD, it_interval: Timespec::default() };
-        rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
-        let mut ballast = file.ballast();
+        if is_due {
+            let has_copied = file.is_overflowing() && file.copy_back()?;
+            self.due = Instant::now() + if has_copied { COPY_PERIOD } else { BUSY_PERIOD };
+            self.set_alarm(if has_copied { COPY_PERIOD } else { IDLE_PERIOD })?;
+        }
         // A quota, or space that the file system has set aside, shows only when an allocation fails.
-        let is_full = ballast.resize(store.wanted_ballast_bytes());
+        // Any other failure, such as that of a file system that cannot allocate ahead, only leaves the area smaller.
+        let resized = file.resize_overflow(store.wanted_ballast_bytes());
+        let is_full = resized.is_err_and(|error| is_no_space(&error)) || file.is_overflowing();
         let free_bytes = if is_full { 0 } else { free_bytes(file) };
-        store.set_room(paddock_store::Room { free_bytes, ballast_bytes: ballast.bytes() });
+        store.set_room(paddock_store::Room { free_bytes, ballast_bytes: file.free_overflow_bytes() });
+        Ok(())
+    }
+
+    fn set_alarm(&self, after: Duration) -> io::Result<()> {
+        let it_value = after.try_into().expect("the periods are short");
+        let once = Itimerspec { it_value, it_interval: Timespec::default() };
+        rustix::time::timerfd_settime(&self.alarm, TimerfdTimerFlags::empty(), &once)?;
         Ok(())
     }
 }

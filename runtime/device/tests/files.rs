@@ -5,13 +5,15 @@ mod common;
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use common::{Loop, settings, write};
 use paddock_device::{Driver, Engine, FileError, StoreFile};
 use paddock_store::{Done, Inspection, Op};
-use paddock_types::{BlockRange, Content, LayerId, ObjectId, ObjectIndex, SlotId};
+use paddock_types::{BlockRange, Content, LayerId, Losses, ObjectId, ObjectIndex, SlotId};
 
 const ENGINES: [Engine; 3] = [Engine::Inline, Engine::Ring, Engine::Threads];
 const CAPACITY: u64 = 1 << 30;
@@ -150,4 +152,108 @@ fn inspection_finds_the_bytes_of_a_block_and_a_read_finds_them_flipped() {
     assert!(!locate().intact);
     let found = run(&mut Loop::open(file.path(), settings(CAPACITY), None), [read(1)]);
     assert!(matches!(&found[0], Done::Blocks(blocks) if blocks.spans[0].version.content == Content::Damaged));
+}
+
+/// A small file system in memory.
+struct Mount(tempfile::TempDir);
+
+impl Mount {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut mount = Command::new("mount");
+        assert!(
+            mount
+                .args(["-t", "tmpfs", "-o", "size=512M", "tmpfs"])
+                .arg(folder.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+        Self(folder)
+    }
+
+    fn fill(&self) {
+        let stranger = fs::File::create(self.0.path().join("stranger")).unwrap();
+        let space = rustix::fs::fstatvfs(&stranger).unwrap();
+        let free_bytes = space.f_bavail * space.f_frsize;
+        rustix::fs::fallocate(&stranger, rustix::fs::FallocateFlags::empty(), 0, free_bytes).unwrap();
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(self.0.path()).status();
+    }
+}
+
+/// Leaves a stopped store with writes that it accepted just as its file system filled.
+fn overflowed(mount: &Mount, engine: Engine) -> PathBuf {
+    let path = mount.0.path().join("store");
+    let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+    run(&mut node, (0..60).map(|index| write(object(index), range(index), 1, data(index))));
+    run(&mut node, (0..60).map(read));
+    for index in 60..120 {
+        node.store.submit(index.into(), write(object(index), range(index), 1, data(index)));
+    }
+    mount.fill();
+    let mut finished = 0;
+    while finished < 60 {
+        node.turn(PATIENCE, |_, _| finished += 1);
+    }
+    path
+}
+
+#[test]
+fn every_engine_starts_reads_and_deletes_on_a_file_system_with_no_free_block_as_root() {
+    for engine in ENGINES {
+        let mount = Mount::new();
+        let path = overflowed(&mount, engine);
+        for _ in 0..3 {
+            let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+            for (index, done) in (0..).zip(run(&mut node, (0..120).map(read))) {
+                assert!(matches!(done, Done::Blocks(blocks) if blocks.data == data(index)), "{engine:?}");
+            }
+        }
+        let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+        run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
+        drop(node);
+        assert_eq!(Inspection::open(StoreFile::open_read_only(&path).unwrap()).unwrap().data_bytes(), 0);
+    }
+}
+
+#[test]
+fn a_lost_overflow_file_shows_as_damage_or_as_an_old_drive_as_root() {
+    for has_restarted in [false, true] {
+        let mount = Mount::new();
+        let path = overflowed(&mount, Engine::Inline);
+        if has_restarted {
+            drop(Loop::open(&path, settings(CAPACITY), None));
+        }
+        let inspect = || Inspection::open(StoreFile::open_read_only(&path).unwrap());
+        let before = inspect().unwrap().mark();
+        fs::remove_file(StoreFile::overflow_path(&path)).unwrap();
+        fs::remove_file(mount.0.path().join("stranger")).unwrap();
+
+        drop(Loop::open(&path, settings(CAPACITY), None));
+        let mut store = inspect().unwrap();
+        let is_old = store.mark().store != before.store || store.mark().commits < before.commits;
+        let mut is_noticed = is_old || *store.lost() != Losses::None;
+        let may_lack_writes = is_noticed;
+        for index in 0..120 {
+            let Some(blocks) = store.blocks(object(index), range(index)).unwrap() else {
+                is_noticed = true;
+                continue;
+            };
+            for (block, wanted) in blocks.iter().zip(data(index).chunks(4096)) {
+                match block.version.content {
+                    Content::Data if block.intact => {
+                        assert!(store.page_at(block.offset.unwrap()).unwrap() == wanted)
+                    }
+                    Content::Data | Content::Damaged => is_noticed = true,
+                    Content::Unwritten | Content::Zero => assert!(may_lack_writes, "object {index}"),
+                }
+            }
+        }
+        assert!(is_noticed);
+    }
 }

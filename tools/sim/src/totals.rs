@@ -126,7 +126,7 @@ pub enum Fault {
     SmallStores,
     /// Another program takes all of a file system's free space.
     FullDrive,
-    /// It takes what the node gives back of its ballast too, so that the node's writes get `ENOSPC` and wait.
+    /// The node's ballast is used up too, so that the node's writes get `ENOSPC` and wait.
     ExhaustedDrive,
     Wipe,
     Rollback,

@@ -1,15 +1,19 @@
 //! A file system that fills up under stores that have capacity to spare.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
-use std::os::unix::fs::symlink;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
 
 use paddock_api::types::Status;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 use crate::rig::{Rig, options, succeed, until};
 
@@ -22,6 +26,15 @@ impl Mount {
     fn new() -> Self {
         let folder = TempDir::new().unwrap();
         succeed(Command::new("mount").args(["-t", "tmpfs", "-o", "size=512M", "tmpfs"]).arg(folder.path()));
+        Self(folder)
+    }
+
+    /// Its loop device and its image go when it is unmounted.
+    fn ext4() -> Self {
+        let (folder, image) = (TempDir::new().unwrap(), NamedTempFile::new_in("/dev/shm").unwrap());
+        image.as_file().set_len(512 * MIB).unwrap();
+        succeed(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096"]).arg(image.path()));
+        succeed(Command::new("mount").args(["-o", "loop"]).arg(image.path()).arg(folder.path()));
         Self(folder)
     }
 }
@@ -131,6 +144,106 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     fs::remove_file(stranger).unwrap();
     until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
     rig.settle();
+}
+
+#[test]
+fn nodes_beside_a_program_that_keeps_filling_a_tmpfs_start_serve_reads_and_remove_a_disk_as_root() {
+    start_read_and_remove_while_filling(&Mount::new());
+}
+
+#[test]
+fn nodes_beside_a_program_that_keeps_filling_ext4_start_serve_reads_and_remove_a_disk_as_root() {
+    start_read_and_remove_while_filling(&Mount::ext4());
+}
+
+fn start_read_and_remove_while_filling(mount: &Mount) {
+    const WRITES: u64 = 250;
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    let nodes = rig.nodes();
+    rig.stop(&nodes).unwrap();
+    let mut folders = Vec::new();
+    for node in rig.manifest().unwrap().nodes {
+        let moved = mount.0.path().join(&node.process.name);
+        succeed(Command::new("mv").arg(&node.data).arg(&moved));
+        symlink(&moved, node.data).unwrap();
+        folders.push(moved);
+    }
+    rig.start(&nodes).unwrap();
+    rig.run("disk create kept 1G");
+    rig.run("disk create doomed 1G");
+    let (mut kept, mut doomed) = (rig.client("kept"), rig.client("doomed"));
+    (0..32).for_each(|nth| doomed.write(nth * MIB, &piece(nth)).unwrap());
+    drop(doomed);
+    rig.settle();
+    // These are still in the journals when the nodes die, so each start must write them to new pages.
+    let block = |nth: u64| (nth + 1).to_le_bytes().repeat(512);
+    (0..WRITES).for_each(|nth| kept.write(nth * MIB, &block(nth)).unwrap());
+    rig.kill(&nodes).unwrap();
+    let mut check = || (0..WRITES).for_each(|nth| assert!(kept.read(nth * MIB, 4096).unwrap() == block(nth)));
+    let reserved_bytes = || -> u64 {
+        let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap().flatten());
+        let reserved = files.filter(|file| file.file_name() != "store");
+        reserved.map(|file| file.metadata().unwrap().blocks() * 512).sum()
+    };
+
+    let (stranger, before) = (mount.0.path().join("stranger"), reserved_bytes());
+    while_filling(&stranger, || {
+        for _ in 0..3 {
+            rig.start(&nodes).unwrap();
+            check();
+            rig.kill(&nodes).unwrap();
+        }
+        let inspected = succeed(
+            Command::new(env!("CARGO_BIN_EXE_paddock"))
+                .arg("inspect")
+                .args(&folders)
+                .args(["--disk", "kept", "--offset", "7M", "--json"]),
+        );
+        let digest = hex::encode(ring::digest::digest(&ring::digest::SHA256, &block(7)));
+        assert!(inspected.matches(&digest).count() >= 2, "{inspected}");
+        rig.start(&nodes).unwrap();
+        rig.until_status("the nodes warn", warns);
+        assert!(reserved_bytes() >= before, "the other program was given space");
+        rig.run("disk remove doomed --yes");
+        let store_bytes = |folder: &PathBuf| folder.join("store").metadata().unwrap().blocks() * 512;
+        until("the disk's space is free", || folders.iter().all(|folder| store_bytes(folder) < 24 * MIB));
+        check();
+    });
+
+    fs::remove_file(stranger).unwrap();
+    rig.until_status("the warning ends", |status| !warns(status));
+    rig.settle();
+    // A store is full while any page is in its overflow area, so nothing can be there now.
+    rig.kill(&nodes).unwrap();
+    folders.iter().for_each(|folder| fs::remove_file(folder.join("store.overflow")).unwrap());
+    rig.start(&nodes).unwrap();
+    check();
+}
+
+/// Fills the file system, and goes on taking every block that becomes free until `act` ends.
+fn while_filling(path: &Path, act: impl FnOnce()) {
+    struct Stop<'a>(&'a AtomicBool);
+    impl Drop for Stop<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+    let (mut file, is_over) = (File::create(path).unwrap(), AtomicBool::new(false));
+    while file.write_all(&[1; 4096]).is_ok() {}
+    // ext4 sets aside more for cached writes than they turn out to need.
+    file.sync_all().unwrap();
+    while file.write_all(&[1; 4096]).is_ok() {}
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Ordering::Relaxed) {
+                if file.write_all(&[1; 4096]).is_err() {
+                    thread::sleep(Duration::from_micros(100));
+                }
+            }
+        });
+        let _stop = Stop(&is_over);
+        act();
+    });
 }
 
 #[test]

@@ -128,7 +128,7 @@ impl Store {
         self.space.limits.fill(self.stored())
     }
 
-    /// How much the driver should allocate beside the store's file, to give back when a write gets `ENOSPC`.
+    /// How much the driver should allocate beside the store's file, for the writes that get `ENOSPC`.
     pub fn wanted_ballast_bytes(&self) -> u64 {
         self.space.limits.ballast_bytes(self.stored())
     }

@@ -116,7 +116,7 @@ impl Cluster {
         self.world.fill_drive(node, Fault::FullDrive, 0);
     }
 
-    /// The same, and the program takes the ballast's space as well.
+    /// The same, and the node's ballast is used up as well.
     pub fn exhaust_drive(&mut self, node: HostId) {
         self.world.totals.suffered(Fault::ExhaustedDrive);
         self.world.fill_drive(node, Fault::ExhaustedDrive, 0);

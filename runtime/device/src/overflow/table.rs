@@ -1,0 +1,49 @@
+//! The layout of the overflow file: groups of one table page and the 256 slots that it describes.
+//!
+//! ```text
+//! entry   offset in the store's file (8) | checksum of the slot's number and that offset (8)
+//! ```
+//!
+//! No entry crosses a sector, so a torn table page has each entry old or new. A free slot's entry is zeroes.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::medium::{PAGE, Page};
+
+const ENTRY_BYTES: usize = 16;
+pub(super) const GROUP_SLOTS: u64 = PAGE / ENTRY_BYTES as u64;
+pub(super) const GROUP_BYTES: u64 = (1 + GROUP_SLOTS) * PAGE;
+
+pub(super) fn slots_of(group: u64) -> Range<u64> {
+    group * GROUP_SLOTS..(group + 1) * GROUP_SLOTS
+}
+
+/// Where the slot lies in the overflow file.
+pub(super) fn position(slot: u64) -> u64 {
+    slot / GROUP_SLOTS * GROUP_BYTES + (1 + slot % GROUP_SLOTS) * PAGE
+}
+
+pub(super) fn encode(group: u64, offset_of: impl Fn(u64) -> Option<u64>) -> Page {
+    let mut page = Page::ZERO;
+    for (slot, bytes) in slots_of(group).zip(page.0.as_chunks_mut().0) {
+        if let Some(offset) = offset_of(slot) {
+            *bytes = entry(slot, offset);
+        }
+    }
+    page
+}
+
+/// The slots that have an intact entry, each with its offset in the store's file.
+pub(super) fn decode(group: u64, page: &Page) -> impl Iterator<Item = (u64, u64)> {
+    slots_of(group).zip(page.0.as_chunks::<ENTRY_BYTES>().0).filter_map(|(slot, bytes)| {
+        let offset = u64::from_le_bytes(*bytes.first_chunk()?);
+        (*bytes == entry(slot, offset)).then_some((slot, offset))
+    })
+}
+
+fn entry(slot: u64, offset: u64) -> [u8; ENTRY_BYTES] {
+    let checksum = xxh3_64([slot, offset].map(u64::to_le_bytes).as_flattened());
+    (u128::from(checksum) << 64 | u128::from(offset)).to_le_bytes()
+}
