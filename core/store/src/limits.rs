@@ -8,7 +8,7 @@ use paddock_types::{Allowance, Fill, OBJECT_BYTES};
 
 use crate::index::Index;
 use crate::label::Label;
-use crate::layout::{EXTENT_TABLES, MOST_EXTENTS, PAGE, TABLE_PAGES};
+use crate::layout::{EXTENT_TABLES, LARGEST_OP_PAGES, MOST_EXTENTS, PAGE, TABLE_PAGES};
 use crate::{OpenError, Settings};
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
@@ -22,6 +22,11 @@ const LEAST_METADATA_BYTES: u64 = 1 << 20;
 pub(crate) const LEAST_BALLAST_BYTES: u64 = 16 << 20;
 /// The ballast changes in steps of this size, so that it is not resized with every write.
 const BALLAST_STEP_BYTES: u64 = 4 << 20;
+/// The most that piles up while the file system is short of room. A longer round would touch pages of the
+/// journal that were never allocated, and use up the ballast that a later removal needs.
+pub(crate) const SHORT_BACKLOG_PAGES: u64 = 256;
+/// What [`Limits::owed_bytes`] comes to with such rounds, and without shadows.
+const SHORT_OWED_BYTES: u64 = 4 * (SHORT_BACKLOG_PAGES + LARGEST_OP_PAGES) * PAGE;
 
 /// What a store holds, or what a write adds to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,6 +74,8 @@ pub(crate) struct Limits {
 struct Shortage {
     /// The metadata that the store had when the shortage began.
     metadata_bytes: u64,
+    /// What the store took of the file system when the shortage began.
+    level_bytes: u64,
     /// What is left of the ballast.
     ballast_bytes: u64,
 }
@@ -78,7 +85,7 @@ struct Shortage {
 pub struct Room {
     /// How much the store's file may still grow.
     pub free_bytes: u64,
-    /// Space that the driver has allocated elsewhere, and gives back when a write gets `ENOSPC`.
+    /// The ballast: the free part of the driver's overflow area, which takes the writes that get `ENOSPC`.
     pub ballast_bytes: u64,
 }
 
@@ -178,10 +185,18 @@ impl Limits {
             return;
         }
         let owed = self.owed_bytes(stored.data_bytes.saturating_add(free_bytes));
-        self.room_bytes =
-            self.level(Limit::FileSystem, stored).saturating_add(free_bytes.saturating_sub(owed));
-        let metadata_bytes = self.shortage.map_or(stored.metadata_bytes, |since| since.metadata_bytes);
-        self.shortage = (free_bytes <= owed).then_some(Shortage { metadata_bytes, ballast_bytes });
+        let level = self.level(Limit::FileSystem, stored);
+        if free_bytes > owed {
+            (self.room_bytes, self.shortage) = (level.saturating_add(free_bytes - owed), None);
+            return;
+        }
+        let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes: level, ballast_bytes };
+        let shortage = Shortage { ballast_bytes, ..self.shortage.unwrap_or(first) };
+        // The store may refill what it has deleted since, if that is still free. Otherwise removing a disk that is
+        // smaller than the journals would make no room.
+        let deleted = shortage.level_bytes.saturating_sub(level);
+        self.room_bytes = level + deleted.min(free_bytes.saturating_sub(SHORT_OWED_BYTES));
+        self.shortage = Some(shortage);
     }
 
     /// If so, the store must write as few new pages as it can, because they may have to come out of the ballast.

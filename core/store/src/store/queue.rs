@@ -14,14 +14,12 @@ use super::{Attempt, Store, Writer};
 use crate::commit::Item;
 use crate::index::{Change, Record};
 use crate::layout::PAGE;
+use crate::limits::SHORT_BACKLOG_PAGES;
 use crate::table_cache::Presence;
 use crate::{Done, Op, OpError};
 
 /// Tables are fetched ahead for this many operations that wait behind another.
 const LOOK_AHEAD: usize = 256;
-/// The most that piles up while the file system is short of room. A longer round would touch pages of the
-/// journal that were never allocated, and use up the ballast that a later removal needs.
-const SHORT_BACKLOG_PAGES: u64 = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Queue {

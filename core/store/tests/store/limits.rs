@@ -45,6 +45,23 @@ fn stamps_without_data_count_against_the_file_system() {
 }
 
 #[test]
+fn a_store_that_is_short_of_room_refills_what_it_has_deleted_if_that_is_still_free() {
+    let mut bench = Bench::new(Settings { backlog_bytes: 64 * MIB, ..settings(1024 * MIB) });
+    let whole = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let leave =
+        |bench: &mut Bench, free_bytes| bench.store.set_room(Room { free_bytes, ballast_bytes: 16 * MIB });
+    (0..4).for_each(|index| bench.apply(whole(index)));
+    leave(&mut bench, 64 * MIB);
+    assert_eq!(bench.attempt(whole(4)), Err(OpError::Full));
+
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+    leave(&mut bench, 0);
+    assert_eq!(bench.attempt(whole(4)), Err(OpError::Full));
+    leave(&mut bench, 64 * MIB);
+    assert_eq!((4..).find(|&index| bench.attempt(whole(index)).is_err()), Some(7));
+}
+
+#[test]
 fn the_limit_on_objects_shows_and_keeps_a_reserve() {
     let mut bench = Bench::new(Settings { most_objects: 320, ..settings(1024 * MIB) });
     let small = |index| write(object(0, 0, index), 0..1, version(1, Data));
