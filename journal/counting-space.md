@@ -45,10 +45,10 @@ An equal share for each gateway would be under a block on a small store. So a ga
 | Allocate every block before accepting its write. | Exact, but one more system call in front of each write to new space, and 136 MiB of journal for every node, also in memory. Not built. |
 | Fail the commit. | The store changes its index when it accepts a write, and has no way back. |
 | Start read-only. | A start records a return, and a removal needs the event log, a commit and a checkpoint. |
-| **Ballast, and waiting (chosen).** | A write that gets `ENOSPC` takes up to 64 KiB from an allocated file and tries again. Without ballast it is simply a slow write. |
+| **Ballast, and waiting (chosen, and later [replaced](overflow-area.md)).** | A write that gets `ENOSPC` takes up to 64 KiB from an allocated file and tries again. Without ballast it is simply a slow write. |
 
 While the file system is short of room the store keeps its rounds to 1 MiB and uses no shadows, or overwrites would spend the ballast on new pages of the journal.
-The event log has a ballast of its own, because with a block device it is on another file system. A failed sync is still fatal: nobody knows what it lost.
+The event log had a ballast of its own, because with a block device it is on another file system. A failed sync is still fatal: nobody knows what it lost.
 
 Three things I had wrong at first. An empty store had only 4 MiB of ballast, to spare small clusters in memory. Eight seeds of 10,076
 then could not start or discard; the three that I traced wrote whole objects. So the least is now 16 MiB. The store heard of a full file system only at the next look, up to 100 ms later, in which a fast guest can write more than the
@@ -66,14 +66,15 @@ a node that leaves a write unanswered for silent. I took that assertion out of t
 The same refusal makes a discard wait when only the ballast is lacking. Before, discards got `ENOSPC` in 17 of 3,000 seeds, which the simulator
 excused anywhere in a run that had exhausted a drive. It now excuses no discard, and a write only if a full replica of its slot refused a request meanwhile.
 
-A start without ballast can still fail. It must finish a checkpoint before it may reuse a journal, and that writes pages which were never allocated.
-[The next section](#starting-and-deleting-without-ballast) says what a fix needs. It is not built.
+A start without ballast could still fail. It must finish a checkpoint before it may reuse a journal, and that writes pages which were never allocated.
+[The next section](#starting-and-deleting-without-ballast) says what we thought a fix needed.
 
 The logger was a sibling: it reported a failed write to the same standard error, and that panics.
 
 ### Starting and deleting without ballast
 
-**This is an open defect.** We measured it on `7ef3d14` and shortly before, and weighed the fixes, but built none of them.
+We measured this defect on `7ef3d14` and shortly before, and weighed the fixes below, but built none of them. [An overflow area](overflow-area.md) has since
+replaced the ballast files.
 
 It has two independent causes. Three real nodes each ran on a tmpfs of 512 MiB, and were killed after 201 writes. We then emptied one of the two
 ballast files by hand, and a program took every free block every millisecond. Each case was run once.
