@@ -89,6 +89,16 @@ to a lagging seat, and so sent nothing, kept its steward's deadline for one more
 In 5421 a node knew only of the founder's seat, and the founder was paused, so its chase had nobody else to ask. With
 fewer than three seats a chase that has failed now asks members too. With more it does not: 600 slow nodes would all dial at once.
 
+## Damage to a log that nobody reads
+
+The audit's `flipped_bytes` once left a cluster without a quorum. It had damaged the event logs of three running voters, one after the
+other, with a scrub after each. A node read its log only when it started, so the damage stayed until the final blackout, and then three of five voters
+had to catch up before they could vote. No answer was wrong, but faults that were minutes apart had added up.
+
+The log's thread now keeps the file's bytes in memory, a few megabytes. It compares the file with them at each scrub and every ten minutes, and
+writes it again if they differ. Keeping only a checksum and asking the group layer for a new snapshot would save that memory, but would
+add a path to the core for what is only a matter of the file. The simulator does not model this scrub.
+
 ## Seats and a rolling stop
 
 If seats shrank as nodes stopped, a cluster stopped node by node would end with one seat, and would depend on

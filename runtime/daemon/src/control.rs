@@ -6,8 +6,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_device::is_no_space;
-use paddock_group::{Census, Control, Exit, Message, Output, Unencoded, Write};
+use paddock_group::{Census, Control, Exit, Message, Output, Unencoded};
 use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_types::{NodeId, Peer, Position, Time};
@@ -15,8 +14,7 @@ use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
 use crate::DaemonError;
-use crate::event_log::EventLog;
-use crate::folder::Folder;
+use crate::log_thread::LogJob;
 use crate::shared::{Input, Shared, ToControl, ToData, ToPulse};
 use crate::turns::Turns;
 
@@ -24,7 +22,6 @@ use crate::turns::Turns;
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// Without a quorum nothing is ordered, and admins' requests must not pile up without end.
 const MAX_OPEN_ORDERS: usize = 4096;
-const SPACE_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) struct ControlThread {
     shared: Arc<Shared>,
@@ -33,7 +30,7 @@ pub(crate) struct ControlThread {
     links: Links,
     frames: Frames,
     /// `None` on a gateway, which keeps no file.
-    log: Option<mpsc::SyncSender<Write>>,
+    log: Option<mpsc::Sender<LogJob>>,
     orders: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
     /// Who waits for the census that is under way.
     census: Vec<oneshot::Sender<Arc<Census>>>,
@@ -46,7 +43,7 @@ impl ControlThread {
         shared: Arc<Shared>,
         control: Control,
         turns: Turns<ToControl>,
-        log: Option<mpsc::SyncSender<Write>>,
+        log: Option<mpsc::Sender<LogJob>>,
     ) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
             .closing_idle_after(IDLE_LIMIT);
@@ -108,6 +105,7 @@ impl ControlThread {
             ToControl::Behind { position, hint } => self.control.behind(now, position, hint),
             ToControl::Census(answer) => self.next_census.push(answer),
             ToControl::Epochs(answer) => _ = answer.send(self.control.epochs()),
+            ToControl::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
             ToControl::Vouch => self.control.vouch(now),
             ToControl::Goodbye => {
                 debug!("asks for an epoch, to leave");
@@ -145,8 +143,7 @@ impl ControlThread {
                     let address = address.parse().expect("contacts were addresses in the configuration");
                     self.links.contact(address, |_| self.frames.encode(&message));
                 }
-                // If the log's thread is gone it has failed, and the process is ending.
-                Output::Persist(write) => _ = self.log.as_ref().expect("only a node persists").send(write),
+                Output::Persist(write) => self.send_to_log(LogJob::Write(write)),
                 Output::Encode(snapshot) => self.encode(snapshot),
                 Output::Install(view) => self.install(view),
                 Output::Ordered { id, position, outcome } => {
@@ -165,6 +162,11 @@ impl ControlThread {
                 Output::Exit(exit) => return Some(exit),
             }
         }
+    }
+
+    fn send_to_log(&self, job: LogJob) {
+        // If the log's thread is gone it has failed, and the process is ending.
+        _ = self.log.as_ref().expect("only a node has a log").send(job);
     }
 
     fn encode(&self, snapshot: Unencoded) {
@@ -211,33 +213,6 @@ impl ControlThread {
             Some(MemberState::Out) => warn!(epoch, "this node is out"),
             None => debug!(epoch, position = view.position().0, "installed an epoch"),
         }
-    }
-}
-
-/// The log's thread: the control thread never waits for a disk.
-///
-/// A write that outgrows the room that the log has allocated waits for space. Any other failure ends the process.
-pub(crate) fn write_log(
-    shared: &Shared,
-    folder: &Folder,
-    writes: &mpsc::Receiver<Write>,
-) -> Result<(), DaemonError> {
-    let mut log = folder.open_log()?;
-    loop {
-        log.reserve();
-        let Ok(write) = writes.recv() else { return Ok(()) };
-        let (bytes, mut has_warned) = (write.to_bytes(), false);
-        let persist = if write.replaces_file() { EventLog::replace } else { EventLog::append };
-        while let Err(error) = persist(&mut log, &bytes) {
-            if !is_no_space(&error) {
-                return Err(DaemonError::file(folder.log_path())(error));
-            }
-            if !mem::replace(&mut has_warned, true) {
-                warn!("{} waits for space in its file system", folder.log_path().display());
-            }
-            thread::sleep(SPACE_RETRY);
-        }
-        shared.control.mailbox.post(ToControl::Persisted);
     }
 }
 

@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use paddock_group::PADDING;
-use rustix::fs::{CWD, FallocateFlags, RenameFlags};
+use rustix::fs::{Advice, CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::durable;
@@ -19,9 +19,15 @@ const GROWTH_BYTES: u64 = 5 << 20;
 
 pub(crate) struct EventLog {
     path: PathBuf,
-    /// Where the next append goes.
-    end: u64,
+    /// What the file must hold, without its padding. A scrub compares the two.
+    contents: Vec<u8>,
     snapshot_bytes: u64,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Scrubbed {
+    Sound,
+    Repaired,
 }
 
 /// The log without its padding. Empty if there is no log.
@@ -43,8 +49,8 @@ pub(crate) fn spare_path(path: &Path) -> PathBuf {
 
 impl EventLog {
     pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
-        let end = read(&path)?.len() as u64;
-        Ok(Self { path, end, snapshot_bytes: end })
+        let contents = read(&path)?;
+        Ok(Self { path, snapshot_bytes: contents.len() as u64, contents })
     }
 
     /// Allocates room beyond the end of both files, as far as the file system allows.
@@ -61,15 +67,35 @@ impl EventLog {
     /// After `ENOSPC` the log ends in a torn frame, and only the same call may follow.
     pub(crate) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         let file = OpenOptions::new().write(true).open(&self.path)?;
-        file.write_all_at(bytes, self.end)?;
+        file.write_all_at(bytes, self.contents.len() as u64)?;
         // Nobody knows what a failed sync has lost, so it must not pass for a lack of space that can be waited out.
         file.sync_data().map_err(io::Error::other)?;
-        self.end += bytes.len() as u64;
+        self.contents.extend(bytes);
         Ok(())
     }
 
     /// In one step, so that the log is the old or the new whenever the power goes. After `ENOSPC` it is the old.
     pub(crate) fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.rewrite(bytes)?;
+        (self.contents, self.snapshot_bytes) = (bytes.to_vec(), bytes.len() as u64);
+        Ok(())
+    }
+
+    /// Reads the log back from the drive, and writes it again if it is damaged or unreadable.
+    ///
+    /// Nothing else reads the file while the node runs. So damage would pile up on one voter after another, and
+    /// show only when a power cut restarts them all, too late for any of them to repair the others.
+    pub(crate) fn scrub(&self) -> io::Result<Scrubbed> {
+        if let Ok(file) = File::open(&self.path) {
+            let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
+        }
+        if read(&self.path).is_ok_and(|found| found == self.contents) {
+            return Ok(Scrubbed::Sound);
+        }
+        self.rewrite(&self.contents).map(|()| Scrubbed::Repaired)
+    }
+
+    fn rewrite(&self, bytes: &[u8]) -> io::Result<()> {
         let (file, spare) = (self.open_spare()?, spare_path(&self.path));
         let mut padded = bytes.to_vec();
         padded.resize(bytes.len().max(file.metadata()?.len().try_into().map_err(io::Error::other)?), PADDING);
@@ -81,9 +107,7 @@ impl EventLog {
             outcome => outcome?,
         }
         // A second try would overwrite the file that the drive may still know as the log.
-        durable::sync_name(&self.path).map_err(io::Error::other)?;
-        (self.end, self.snapshot_bytes) = (bytes.len() as u64, bytes.len() as u64);
-        Ok(())
+        durable::sync_name(&self.path).map_err(io::Error::other)
     }
 
     fn open_spare(&self) -> io::Result<File> {
@@ -94,6 +118,22 @@ impl EventLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scrub_repairs_a_log_that_was_damaged_while_it_was_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("events");
+        let mut log = EventLog::open(path.clone()).unwrap();
+        log.replace(&[1; 100]).unwrap();
+        log.append(&[2; 100]).unwrap();
+        for offset in [0, 150, 250] {
+            assert_eq!(log.scrub().unwrap(), Scrubbed::Sound);
+            OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[7], offset).unwrap();
+            assert_eq!(log.scrub().unwrap(), Scrubbed::Repaired);
+        }
+        log.append(&[3; 100]).unwrap();
+        assert_eq!(read(&path).unwrap(), [[1; 100], [2; 100], [3; 100]].concat());
+    }
 
     #[test]
     fn a_shorter_snapshot_shows_nothing_of_an_older_log_and_frees_no_block() {

@@ -117,15 +117,14 @@ impl Handle {
         self.0.control.mailbox.offer(ToControl::Vouch);
     }
 
-    /// How this node's scrub is getting on, after starting a pass if `start`.
+    /// How this node's scrub is getting on, after scrubbing the event log and starting a pass if `start`.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
+        let data = self.0.data.as_ref().ok_or(Unavailable)?;
+        if start {
+            self.ask(ToControl::ScrubLog).await?;
+        }
         let (answer, answered) = oneshot::channel();
-        self.0
-            .data
-            .as_ref()
-            .ok_or(Unavailable)?
-            .mailbox()
-            .offer(ToData::Input(Input::Scrub { start, answer }));
+        data.mailbox().offer(ToData::Input(Input::Scrub { start, answer }));
         answered.await.map_err(|_| Unavailable)
     }
 

@@ -24,6 +24,7 @@ mod exposition;
 mod folder;
 mod gateway;
 mod handle;
+mod log_thread;
 mod logging;
 mod mailbox;
 mod meter;

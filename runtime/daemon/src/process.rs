@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_group::{Control, Pulse, Tuning, Write};
+use paddock_group::{Control, Pulse, Tuning};
 use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
 use paddock_types::Position;
@@ -16,12 +16,13 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use crate::company::Company;
-use crate::control::{self, ControlThread};
+use crate::control::ControlThread;
 use crate::data::OpenStore;
 use crate::doors::NodeDoors;
 use crate::ending::Ending;
 use crate::folder::Folder;
 use crate::gateway::Gateways;
+use crate::log_thread::{self, LogJob};
 use crate::pulse::PulseThread;
 use crate::shared::{DataPath, Shared, ToControl};
 use crate::turns::Turns;
@@ -205,10 +206,9 @@ impl<'a> Process<'a> {
             .map_err(|source| DaemonError::Log { path, source })
     }
 
-    fn start_log(&self, shared: Arc<Shared>, folder: Folder) -> Result<mpsc::SyncSender<Write>, DaemonError> {
-        // The group layer has one write outstanding at a time.
-        let (log, writes) = mpsc::sync_channel(1);
-        self.ending.spawner.spawn("log", move || control::write_log(&shared, &folder, &writes))?;
+    fn start_log(&self, shared: Arc<Shared>, folder: Folder) -> Result<mpsc::Sender<LogJob>, DaemonError> {
+        let (log, jobs) = mpsc::channel();
+        self.ending.spawner.spawn("log", move || log_thread::run(&shared, &folder, &jobs))?;
         Ok(log)
     }
 

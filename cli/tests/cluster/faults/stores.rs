@@ -150,6 +150,21 @@ fn scrub_finds_flipped_bytes_and_repairs_them() {
 }
 
 #[test]
+fn scrub_repairs_event_logs_so_that_a_blackout_finds_them_whole() {
+    let rig = Rig::new();
+    let data = rig.write_noise("probe");
+    for node in rig.nodes() {
+        let log = File::options().write(true).open(rig.folder(&node).join("events")).unwrap();
+        log.write_all_at(&[0; 64], 0).unwrap();
+    }
+    let _: serde_json::Value = rig.json("scrub");
+
+    rig.kill(&rig.nodes()).unwrap();
+    rig.start(&rig.nodes()).unwrap();
+    assert!(rig.client("probe").read(0, 1 << 20).unwrap() == data);
+}
+
+#[test]
 fn damaged_bytes_are_never_returned_as_data() {
     let rig = Rig::new();
     let data = rig.write_noise("probe");

@@ -22,6 +22,7 @@ pub(crate) enum ToControl {
     Behind { position: Position, hint: Option<NodeId> },
     Census(oneshot::Sender<Arc<Census>>),
     Epochs(oneshot::Sender<Vec<EpochRecord>>),
+    ScrubLog(oneshot::Sender<()>),
     Vouch,
     Goodbye,
 }

@@ -1,0 +1,81 @@
+//! The thread that writes and scrubs the event log, so that the control thread never waits for a drive.
+
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use paddock_device::is_no_space;
+use paddock_group::Write;
+use tokio::sync::oneshot;
+use tracing::warn;
+
+use crate::DaemonError;
+use crate::event_log::{EventLog, Scrubbed};
+use crate::folder::Folder;
+use crate::shared::{Shared, ToControl};
+
+const SPACE_RETRY: Duration = Duration::from_millis(100);
+/// The log is a few megabytes, so it can be scrubbed far more often than the store.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
+
+pub(crate) enum LogJob {
+    /// The group layer has one write outstanding at a time.
+    Write(Write),
+    /// An operator's scrub, which is answered once it is done.
+    Scrub(oneshot::Sender<()>),
+}
+
+/// A write that outgrows the room that the log has allocated waits for space. Any other failure ends the process.
+pub(crate) fn run(shared: &Shared, folder: &Folder, jobs: &Receiver<LogJob>) -> Result<(), DaemonError> {
+    let mut log = folder.open_log()?;
+    let failed = |error| DaemonError::file(folder.log_path())(error);
+    let mut next_scrub = Instant::now() + SCRUB_INTERVAL;
+    loop {
+        if Instant::now() >= next_scrub {
+            scrub(&log, folder).map_err(failed)?;
+            next_scrub = Instant::now() + SCRUB_INTERVAL;
+        }
+        log.reserve();
+        match jobs.recv_timeout(next_scrub.saturating_duration_since(Instant::now())) {
+            Ok(LogJob::Write(write)) => {
+                persist(&mut log, folder, &write).map_err(failed)?;
+                shared.control.mailbox.post(ToControl::Persisted);
+            }
+            Ok(LogJob::Scrub(answer)) => {
+                scrub(&log, folder).map_err(failed)?;
+                _ = answer.send(());
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        }
+    }
+}
+
+fn persist(log: &mut EventLog, folder: &Folder, write: &Write) -> io::Result<()> {
+    let (bytes, mut has_warned) = (write.to_bytes(), false);
+    let attempt = if write.replaces_file() { EventLog::replace } else { EventLog::append };
+    loop {
+        match attempt(log, &bytes) {
+            Err(error) if is_no_space(&error) => {
+                if !mem::replace(&mut has_warned, true) {
+                    warn!("{} waits for space in its file system", folder.log_path().display());
+                }
+                thread::sleep(SPACE_RETRY);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn scrub(log: &EventLog, folder: &Folder) -> io::Result<()> {
+    let path = folder.log_path();
+    match log.scrub() {
+        Ok(Scrubbed::Sound) => {}
+        Ok(Scrubbed::Repaired) => warn!("{} was damaged, and has been written again", path.display()),
+        Err(error) if is_no_space(&error) => {
+            warn!("{} is damaged, and its file system has no room to write it again", path.display())
+        }
+        Err(error) => return Err(error),
+    }
+    Ok(())
+}
