@@ -69,6 +69,22 @@ the rules do not protect. In seeds 200,000 to 207,999, 2,678 rollbacks went unno
 At first the simulator asked the cluster which copies were unverified. With the wait removed, the runs that were cut short rose from 4 to 14 in 3,000 seeds, and none
 failed. It now keeps its own record of absences and of voters' restarts, and excuses only the lost write. The same mutant fails 11 of seeds 200,000 to 203,999.
 
+### A heartbeat that outlives a blackout
+
+In seed 100613340 at commit e98529f a heartbeat from just before the lost write was delayed by almost two seconds, and reached a voter that had restarted in the blackout.
+That voter remembered the node, so the cluster did not wait, as condition 4 of promise 7 says. The simulator allowed for a late heartbeat only if the node's very next
+process was the one that returned, and here another had run in between. It now also allows for it when its own network delivered a delayed heartbeat of the serving
+process to a voter that was running when the returning process started. The voter's word alone is still not enough.
+
+### Open: a discard that relies on a stale read
+
+Seed 100187376 at commit e98529f still fails. Two replicas acknowledged a write over a discarded block, and one of them was rolled back unnoticed. A guest on another host
+then discarded the block. A discard first reads the versions, and stores nothing if the block reads as zeroes already. That read met all five conditions of promise 7: it heard
+the old drive and the replica that had missed the write. So the discard was acknowledged and stored nothing. The last copy of the write then spread, and a later read returned it.
+
+The guest sees a discard that was undone, which is more than the stale read that promise 7 allows, so the simulator does not excuse it. A cure would be to skip a discard only
+when all three replicas have answered. That has not been tried: with one replica away, every discard of unwritten space would then store stamps.
+
 ## What 80,000 fresh seeds found
 
 - **A rollback, and rot in the verifier's copy.** The unverified copy merged from its verifier and skipped the damaged stamp there, as a merge does

@@ -18,6 +18,10 @@ pub(super) struct Absences {
     /// The voters' processes that were running when each process started, and when it stopped.
     voters_at_start: BTreeMap<Session, BTreeSet<Session>>,
     voters_at_stop: BTreeMap<Session, BTreeSet<Session>>,
+    /// When each process started, and on which host.
+    starts: BTreeMap<Session, (HostId, Time)>,
+    /// When the last delayed message from a process's heartbeat thread reaches each host.
+    delayed_heartbeats: BTreeMap<(Session, HostId), Time>,
     /// The processes whose departure was logged together with a mark.
     left_a_mark: BTreeSet<Session>,
     /// The processes that a voter told, as they returned, that it remembered their predecessor.
@@ -29,13 +33,27 @@ pub(super) struct Absences {
 }
 
 impl World {
-    pub(super) fn note_start(&mut self, session: Session) {
+    pub(super) fn note_start(&mut self, host: HostId, session: Session) {
+        self.absences.starts.insert(session, (host, self.now()));
         self.absences.voters_at_start.insert(session, self.running_voters());
     }
 
     pub(super) fn note_stop(&mut self, host: HostId) {
         let session = *self.host(host).sessions.last().expect("it has run");
         self.absences.voters_at_stop.insert(session, self.running_voters());
+    }
+
+    pub(super) fn note_delayed_heartbeat(&mut self, from: HostId, to: HostId, due: Time) {
+        let Some(&session) = self.host(from).sessions.last() else { return };
+        let last = self.absences.delayed_heartbeats.entry((session, to)).or_insert(due);
+        *last = due.max(*last);
+    }
+
+    /// Whether a delayed heartbeat of the process has reached this process of a voter.
+    fn has_reached_late(&self, session: Session, voter: Session) -> bool {
+        let (host, started) = self.absences.starts[&voter];
+        let due = self.absences.delayed_heartbeats.get(&(session, host));
+        due.is_some_and(|due| (started..=self.now()).contains(due))
     }
 
     fn running_voters(&self) -> BTreeSet<Session> {
@@ -86,8 +104,11 @@ impl World {
         let voters = voters_at_stop.get(&was.session).zip(voters_at_start.get(&is.session));
         // A heartbeat may be delivered after its sender has died, to a voter that has restarted since.
         let sessions = &self.host(self.host_of(node)).sessions;
+        // If a process that never returned ran in between, the voter's word is not enough: it may have heard only that.
+        let has_reached = |&voter: &Session| self.has_reached_late(was.session, voter);
         let was_heard_late = self.absences.remembered.contains(&is.session)
-            && sessions.windows(2).any(|pair| pair == [was.session, is.session]);
+            && (sessions.windows(2).any(|pair| pair == [was.session, is.session])
+                || voters.is_some_and(|(_, after)| after.iter().any(has_reached)));
         was.session != is.session
             && !was_heard_late
             && !left_a_mark.contains(&was.session)
