@@ -171,6 +171,10 @@ impl Reading {
                 || self.tally.has_heard(node)
                     && cx.view.is_backed(node, self.round.slot_id(), |it| self.tally.has_heard(it))
         };
+        let id = self.round.slot_id();
+        if cx.rollbacks.required(id).any(|node| cx.rollbacks.is_replaced(id, &slot, node)) {
+            return false;
+        }
         if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
             return false;
         }

@@ -10,6 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use paddock_membership::Slot;
 use paddock_types::{DiskId, Epoch, Mark, NodeId, SlotId, Time};
 use paddock_wire::{Ask, Reply, RequestId};
 
@@ -22,6 +23,8 @@ pub(crate) struct Rollbacks {
     seen: BTreeMap<NodeId, Seen>,
     /// The replicas that a read of the slot must hear, because each may have the only copy of a write.
     required: BTreeMap<(SlotId, NodeId), Rollback>,
+    /// The tenure in which each of those had its copy. A node that leaves the slot and is given it again starts empty.
+    tenures: BTreeMap<(SlotId, NodeId), Epoch>,
     ask_at: Time,
     has_lifted: bool,
 }
@@ -87,6 +90,8 @@ impl Rollbacks {
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
             view.slot(slot).is_some() && view.loss_accepted_at(slot).is_none_or(|at| at < rollback.since)
         });
+        let Self { required, tenures, .. } = &mut cx.rollbacks;
+        tenures.retain(|key, _| required.contains_key(key));
         found
     }
 
@@ -102,6 +107,7 @@ impl Rollbacks {
             if was_holder && !is_handled {
                 for other in slot.old_holders().into_iter().filter(|&other| other != node) {
                     cx.rollbacks.required.insert((id, other), rollback);
+                    cx.rollbacks.note_tenure(id, &slot, other);
                 }
             }
         }
@@ -109,6 +115,17 @@ impl Rollbacks {
 
     pub(crate) fn required(&self, slot: SlotId) -> impl Iterator<Item = NodeId> {
         self.required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).map(|(&(_, node), _)| node)
+    }
+
+    /// Whether a required replica has been given the slot anew, so that its copy says nothing about the lost writes.
+    pub(crate) fn is_replaced(&self, id: SlotId, slot: &Slot, node: NodeId) -> bool {
+        self.tenures.get(&(id, node)).zip(slot.tenure(node)).is_some_and(|(&then, now)| then != now)
+    }
+
+    fn note_tenure(&mut self, id: SlotId, slot: &Slot, node: NodeId) {
+        if let Some(tenure) = slot.tenure(node) {
+            self.tenures.entry((id, node)).or_insert(tenure);
+        }
     }
 
     /// One of the nodes whose rollback still constrains reads.
@@ -158,7 +175,11 @@ impl Rollbacks {
             if rollback.since > since || loses_a_copy || !slot.is_old_holder(node) {
                 continue;
             }
+            if slot.is_old_holder(source) && rollbacks.is_replaced(id, &slot, source) {
+                continue;
+            }
             rollbacks.required.remove(&(id, source));
+            rollbacks.tenures.remove(&(id, source));
             rollbacks.has_lifted = true;
             if !slot.is_old_holder(source) {
                 // The source's copy is deleted, so `node` may have the only one. It stopped merging from the source
@@ -166,6 +187,7 @@ impl Rollbacks {
                 let inherited = Rollback { since: view.epoch(), ..rollback };
                 let required = rollbacks.required.entry((id, node)).or_insert(inherited);
                 *required = inherited.max(*required);
+                rollbacks.note_tenure(id, &slot, node);
             }
         }
     }

@@ -415,6 +415,20 @@ fn a_gateway_is_not_satisfied_by_a_newcomer_that_was_filled_from_the_old_drive()
 }
 
 #[test]
+fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_filled_anew() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    set_intent(&mut cluster, partner, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    let read = cluster.begin_read(guest, block);
+    cluster.start(partner);
+    set_intent(&mut cluster, partner, Intent::Serve);
+    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+}
+
+#[test]
 fn a_gateway_reads_from_a_newcomer_that_took_over_the_last_copy_until_another_replica_has_it() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
