@@ -257,3 +257,17 @@ fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
     assert!(view.entries_after(Position(97)).iter().map(|entry| entry.position.0).eq(98..=100));
     assert!(view.entries_after(Position(1)).is_empty());
 }
+
+#[test]
+fn a_verifier_that_returns_wiped_in_one_entry_with_an_unchecked_drive_loses_the_slot_in_either_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut cluster = Cluster::new(3, 3).with_disks(1);
+        cluster.stop("n3");
+        cluster.wipe("n2");
+        let unchecked = Arrival { is_remembered: false, ..cluster.arrival("n1", "") };
+        let arrivals = [unchecked, cluster.arrival("n2", "")];
+        cluster.order_all(order.map(|at| Event::Arrive(Box::new(arrivals[at].clone()))).to_vec());
+        let slot = cluster.disk("d1").slots()[0];
+        assert!(cluster.state.has_lost_verifier(id("n1"), slot, id("n2")), "{order:?}");
+    }
+}

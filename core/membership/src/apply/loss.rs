@@ -22,6 +22,7 @@ impl Change<'_> {
                 self.state.loss_accepted.remove(&slot);
             }
             self.note_lost_verifier(node, slot, is_checked);
+            self.losses.insert((node, slot));
         }
     }
 
@@ -71,6 +72,12 @@ impl Change<'_> {
                 if state.has_missed_writes_of(third, [node, verifier]) {
                     unverified.push((node, slot, verifier));
                 }
+            }
+        }
+        for &(_, slot, verifier) in &unverified {
+            // The verifier lost its data earlier in this entry, when the node still seemed to be running.
+            if self.losses.contains(&(verifier, slot)) {
+                self.state.lost_verifiers.insert((slot, verifier, node));
             }
         }
         self.state.unverified.extend(unverified);

@@ -15,9 +15,10 @@ mod moves;
 mod names;
 mod ownership;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use paddock_types::{Epoch, is_plain_name};
+use paddock_types::{Epoch, NodeId, SlotId, is_plain_name};
 
 use crate::epoch::Causes;
 use crate::{
@@ -45,7 +46,7 @@ impl State {
         assert_eq!(entry.position, self.position.next(), "entry applied out of order");
         self.position = entry.position;
         let epoch = self.epoch().next();
-        let mut change = Change { state: self, epoch, causes: Causes::default() };
+        let mut change = Change { state: self, epoch, causes: Causes::default(), losses: BTreeSet::new() };
         let outcomes =
             entry.proposals.iter().map(|each| (each.id, change.event(each.id, &each.event))).collect();
         let record = change.causes.in_words().map(|cause| EpochRecord {
@@ -80,7 +81,12 @@ impl State {
 
     fn imagine(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
         let mut state = self.clone();
-        change(&mut Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() })?;
+        change(&mut Change {
+            state: &mut state,
+            epoch: self.epoch().next(),
+            causes: Causes::default(),
+            losses: BTreeSet::new(),
+        })?;
         Ok(state)
     }
 }
@@ -91,6 +97,8 @@ struct Change<'a> {
     /// The epoch that the entry makes, if anything gives it cause to.
     epoch: Epoch,
     causes: Causes,
+    /// The copies that have been reported lost so far in this entry.
+    losses: BTreeSet<(NodeId, SlotId)>,
 }
 
 impl Change<'_> {
