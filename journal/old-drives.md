@@ -112,3 +112,26 @@ replica failed, and the next could return the older data from the other two.
 A replica cannot copy every such stamp: a write that is under way may rot on its first replica, and its gateway may then die, which must not cost the block.
 So whoever knows that the write was acknowledged spreads the stamp. The gateway knows for a swept disk, and its read writes the stamp back before it fails.
 A replica knows once the generation has drained, and its repair then copies it. The copies still differ while the disk stays in that generation and no read meets the stamp.
+
+## Five failures in a million seeds
+
+Two were faults of the system.
+
+- **A replica came back empty under the same name** (100746518). A gateway had seen a rollback, and needed the replica with the last copy. That replica left
+  the slot before anyone had merged from it, and later became the slot's newcomer. Its empty answer ended the wait, and the read was stale. The gateway now
+  remembers the tenure in which it needs the replica, and the read keeps waiting. The move has still destroyed the last copy, which is a limit of promise 7,
+  so the run is cut short at the next count of copies. One gap remains: a gateway that hears nothing while the replica leaves, returns and leaves again can be
+  satisfied by a merge from the second tenure.
+- **The order of two returns in one entry mattered** (100594728). A verifier returned without its data, just before the node whose drive could not be checked.
+  That node still seemed to be running, so the verifier was rebuilt from it, and an acknowledged write vanished with no alarm. In the other order the slot
+  was reported lost. Now it is in both. Across two entries this remains the last case of condition 3 of promise 7.
+
+Three were faults of the simulator's bookkeeping.
+
+- **Two disks used one stamp** (100248427). Disks that are attached in one entry share a generation, and the simulator took the time of one disk's write for
+  the other's. The read meets all five conditions: a voter remembered the mark that the drive came back with, the replica with the last copy was away, and another host read.
+- **A discard that stored nothing** (100082253). It found the block zeroed by an earlier request, whose version a rollback then took. The check blamed the
+  later discard, which had no version to lose. The read meets all five conditions: a blackout, a second replica that missed the write while `Up`, a third
+  that was cut off, and another host's gateway.
+- **A handover and a return in one entry** (100530649). The newcomer's drive had gone back unnoticed. The simulator looked only at the slots that the node had
+  held before that entry, found none, and took the loss for repaired while the node had yet to catch up. The run now passes.

@@ -280,8 +280,11 @@ impl World {
         let (host, session) = (&self.hosts[id.0], head.member(node).map(|member| member.session));
         let life =
             1 + host.sessions.iter().position(|&each| Some(each) == session).expect("sessions are recorded");
+        // A slot can be handed over to the node in the entry that logs its return.
+        let arriving = earlier.moves().filter(|(_, moving)| moving.newcomer == node).map(|(slot, _)| slot);
         let mut kept = earlier
             .slots_of(node)
+            .chain(arriving)
             .filter(|&slot| head.slot(slot).is_some_and(|slot| slot.is_old_holder(node)));
         let trusted = kept.any(|slot| head.trusts(node, slot));
         let doubted = head

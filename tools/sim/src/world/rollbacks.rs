@@ -4,9 +4,12 @@
 //! the rollback left on fewer replicas, and for which neither the cluster nor a gateway had reason to wait.
 
 use std::collections::BTreeMap;
+use std::iter;
 
 use paddock_membership::{Disk, Holder, State};
-use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version};
+use paddock_types::{
+    Content, DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version,
+};
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Violation};
@@ -119,7 +122,9 @@ impl World {
                     })
             };
             let found = own.get(&key).map(|copy| copy.stamp).unwrap_or_default();
-            let lost = self.write_log.stamps_above(object.index, block, found);
+            let lineage = head.layer(object.layer).map(|layer| layer.lineage);
+            let is_related = |disk| lineage.is_none_or(|lineage| self.descends_from(lineage, disk));
+            let lost = self.write_log.stamps_above(object.index, block, found, is_related);
             let lost =
                 lost.filter(|&(stamp, _)| stamp <= newest.stamp && !others.iter().all(|&it| has(it, stamp)));
             let sent = lost.filter(|&(stamp, sent)| !must_wait(stamp, sent)).map(|(_, sent)| sent).collect();
@@ -153,6 +158,13 @@ impl World {
                 (disk.clone(), base.map(|layer| layer.lineage))
             });
         }
+    }
+
+    /// Whether the lineage is the disk's, or that of a clone which descends from it.
+    fn descends_from(&self, lineage: Lineage, id: DiskId) -> bool {
+        let mut line =
+            iter::successors(self.ancestry.get(&lineage), |(_, base)| self.ancestry.get(&(*base)?));
+        line.any(|(disk, _)| disk.id == id)
     }
 
     /// Keeps what is needed to judge the reads that are still under way on a disk that has just been removed.
@@ -290,13 +302,23 @@ impl World {
             return exposure.slots.contains_key(&object.slot) && *span.start() < exposure.returned_at;
         };
         let began = read.and_then(|tag| self.write_log.span_of(tag)).map(|span| *span.start());
+        // A discard stores nothing for a block that reads as zeroes, so it is lost with the version that it found.
+        let is_related = |id| self.descends_from(disk.lineage, id);
+        let stamps = self.write_log.stamps_above(object.index, range.start, Stamp::default(), is_related);
+        let found = stamps.map(|(_, sent)| sent).filter(|sent| sent <= span.end()).max();
+        let found = found.filter(|sent| sent < span.start() && *span.end() < exposure.returned_at);
         blocks.iter().any(|(&(of, within), lost)| {
+            let was_relied_on = |sent| found == Some(sent) && lost.newest.content == Content::Zero;
             // A fold, a sweep or a write of part of the block may have made the older data permanent before that.
             let is_healed = lost.healed_at.zip(began).is_some_and(|(healed, began)| healed < began)
                 && self.head().layer(of.layer).is_some()
-                && self.write_log.stamps_above(of.index, within, lost.newest.stamp).next().is_none();
+                && self
+                    .write_log
+                    .stamps_above(of.index, within, lost.newest.stamp, |_| true)
+                    .next()
+                    .is_none();
             (of.slot, of.index, within) == (object.slot, object.index, range.start)
-                && lost.sent.iter().any(|sent| span.contains(sent))
+                && lost.sent.iter().any(|sent| span.contains(sent) || was_relied_on(*sent))
                 && !is_healed
         })
     }

@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, RangeInclusive};
 
-use paddock_types::{ObjectIndex, Stamp, Time};
+use paddock_types::{DiskId, ObjectIndex, Stamp, Time};
 use paddock_wire::Ask;
+
+/// By disk, first block and end.
+type Sendings = BTreeMap<(DiskId, u16, u16), Time>;
 
 #[derive(Debug, Default)]
 pub(crate) struct WriteLog {
     /// By tag, from a request's first sending until it succeeded, if it ever did.
     requests: BTreeMap<u64, RangeInclusive<Time>>,
     /// When a stamp was first sent for a range of an object's blocks. A fold or a flattening sends it again, for
-    /// another layer, so the layer is no part of the key.
-    stamps: BTreeMap<(ObjectIndex, Stamp), BTreeMap<(u16, u16), Time>>,
+    /// another layer, so the layer is no part of the key. Disks that are attached in one entry use the same stamps.
+    stamps: BTreeMap<(ObjectIndex, Stamp), Sendings>,
 }
 
 impl WriteLog {
@@ -27,11 +30,12 @@ impl WriteLog {
     }
 
     pub(super) fn see(&mut self, now: Time, ask: &Ask) {
-        let Ask::Write { index, blocks, .. } = ask else { return };
+        let Ask::Write { fence, index, blocks, .. } = ask else { return };
         let mut start = blocks.range().start;
         for span in &blocks.spans {
             let end = start.saturating_add(span.count);
-            self.stamps.entry((*index, span.version.stamp)).or_default().entry((start, end)).or_insert(now);
+            let sendings = self.stamps.entry((*index, span.version.stamp)).or_default();
+            sendings.entry((fence.disk, start, end)).or_insert(now);
             start = end;
         }
     }
@@ -40,16 +44,19 @@ impl WriteLog {
         self.requests.get(&tag)
     }
 
-    /// The block's stamps above `floor`, each with the time when it was first sent.
+    /// The block's stamps above `floor`, each with the time when it was first sent for a disk that `counts`.
     pub(super) fn stamps_above(
         &self,
         index: ObjectIndex,
         block: u16,
         floor: Stamp,
+        counts: impl Fn(DiskId) -> bool,
     ) -> impl Iterator<Item = (Stamp, Time)> {
         let later = self.stamps.range((Bound::Excluded((index, floor)), Bound::Unbounded));
         later.take_while(move |((of, _), _)| *of == index).filter_map(move |(&(_, stamp), ranges)| {
-            let with_block = ranges.iter().filter(|&(&(start, end), _)| (start..end).contains(&block));
+            let with_block = ranges
+                .iter()
+                .filter(|&(&(disk, start, end), _)| counts(disk) && (start..end).contains(&block));
             Some((stamp, with_block.map(|(_, &sent)| sent).min()?))
         })
     }
