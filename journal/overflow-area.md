@@ -13,7 +13,8 @@ The area needed no change in the store's core or the simulator. They still say *
 
 ## Crashes
 
-The file has a table page before every 256 slots. An entry is an offset and a checksum, and lies within one sector.
+The file has a table page before every 256 slots, and a copy of it after them. An entry is an offset and a checksum, and lies within one sector.
+At first there was one copy. A reviewer showed that one flipped bit then zeroed a whole page of the store, which is more than its parity repairs.
 
 - A sync makes the slots durable first, and writes their entries only then. An entry that came first could show the slot's former data under the new offset.
 - A slot whose mapping is dropped stays out of use until a sync has erased its entry.
@@ -28,8 +29,8 @@ The crash test ends 12,000 runs at a random step, with a power cut in half of th
 ## The event log
 
 The log alternates between `events` and `events.new`, which exchange their names, and both have room allocated beyond their ends. Truncating the spare would free its blocks,
-so its old contents are padded with `0xFF`. No write ends in that byte, so the reader strips it and recovery is unchanged. Padding with zeroes would have made a tail that rotted
-to zeroes look unused.
+so its old contents are padded with bytes in which no write ends. The reader strips them, and recovery is unchanged. The padding depends on the offset. It was
+`0xFF` at first, which made a last sector that rotted to all ones look unused, as zeroes would have.
 
 ## A removal that made no room
 
@@ -43,8 +44,4 @@ began, as far as more than that is free. A restart forgets what was deleted befo
 - A copy-on-write file system needs new blocks for overwrites, so the area does not help there, although a ballast could. We tested tmpfs and ext4 only.
 - With io_uring, operations on redirected pages, and every sync while there are any, block the data thread. So does copying back, 1 MiB at a time. We did not measure that.
 - `paddock inspect` reads through the table, but `file_offset` still names the page's place in the store's file.
-
-## A failure that is not explained by this change
-
-The audit's `flipped_bytes` failed in its one run. It had damaged the event logs of three running voters, and after the final blackout there was no quorum. A scrub does not read the event log, so
-that damage stays until the next start. The build before this change ended in the same state when we flipped a byte in four logs by hand. This is not fixed.
+- A build from before the area ignores the file, and finds its pages damaged or missing. No format number guards against that yet, so make room before going back to such a build.

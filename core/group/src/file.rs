@@ -24,9 +24,14 @@ const MAGIC: &[u8; 8] = b"PADDOCKG";
 const VERSION: u8 = 1;
 const HEADER_BYTES: usize = 17;
 pub(crate) const FRAME_HEAD_BYTES: usize = 24;
-/// No [`Write`] ends in this byte, because each ends in a varint. So a file may be padded with it, and whoever reads
-/// the file strips it off. Zero would not do, because a sector that rots to zeroes must not pass for unused.
-pub const PADDING: u8 = 0xFF;
+
+/// The byte that pads a file at this offset, and that whoever reads the file strips off.
+///
+/// No [`Write`] ends in such a byte, because each ends in a varint. A constant would not do, because a sector that
+/// rots to all zeroes or all ones must not pass for unused.
+pub fn padding(offset: usize) -> u8 {
+    0x80 | offset.to_le_bytes()[0]
+}
 
 /// One change to the node's file.
 #[derive(Clone, Debug)]
@@ -42,7 +47,7 @@ pub(crate) struct Change {
     pub(crate) whole: bool,
     /// They replace whatever the log had from the first one on.
     pub(crate) entries: Vec<Arc<Entry>>,
-    /// Must stay last, for [`PADDING`].
+    /// Must stay last, for [`padding`].
     pub(crate) committed: Position,
 }
 
@@ -217,7 +222,8 @@ mod tests {
     fn no_write_ends_in_padding() {
         for committed in (0..64).map(|shift| Position(u64::MAX >> shift)) {
             let write = Write { snapshot: None, change: Change { committed, ..Change::default() } };
-            assert_ne!(write.to_bytes().last(), Some(&PADDING));
+            let last = write.to_bytes().pop();
+            assert!((0..256).all(|offset| Some(padding(offset)) != last));
         }
     }
 

@@ -49,7 +49,7 @@ pub use census::{Census, Heard, SeatState};
 pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use control::Control;
-pub use file::{PADDING, Write, genesis, recorded_view};
+pub use file::{Write, genesis, padding, recorded_view};
 pub use message::Message;
 pub use output::{Exit, Output};
 pub use pulse::{Beat, News, Notice, Pulse, PulseOutput};

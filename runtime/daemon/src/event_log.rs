@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use paddock_group::PADDING;
+use paddock_group::padding;
 use rustix::fs::{Advice, CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
@@ -16,6 +16,7 @@ use crate::durable;
 
 /// More than the log grows between two snapshots. Each file has room for a snapshot of twice the size besides.
 const GROWTH_BYTES: u64 = 5 << 20;
+const PAGE_BYTES: usize = 4096;
 
 pub(crate) struct EventLog {
     path: PathBuf,
@@ -39,7 +40,8 @@ pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
     // A process that was killed may have left bytes unsynced. They count as durable from here on.
     File::open(path)?.sync_data()?;
     durable::sync_name(path)?;
-    bytes.truncate(bytes.iter().rposition(|&byte| byte != PADDING).map_or(0, |last| last + 1));
+    let last = (0..bytes.len()).rfind(|&offset| bytes[offset] != padding(offset));
+    bytes.truncate(last.map_or(0, |last| last + 1));
     Ok(bytes)
 }
 
@@ -97,8 +99,10 @@ impl EventLog {
 
     fn rewrite(&self, bytes: &[u8]) -> io::Result<()> {
         let (file, spare) = (self.open_spare()?, spare_path(&self.path));
-        let mut padded = bytes.to_vec();
-        padded.resize(bytes.len().max(file.metadata()?.len().try_into().map_err(io::Error::other)?), PADDING);
+        let old_length = file.metadata()?.len().try_into().map_err(io::Error::other)?;
+        // To write a part of a page the kernel reads it first, which fails if it is the page that a scrub found bad.
+        let length = bytes.len().max(old_length).next_multiple_of(PAGE_BYTES);
+        let padded: Vec<u8> = bytes.iter().copied().chain((bytes.len()..length).map(padding)).collect();
         file.write_all_at(&padded, 0)?;
         file.sync_all()?;
         match rustix::fs::renameat_with(CWD, &spare, CWD, &self.path, RenameFlags::EXCHANGE) {
@@ -136,6 +140,17 @@ mod tests {
     }
 
     #[test]
+    fn a_last_sector_that_rots_to_zeroes_or_ones_does_not_pass_for_padding() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("events");
+        for rot in [0, 0xFF] {
+            EventLog::open(path.clone()).unwrap().replace(&[1; 700]).unwrap();
+            OpenOptions::new().write(true).open(&path).unwrap().write_all_at(&[rot; 512], 512).unwrap();
+            assert!(read(&path).unwrap().len() > 700);
+        }
+    }
+
+    #[test]
     fn a_shorter_snapshot_shows_nothing_of_an_older_log_and_frees_no_block() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("events");
@@ -144,10 +159,10 @@ mod tests {
         log.reserve();
         for (snapshot, length) in [(2, 7000), (3, 10), (4, 5)] {
             log.replace(&vec![snapshot; length]).unwrap();
-            log.append(&[PADDING, 0]).unwrap();
+            log.append(&[padding(length), 0]).unwrap();
             log = EventLog::open(path.clone()).unwrap();
             log.append(&[9]).unwrap();
-            assert_eq!(read(&path).unwrap(), [vec![snapshot; length], vec![PADDING, 0, 9]].concat());
+            assert_eq!(read(&path).unwrap(), [vec![snapshot; length], vec![padding(length), 0, 9]].concat());
             for file in [&path, &spare_path(&path)] {
                 assert!(file.metadata().unwrap().blocks() * 512 >= GROWTH_BYTES);
             }

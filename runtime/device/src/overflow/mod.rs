@@ -63,8 +63,7 @@ impl<M: Medium> Overflow<M> {
         // The pages of a store that was deleted must not show in the new one.
         let is_new_store = store.length()? == 0;
         for group in 0..length.div_ceil(GROUP_BYTES) {
-            let page = this.file.read_page(group * GROUP_BYTES)?.unwrap_or(Page::ZERO);
-            for (slot, offset) in table::decode(group, &page) {
+            for (slot, offset) in this.read_table(group)? {
                 // An offset has two entries only if its last write was not synced, so either will do.
                 if is_new_store
                     || this.map.contains_key(&offset)
@@ -78,6 +77,15 @@ impl<M: Medium> Overflow<M> {
             }
         }
         Ok(this)
+    }
+
+    /// By rule 1, the two copies never give one slot different offsets.
+    fn read_table(&self, group: u64) -> io::Result<BTreeMap<u64, u64>> {
+        let mut entries = BTreeMap::new();
+        for position in table::copies_of(group) {
+            entries.extend(table::decode(group, &self.file.read_page(position)?.unwrap_or(Page::ZERO)));
+        }
+        Ok(entries)
     }
 
     /// Makes durable what a killed process left in the page cache, and restores rule 3 after an interrupted copy.
@@ -184,7 +192,9 @@ impl<M: Medium> Overflow<M> {
                 Slot::New(offset) | Slot::Recorded(offset) => Some(*offset),
                 Slot::Retired => None,
             });
-            self.file.write_page(group * GROUP_BYTES, &page)?;
+            for position in table::copies_of(group) {
+                self.file.write_page(position, &page)?;
+            }
         }
         self.file.sync()?;
         for slot in self.stale_tables.iter().copied().flat_map(table::slots_of) {

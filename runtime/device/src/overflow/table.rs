@@ -1,10 +1,11 @@
-//! The layout of the overflow file: groups of one table page and the 256 slots that it describes.
+//! The layout of the overflow file: groups of 256 slots, each between two copies of the table page that describes them.
 //!
 //! ```text
 //! entry   offset in the store's file (8) | checksum of the slot's number and that offset (8)
 //! ```
 //!
 //! No entry crosses a sector, so a torn table page has each entry old or new. A free slot's entry is zeroes.
+//! An entry counts if either copy has it, because a store can repair one rotten sector but not a whole lost page.
 
 use std::ops::Range;
 
@@ -14,10 +15,15 @@ use super::medium::{PAGE, Page};
 
 const ENTRY_BYTES: usize = 16;
 pub(super) const GROUP_SLOTS: u64 = PAGE / ENTRY_BYTES as u64;
-pub(super) const GROUP_BYTES: u64 = (1 + GROUP_SLOTS) * PAGE;
+pub(super) const GROUP_BYTES: u64 = (2 + GROUP_SLOTS) * PAGE;
 
 pub(super) fn slots_of(group: u64) -> Range<u64> {
     group * GROUP_SLOTS..(group + 1) * GROUP_SLOTS
+}
+
+/// Where the two copies of the group's table page lie in the overflow file.
+pub(super) fn copies_of(group: u64) -> [u64; 2] {
+    [group * GROUP_BYTES, (group + 1) * GROUP_BYTES - PAGE]
 }
 
 /// Where the slot lies in the overflow file.

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use paddock_store::Outcome;
 
 use super::medium::{Medium, PAGE, PAGE_BYTES, Page};
-use super::table::GROUP_BYTES;
+use super::table::{GROUP_BYTES, copies_of};
 use super::{Overflow, SECTOR_BYTES, is_no_space};
 
 const SECTORS: usize = PAGE_BYTES / SECTOR_BYTES;
@@ -238,16 +238,23 @@ fn an_old_copy_of_the_overflow_file_hides_no_newer_page() {
 }
 
 #[test]
-fn a_rotten_entry_shows_its_slot_under_no_offset() {
+fn an_entry_survives_rot_in_one_copy_and_shows_its_slot_under_no_offset_if_both_rot() {
     for bit in 0..128 {
         let bench = Bench::new();
         let mut overflow = bench.load();
         overflow.write(&bench.store, PAGE, &page_of(1)).unwrap();
         overflow.sync(&bench.store).unwrap();
-        assert!(bench.load().is_in_use());
-        let mut table = bench.area.current(0).unwrap();
-        table.0[bit / 8] ^= 1 << (bit % 8);
-        bench.area.push(0, Some(table));
+        let flip = |position| {
+            let mut table = bench.area.current(position).unwrap();
+            table.0[bit / 8] ^= 1 << (bit % 8);
+            bench.area.push(position, Some(table));
+        };
+        for position in copies_of(0) {
+            flip(position);
+            assert_eq!(bench.read(&bench.load(), PAGE), [1; SECTORS]);
+            flip(position);
+        }
+        copies_of(0).into_iter().for_each(flip);
         assert!(!bench.load().is_in_use());
     }
 }
