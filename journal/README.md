@@ -54,6 +54,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [Seeds that nobody had run](fresh-seeds.md) | Was the simulator clean, or only used up? |
 | [Fuzzing](fuzzing.md) | How do made-up messages get past the first check, and what did they find? |
 | [The audit's guests reconnect](audit-reconnection.md) | Why did the audit miss a fenced host that came back? |
+| [Waits beside a hung replica](hung-replica-trials.md) | Why did I/O wait although two replicas were running? |
 | [The soak](soak.md) | What counts as a leak, and how is an hour of answers judged? |
 | [The dev cluster](dev-cluster.md) | How does a cluster run on one machine, with no supervisor? |
 | [Measuring](measuring.md) | How is a figure made that can be trusted? |

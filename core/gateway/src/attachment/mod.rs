@@ -19,6 +19,17 @@ use crate::proposals::Proposals;
 use crate::subject::Subject;
 use crate::upkeep::Upkeep;
 
+/// How many leases a caretaker leaves a disk to the process that took it back.
+const BACKOFF_LEASES: u32 = 4;
+
+/// An owner may be reported gone and yet serve its guest, as the gateway of a node whose drive hangs does. If the
+/// caretaker adopted the disk again at once, the two would replace each other for ever, and no I/O would end.
+#[derive(Clone, Copy, Debug)]
+struct Backoff {
+    replaced_by: Attachment,
+    until: Time,
+}
+
 #[derive(Debug)]
 pub(crate) struct Attached {
     pub name: String,
@@ -28,6 +39,7 @@ pub(crate) struct Attached {
     pub awaits_bar: bool,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
     is_adopted: bool,
+    backoff: Option<Backoff>,
     /// I/O that waits for a drain to end, or for the disk to be attached.
     pub deferred: Vec<(Piece, Owner)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
@@ -48,6 +60,7 @@ impl Attached {
             demand,
             awaits_bar: false,
             is_adopted: false,
+            backoff: None,
             deferred,
             fenced_through: 0,
             upkeep,
@@ -75,7 +88,7 @@ impl Attached {
     }
 
     pub(crate) fn is_unused(&self) -> bool {
-        matches!(self.stage, Stage::Detached(_)) && !self.has_guests()
+        matches!(self.stage, Stage::Detached(_)) && !self.has_guests() && self.backoff.is_none()
     }
 
     /// Whether no write of the host's clients can start any more, unless they submit another.
@@ -131,13 +144,24 @@ impl Attached {
 
     /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
     /// under way must be told.
-    pub(crate) fn observe(&mut self, me: Attachment, disk: Option<&Disk>) -> bool {
-        let earlier = self.subject();
+    pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {
+        let (me, earlier) = (cx.me, self.subject());
         self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
         if disk.is_none() {
             self.demand = Demand::None;
         }
+        let holder = disk.and_then(|disk| disk.attachment);
+        if self.backoff.is_some_and(|it| holder != Some(it.replaced_by) || it.until <= cx.now) {
+            self.backoff = None;
+        }
         if matches!(self.stage, Stage::Detached(_)) {
+            if self.is_adopted
+                && let Some(replaced_by) = holder
+                && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
+            {
+                let until = cx.now + cx.view.settings().lease * BACKOFF_LEASES;
+                self.backoff = Some(Backoff { replaced_by, until });
+            }
             self.is_adopted = false;
         }
         let has_changed = self.subject() != earlier;
@@ -167,7 +191,7 @@ impl Attached {
         let switch_over = self.switch_over(cx, disk);
         self.proposals.want(cx, event.into_iter().chain(switch_over));
         let answer_at = self.knocked.map(|(_, at)| at).filter(|&at| at > cx.now);
-        self.proposals.deadline().into_iter().chain(answer_at).min()
+        self.proposals.deadline().into_iter().chain(answer_at).chain(self.backoff.map(|it| it.until)).min()
     }
 
     fn acquire(&mut self, cx: &Context, disk: &Disk, role: Role) -> Option<Event> {
@@ -179,7 +203,7 @@ impl Attached {
         };
         let event = if is_for_clients {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if cx.view.is_ward_of(disk, to.gateway) {
+        } else if self.backoff.is_none() && cx.view.is_ward_of(disk, to.gateway) {
             self.is_adopted = true;
             Event::Adopt { disk: disk.id, to, replaces }
         } else {

@@ -17,7 +17,7 @@ impl Gateway {
     pub(super) fn tend(&mut self, id: DiskId) {
         let Some(mut attached) = self.disks.remove(&id) else { return };
         let view = Arc::clone(&self.cx.view);
-        if attached.observe(self.cx.me, view.disk(id)) {
+        if attached.observe(&self.cx, view.disk(id)) {
             attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
             attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
         }

@@ -80,3 +80,28 @@ fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
     assert_eq!(cluster.finish(write), Err(IoError::Fenced));
     assert_eq!(cluster.read(new, block), "tuesday");
 }
+
+#[test]
+fn a_caretaker_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_back() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let (everyone, owner, [.., holder]) = (cluster.everyone(), GatewayId::of("g1"), cluster.holders(block));
+    let _heartbeats = cluster.hold(Traffic::Heartbeats, &[guest.gateway], &everyone);
+    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
+    // No sweep can end without this replica, so the snapshot stays pending.
+    let cut = cluster.hold(Traffic::Everything, &everyone, &[holder]);
+    let proposals = cluster.hold(Traffic::Events, &[guest.gateway], &everyone);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|held| held.gateway != owner));
+    cluster.release(proposals);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|held| held.gateway == owner));
+
+    let generation = cluster.disk(block).generation;
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.disk(block).generation, generation, "the caretaker took the disk again");
+    cluster.write(guest, block, "tuesday");
+
+    // If the owner then really falls silent, no new report says so, and the caretaker must still come back.
+    let _silence = cluster.hold(Traffic::Everything, &[guest.gateway], &everyone);
+    cluster.lose(cut);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
+}
