@@ -202,3 +202,28 @@ The later build has the day's other changes too, so the difference is an upper b
 
 On ext4 and with a program that took every free block every 5 ms, three nodes served 21,262 overwrites, were killed and started three times, and
 the one that I looked at had 13 MiB of ballast left. With that program stopped and its file still there, a write to new space succeeded 0.8 s after a disk was removed.
+
+## Reservations for the same blocks added up
+
+Six of a million fresh seeds gave a guest `ENOSPC` from a store that had room: 100127155, 100200723, 100345880, 100364096, 100516891 and
+100553979. A reservation was keyed by its write's stamp, and ended only when that write arrived, was released, or lapsed. A write that was
+abandoned (its gateway's generation changed, or a quorum formed without this replica) left its reservation behind, and the next write of the
+same blocks reserved them again. In seed 100345880 one write of 16 blocks was stamped anew every 2 ms, until its reservations filled the store.
+
+A gateway's block locks let it write a block in one request at a time, so its newest request for room now ends its earlier reservations that
+overlap. They can then never add up to more than the blocks that they name. Counting the union of overlapping reservations would be exact, but
+needs a count for each block, whose memory a hostile gateway chooses; it was not built. The price is that a late write whose reservation was
+replaced may take some of the reserve, as one whose reservation has lapsed always could.
+
+A mutant that ends no earlier reservation was tried and dropped: it breaks the rule that keys are unique, and hangs rather than fails.
+
+## Stamps that outlive their data (seeds left failing)
+
+Seeds 100507730, 100507663 and 100763034 fail with "every copy of a block is damaged", and none has any rot. In each, a wiped node with no room
+holds the stamps alone, the fault injector then wipes further replicas, and the operator accepts the loss. The surviving stamps are those of damaged
+blocks, so the read gets `EIO`. In 100507730, n2 and n5 took the stamps from n3, which was wiped 0.2 s later. In 100507663, n2 took them from n3, which was
+wiped 2.6 s later. In 100763034, n3 reported such blocks at 13.6 s, and n5 and n2 were wiped within 1.6 s; that seed was traced less closely.
+
+The error is the right answer for data that no drive has. The simulator's `excuse` knows only rot as a cause of it. That check was not changed.
+A check as strict would record, when a drive is erased, each block and stamp of which it had the last data, and excuse the error for those alone.
+Promise 7 should then name this case too.

@@ -4,10 +4,14 @@
 //!
 //! A promise costs its gateway nothing, so one gateway could have all the free space promised to it. Therefore a
 //! gateway's promises count in full only against its own writes, and up to a bound against those of others.
+//!
+//! A gateway writes a block in one request at a time, so its newest request for a block replaces the promise for any
+//! earlier one. Otherwise each write that was abandoned, or that never reached this store, would count the same blocks
+//! once more, and a store with plenty of room would refuse a guest as full.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_types::{Blocks, ObjectId, Stamp, Time};
+use paddock_types::{BlockRange, Blocks, ObjectId, Stamp, Time};
 
 use super::Writer;
 use crate::limits::Amount;
@@ -17,19 +21,28 @@ const MOST_PROMISES_PER_WRITER: usize = 1 << 15;
 
 #[derive(Debug, Default)]
 pub(super) struct Promises {
-    open: BTreeMap<Key, Promise>,
+    open: BTreeMap<Key, Open>,
     by_expiry: BTreeSet<(Time, Key)>,
     totals: BTreeMap<Writer, Total>,
 }
 
-/// Tells one write from all others: its object, its first block and its highest stamp.
-type Key = (ObjectId, u16, Stamp);
+/// The writer, the object and the first block. One writer's promises never overlap.
+type Key = (Writer, ObjectId, u16);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Promise {
     pub(super) writer: Writer,
     pub(super) amount: Amount,
     pub(super) until: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Open {
+    promise: Promise,
+    /// The block after the write's last.
+    end: u16,
+    /// The write's highest stamp.
+    stamp: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -54,20 +67,42 @@ impl Promises {
         self.totals.get(&writer).is_some_and(|total| total.promises >= MOST_PROMISES_PER_WRITER)
     }
 
-    /// Any earlier promise to the same write must have been ended.
+    /// The writer's earlier promises for these blocks must have been ended, with [`Self::end_all`].
     pub(super) fn make(&mut self, object: ObjectId, write: &Blocks, promise: Promise) {
         if promise.amount == Amount::default() {
             return;
         }
-        self.open.insert(key(object, write), promise);
-        self.by_expiry.insert((promise.until, key(object, write)));
+        let key = (promise.writer, object, write.start);
+        self.open.insert(key, Open { promise, end: write.range().end, stamp: write.highest_stamp() });
+        self.by_expiry.insert((promise.until, key));
         let total = self.totals.entry(promise.writer).or_default();
         *total = Total { promises: total.promises + 1, amount: total.amount + promise.amount };
     }
 
-    pub(super) fn end(&mut self, object: ObjectId, write: &Blocks) {
+    /// Ends the promise to this write, and those to older writes that it overlaps. A newer write keeps its promise.
+    pub(super) fn end(&mut self, writer: Writer, object: ObjectId, write: &Blocks) {
         if !self.open.is_empty() {
-            self.remove(key(object, write));
+            let stamp = write.highest_stamp();
+            self.end_overlapping(writer, object, write.range(), |open| open.stamp <= stamp);
+        }
+    }
+
+    /// Ends every promise to this writer that overlaps the range.
+    pub(super) fn end_all(&mut self, writer: Writer, object: ObjectId, range: BlockRange) {
+        self.end_overlapping(writer, object, range, |_| true);
+    }
+
+    fn end_overlapping(
+        &mut self,
+        writer: Writer,
+        object: ObjectId,
+        range: BlockRange,
+        is_over: impl Fn(&Open) -> bool,
+    ) {
+        let before_end = self.open.range((writer, object, 0)..(writer, object, range.end)).rev();
+        let overlapping = before_end.take_while(|(_, open)| open.end > range.start);
+        for key in Vec::from_iter(overlapping.filter(|(_, open)| is_over(open)).map(|(&key, _)| key)) {
+            self.remove(key);
         }
     }
 
@@ -78,7 +113,8 @@ impl Promises {
     }
 
     fn remove(&mut self, key: Key) {
-        let Some(Promise { writer, amount, until }) = self.open.remove(&key) else { return };
+        let Some(open) = self.open.remove(&key) else { return };
+        let Promise { writer, amount, until } = open.promise;
         self.by_expiry.remove(&(until, key));
         let total = self.totals.get_mut(&writer).expect("every promise is in its writer's total");
         *total = Total { promises: total.promises - 1, amount: total.amount - amount };
@@ -86,8 +122,4 @@ impl Promises {
             self.totals.remove(&writer);
         }
     }
-}
-
-fn key(object: ObjectId, write: &Blocks) -> Key {
-    (object, write.start, write.highest_stamp())
 }

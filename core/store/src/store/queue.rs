@@ -160,7 +160,7 @@ impl Store {
                 return self.promise(token, writer, (object, versions), allowance, until);
             }
             Op::Release { object, ref versions } => {
-                self.promises.end(object, versions);
+                self.promises.end(writer, object, versions);
                 self.done.push_back((token, Ok(Done::Ok)));
                 return Attempt::Over;
             }

@@ -89,7 +89,7 @@ impl Store {
             }
             _ => return Attempt::Later,
         };
-        self.promises.end(object, blocks);
+        self.promises.end(writer, object, blocks);
         let admission = self.admission(writer, self.added(&plan), allowance);
         if plan.runs.is_empty() {
             // The versions that beat it may not be durable themselves.
@@ -125,7 +125,7 @@ impl Store {
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
             (_, Presence::Absent) => return Attempt::Later,
         };
-        self.promises.end(object, versions);
+        self.promises.end_all(writer, object, versions.range());
         let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
         let amount = self.added(&plan);
         let fits = has_places
