@@ -87,12 +87,18 @@ impl Rollbacks {
             found.extend(member.continuity.rollback_behind(seen.mark).map(|since| Rollback { since, node }));
             seen.mark.boot >= member.return_epoch
         });
+        found
+    }
+
+    /// Drops the slots that are no longer in use, or whose loss was accepted. Call this for each new view, because
+    /// removing a disk makes no epoch, and no replica would ever report a merge of its slots.
+    pub(crate) fn forget_obsolete(cx: &mut Context) {
+        let view = &cx.view;
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
             view.slot(slot).is_some() && view.loss_accepted_at(slot).is_none_or(|at| at < rollback.since)
         });
         let Self { required, tenures, .. } = &mut cx.rollbacks;
         tenures.retain(|key, _| required.contains_key(key));
-        found
     }
 
     /// Protects the slots of these disks from the rollback.

@@ -130,6 +130,7 @@ impl Gateway {
         let earlier = mem::replace(&mut self.cx.view, view);
         assert!(earlier.position() <= self.cx.view.position(), "installed an older view");
         self.scheduler.follow(now, |export| limits_of(&self.cx.view, export));
+        Rollbacks::forget_obsolete(&mut self.cx);
         let new_epoch = earlier.epoch() != self.cx.view.epoch();
         if new_epoch {
             for rollback in Rollbacks::install(&mut self.cx) {

@@ -375,6 +375,22 @@ fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
 }
 
 #[test]
+fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let read = scene.cluster.begin_read(scene.guest, scene.block);
+    assert!(scene.cluster.stalls(read));
+    scene.cluster.run_for(minutes(1));
+    assert!(scene.reports(Code::RollbackSeen).is_some());
+
+    let epoch = scene.cluster.state().epoch();
+    scene.cluster.command(Command::RemoveDisk { disk: scene.block.disk, force: true });
+    scene.cluster.run_for(scene.cluster.lease() * 2);
+    assert_eq!(scene.cluster.state().epoch(), epoch);
+    assert_eq!(scene.reports(Code::RollbackSeen), None);
+}
+
+#[test]
 fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_replicas() {
     let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
     let [old, silent, third] = cluster.holders(block);
