@@ -71,6 +71,11 @@ impl Operations {
         self.locks.is_idle(disk)
     }
 
+    /// Whether [`leave_generation`](Self::leave_generation) would end any operation of the disk.
+    pub(crate) fn has_any_under_a_generation(&self, disk: DiskId) -> bool {
+        self.running.iter().any(|(_, it)| it.0.subject.fence().is_some_and(|fence| fence.disk == disk))
+    }
+
     pub(crate) fn accept(
         &mut self,
         cx: &mut Context,

@@ -30,7 +30,8 @@ impl Gateway {
             self.advance(&mut attached, disk);
         }
         let awaits_release = (attached.demand == Demand::None).then(|| attached.name.clone());
-        if !attached.is_unused() {
+        // A client that has closed may have left reads, which would be refused for ever once their generation is over.
+        if !attached.is_unused() || self.operations.has_any_under_a_generation(id) {
             self.disks.insert(id, attached);
         }
         if let Some(name) = awaits_release {

@@ -180,6 +180,19 @@ fn the_source_of_a_migration_is_barred_from_the_destination_s_first_write_until_
 }
 
 #[test]
+fn a_read_that_a_closed_client_left_at_a_migration_s_destination_ends_when_the_generation_does() {
+    let (mut cluster, [source, destination], block) = migrating();
+    let slow = cluster.hold(Traffic::Io, &[destination.gateway], &cluster.nodes());
+    let read = cluster.begin_read(destination, block);
+    cluster.run_for(MOMENT);
+    cluster.close(destination);
+    order(&mut cluster, Command::Migrate { disk: block.disk, to: None });
+    cluster.take_over(source.gateway, block);
+    cluster.release(slow);
+    assert!(cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+}
+
+#[test]
 fn a_guest_that_has_migrated_and_not_yet_written_keeps_its_disk_from_every_other_host() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.close(source);
