@@ -70,7 +70,12 @@ impl Writing {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
         // A read can end without its repair, so it does not wait until a replica has space.
-        if self.write.cause == Cause::Repair && reply.answer == Answer::Refused(Refusal::AwaitsSpace) {
+        // Nor does it wait for room to settle blocks, because it may use the reserve, or find them settled when it
+        // starts again. A store cannot tell the zeroes of such a write from a discard, which does wait.
+        let seeks_room = matches!((self.write.cause, &self.stage), (Cause::Remedy(_), Stage::Asking(_)));
+        if (self.write.cause == Cause::Repair || seeks_room)
+            && reply.answer == Answer::Refused(Refusal::AwaitsSpace)
+        {
             reply.answer = Answer::Refused(Refusal::Full);
         }
         self.round.accept(cx, node, reply, |answer| answer.is_done().then_some(()));

@@ -386,6 +386,23 @@ fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
 }
 
 #[test]
+fn a_read_with_no_room_to_settle_unwritten_blocks_ends_when_the_third_replica_answers() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    cluster.settle();
+    let holders = cluster.holders(block);
+    let silence = cluster.hold(Traffic::Io, &[cluster.gateway(2)], &holders[..1]);
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    cluster.stop(old.gateway, Ending::Kill);
+    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    cluster.comes_within(cluster.lease(), |_| false);
+
+    let read = cluster.begin_read(guest, block.plus(500));
+    assert!(cluster.stalls(read));
+    cluster.release(silence);
+    assert_eq!(cluster.finish(read), Ok(""));
+}
+
+#[test]
 fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_room_for_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
