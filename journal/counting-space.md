@@ -216,6 +216,7 @@ needs a count for each block, whose memory a hostile gateway chooses; it was not
 replaced may take some of the reserve, as one whose reservation has lapsed always could.
 
 A mutant that ends no earlier reservation was tried and dropped: it breaks the rule that keys are unique, and hangs rather than fails.
+A first story for this passed without the fix too, so the store's `abandoned_writes_reserve_room_for_their_blocks_only_once` tests it instead.
 
 ## Stamps that outlive their data (seeds left failing)
 

@@ -89,6 +89,22 @@ fn a_gateway_s_promises_leave_most_of_the_free_space_to_the_others() {
 }
 
 #[test]
+fn abandoned_writes_reserve_room_for_their_blocks_only_once() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    for attempt in 1..200 {
+        let promise = Op::Promise {
+            object: object(0, 0, 0),
+            versions: build(BlockRange::new(attempt, attempt + 256), false, |_| {
+                version(attempt.into(), Data)
+            }),
+            allowance: Allowance::Ordinary,
+            until: Time::NEVER,
+        };
+        assert_eq!(attempt_for(&mut bench, "gateway", promise), Ok(Done::Ok), "attempt {attempt}");
+    }
+}
+
+#[test]
 fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it() {
     let mut bench = Bench::new(settings(64 * MIB));
     let claim = |slot, index: u32| {

@@ -58,18 +58,6 @@ fn writes_that_race_for_the_last_room_are_stored_or_reach_no_holder() {
 }
 
 #[test]
-fn writes_that_never_reach_a_replica_reserve_room_for_their_block_only_once() {
-    let (mut cluster, guest, block, [_, first, second]) = two_small_holders(Sim::new());
-    // This replica hears every request for room, and none of the writes.
-    let writes = cluster.hold(Traffic::Writes, &[guest.gateway], &[first]);
-    (0..100).for_each(|_| cluster.write(guest, block.plus(1), "tuesday"));
-    cluster.lose(writes);
-
-    cluster.hold(Traffic::Io, &[guest.gateway], &[second]);
-    cluster.write(guest, block.plus(2), "wednesday");
-}
-
-#[test]
 fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
     let (mut cluster, guest, block, _) = two_small_holders(Sim::new());
     let refused = fill(&mut cluster, guest, block);
