@@ -105,3 +105,17 @@ the third, which had the data. A read did not count an untrusted replica as a co
 
 **A gateway minded a rollback that was long repaired (42305721).** It was paused while the cluster noticed the rollback and rebuilt the node. On waking it
 found the node trusted, took the rollback for unnoticed, and waited for a hung replica. The state now lists only the returns after which the node was still trusted.
+
+## The million at e98529f
+
+Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only for the same code, so replay these at e98529f.
+
+| Failure | Seeds | Outcome |
+| --- | --- | --- |
+| A stale read: a refilled replica ended a gateway's wait. | 100381982, 100746518 | [Fixed](old-drives.md), unless the replica leaves the slot twice while the gateway is cut off. |
+| A stale read: a discard relied on a read that promise 7 excepts. | 100187376 | [Open](old-drives.md#open-a-discard-that-relies-on-a-stale-read). |
+| A wiped verifier was rebuilt from the copy that it should have verified. | 100594728 | [Fixed](old-drives.md). |
+| The simulator did not match a failure with the rollback that caused it. | 100938891, 100234298, 100248427, 100599823, 100082253, 100613340, 100530649 | [The checks were corrected](old-drives.md). |
+| I/O waited for a paused node. | 15 seeds | [Two are fixed](hung-replica-trials.md). Most of the others queued behind a request that had to wait. |
+| A disk moved where nobody had written. | 100669220, 100871195 | Open. The check seems wrong: a write had been sent, but `begin_migration` forgets the writers when a migration is ordered again. |
+| A disk was released under a client. | 100351235 | Open. The check seems wrong: that client had been barred, and `check_releases` counts it all the same. |
