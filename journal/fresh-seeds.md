@@ -119,3 +119,6 @@ Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only f
 | I/O waited for a paused node. | 15 seeds | [Two are fixed](hung-replica-trials.md). Most of the others queued behind a request that had to wait. |
 | A disk moved where nobody had written. | 100669220, 100871195 | Open. The check seems wrong: a write had been sent, but `begin_migration` forgets the writers when a migration is ordered again. |
 | A disk was released under a client. | 100351235 | Open. The check seems wrong: that client had been barred, and `check_releases` counts it all the same. |
+| A needless `ENOSPC`: abandoned writes kept their reservations. | 6 seeds | [Fixed](counting-space.md). |
+| `EIO` after an accepted loss, with no rot. | 100507663, 100507730, 100763034 | [Open](counting-space.md). The check seems wrong. |
+| A stall after the faults had stopped. | 9 seeds | [Five are fixed](stalls-after-faults.md). Two are a needless report of loss, and two seem to be the simulated operator's. |
