@@ -12,6 +12,11 @@ use crate::order::SeatMark;
 pub struct Beat(pub(super) Body);
 
 impl Beat {
+    /// If not, it is the answer to one.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.0, Body::Heartbeat(_))
+    }
+
     pub fn encode(&self, frame: &mut Vec<u8>) {
         codec::encode(&self.0, frame);
     }

@@ -20,7 +20,7 @@ pub(super) struct Absences {
     voters_at_stop: BTreeMap<Session, BTreeSet<Session>>,
     /// When each process started, and on which host.
     starts: BTreeMap<Session, (HostId, Time)>,
-    /// When the last delayed message from a process's heartbeat thread reaches each host.
+    /// When a process's last delayed heartbeat reaches each host.
     delayed_heartbeats: BTreeMap<(Session, HostId), Time>,
     /// The processes whose departure was logged together with a mark.
     left_a_mark: BTreeSet<Session>,

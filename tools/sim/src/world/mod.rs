@@ -18,7 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_gateway::{ClientId, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Io, IoError, OpenError, Outcome};
 use paddock_group::{Census, Role};
 use paddock_membership::{ClientIdentity, Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, SlotId, Time};
@@ -282,8 +282,11 @@ impl World {
 
     /// Puts an input in its thread's inbox, and wakes the thread soon. A stopped host drops it.
     pub(crate) fn hand(&mut self, host: HostId, input: Input) {
-        if let Input::Gateway(ToGateway::Submit(_, tag, _)) = input {
+        if let Input::Gateway(ToGateway::Submit(_, tag, ref io)) = input {
             self.write_log.begin(self.agenda.now(), tag);
+            if matches!(io, Io::Zero { .. }) {
+                self.write_log.note_zeroing(tag);
+            }
         }
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let thread = input.thread();

@@ -57,14 +57,14 @@ impl World {
             (Fate::Arrives(delay), _) => delay,
             (Fate::Straggles(delay), _) => {
                 self.totals.suffered(Fault::MessageDelayed);
-                if packet.lane() == Lane::Pulse {
+                if matches!(&packet, Packet::Beat(beat) if beat.is_heartbeat()) {
                     self.note_delayed_heartbeat(from, to, self.now() + delay);
                 }
                 delay
             }
             (Fate::ArrivesTwice(delay, again), _) => {
                 self.totals.suffered(Fault::MessageDuplicated);
-                if packet.lane() == Lane::Pulse {
+                if matches!(&packet, Packet::Beat(beat) if beat.is_heartbeat()) {
                     self.note_delayed_heartbeat(from, to, self.now() + again);
                 }
                 self.agenda.after(again, Happening::Arrival { from, to, packet: packet.clone() });

@@ -307,6 +307,7 @@ impl World {
         let stamps = self.write_log.stamps_above(object.index, range.start, Stamp::default(), is_related);
         let found = stamps.map(|(_, sent)| sent).filter(|sent| sent <= span.end()).max();
         let found = found.filter(|sent| sent < span.start() && *span.end() < exposure.returned_at);
+        let found = found.filter(|_| self.write_log.is_zeroing(write));
         blocks.iter().any(|(&(of, within), lost)| {
             let was_relied_on = |sent| found == Some(sent) && lost.newest.content == Content::Zero;
             // A fold, a sweep or a write of part of the block may have made the older data permanent before that.

@@ -1,6 +1,6 @@
 //! When each guest's request ran, and when each stamp was first sent, so that a write can be matched with its versions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use paddock_types::{DiskId, ObjectIndex, Stamp, Time};
@@ -13,6 +13,8 @@ type Sendings = BTreeMap<(DiskId, u16, u16), Time>;
 pub(crate) struct WriteLog {
     /// By tag, from a request's first sending until it succeeded, if it ever did.
     requests: BTreeMap<u64, RangeInclusive<Time>>,
+    /// The tags of the requests that discard or zero.
+    zeroings: BTreeSet<u64>,
     /// When a stamp was first sent for a range of an object's blocks. A fold or a flattening sends it again, for
     /// another layer, so the layer is no part of the key. Disks that are attached in one entry use the same stamps.
     stamps: BTreeMap<(ObjectIndex, Stamp), Sendings>,
@@ -21,6 +23,14 @@ pub(crate) struct WriteLog {
 impl WriteLog {
     pub(crate) fn begin(&mut self, now: Time, tag: u64) {
         self.requests.entry(tag).or_insert(now..=Time::NEVER);
+    }
+
+    pub(super) fn note_zeroing(&mut self, tag: u64) {
+        self.zeroings.insert(tag);
+    }
+
+    pub(super) fn is_zeroing(&self, tag: u64) -> bool {
+        self.zeroings.contains(&tag)
     }
 
     pub(crate) fn succeed(&mut self, now: Time, tag: u64) {
