@@ -122,3 +122,27 @@ Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only f
 | A needless `ENOSPC`: abandoned writes kept their reservations. | 6 seeds | [Fixed](counting-space.md). |
 | `EIO` after an accepted loss, with no rot. | 100507663, 100507730, 100763034 | [Open](counting-space.md). The check seems wrong. |
 | A stall after the faults had stopped. | 9 seeds | [Five are fixed](stalls-after-faults.md). Two are a needless report of loss, and two seem to be the simulated operator's. |
+
+## 300,000 seeds at dff9497
+
+Of seeds 200,000,000 to 200,299,999, 13 failed. None of them has been diagnosed.
+
+| Failure | Seeds |
+| --- | --- |
+| A stale read, in a run with rollbacks | 200170048, 200265233 |
+| A disk moved where nobody had written. | 200042789 |
+| A node came back with all that it had, and was not trusted. | 200147880 |
+| `EIO` that no fault explains | 200205608 |
+| A gateway still minds a rollback after the faults have stopped. | 200285698, 200295033 |
+| I/O waited for a paused node. | 200017797, 200134693, 200169990, 200174797, 200188814, 200203479 |
+
+## Doubts about the checks
+
+Reviewers who wrote none of the changes read the checks that were changed after a seed had failed. These of their findings are still open.
+
+- `note_return_with_loss` takes the cluster's word for which copies are unverified, so it can hide a needless wait. A run is likewise cut short partly on a voter's word that it remembers a node.
+- A run in which a loss is accepted gives up the checks of its VMs and archives, and still counts as passed. That was 126 runs in 4,000.
+- `verifies_with_a_lone_bad_block` excuses more than the one case that it was written for.
+- The simulated operator of commit cb752ca can hide the bug that 7158878 fixed.
+- `Lease::add` accepts that a node is remembered from any voter. One that was cut off long before the lost write could so waive the check of a drive, which promise 7 does not allow. Nobody has reproduced that.
+- The last alternative in condition 3 of promise 7 excepts a case that has not been shown to be unavoidable.
