@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+pub use paddock_device::sync_name;
+
 /// In one step, so that the file is the old or the new whenever it is read or the power goes.
 ///
 /// Anybody may read it, whatever the umask: root writes the configuration that the service's user reads.
@@ -16,9 +18,4 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_name(path)
-}
-
-/// Makes a new file's or folder's entry in its parent durable.
-pub fn sync_name(path: &Path) -> io::Result<()> {
-    File::open(path.parent().filter(|folder| *folder != "").unwrap_or(Path::new(".")))?.sync_all()
 }

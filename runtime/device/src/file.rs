@@ -254,7 +254,8 @@ impl StoreFile {
 }
 
 /// A new file's contents are durable only once its name is.
-fn sync_name(path: &Path) -> io::Result<()> {
+/// Makes a new file's or folder's entry in its parent durable.
+pub fn sync_name(path: &Path) -> io::Result<()> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     File::open(folder)?.sync_all()
 }
