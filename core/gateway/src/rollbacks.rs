@@ -25,6 +25,8 @@ pub(crate) struct Rollbacks {
     required: BTreeMap<(SlotId, NodeId), Rollback>,
     /// The tenure in which each of those had its copy. A node that leaves the slot and is given it again starts empty.
     tenures: BTreeMap<(SlotId, NodeId), Epoch>,
+    /// The slots in which this host's guests may have lost a write. The rest are those of disks that it had adopted.
+    guest_slots: BTreeSet<SlotId>,
     ask_at: Time,
     has_lifted: bool,
 }
@@ -97,20 +99,39 @@ impl Rollbacks {
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
             view.slot(slot).is_some() && view.loss_accepted_at(slot).is_none_or(|at| at < rollback.since)
         });
-        let Self { required, tenures, .. } = &mut cx.rollbacks;
+        let Self { required, tenures, guest_slots, .. } = &mut cx.rollbacks;
         tenures.retain(|key, _| required.contains_key(key));
+        guest_slots
+            .retain(|&slot| required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).next().is_some());
+    }
+
+    /// Drops the slots that this gateway protected only as a caretaker, unless one of these disks still uses them.
+    /// No guest of this host wrote there, and after a move the gateway could report the rollback for ever.
+    pub(crate) fn forget_given_back(cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
+        if cx.rollbacks.required.is_empty() {
+            return;
+        }
+        let used =
+            BTreeSet::from_iter(disks.filter_map(|disk| cx.view.disk(disk)).flat_map(|disk| disk.slots()));
+        let Self { required, guest_slots, .. } = &mut cx.rollbacks;
+        required.retain(|(slot, _), _| guest_slots.contains(slot) || used.contains(slot));
+        Self::forget_obsolete(cx);
     }
 
     /// Protects the slots of these disks from the rollback.
     pub(crate) fn protect(cx: &mut Context, rollback: Rollback, disks: impl Iterator<Item = DiskId>) {
         let Rollback { since, node } = rollback;
-        for id in disks.filter_map(|disk| cx.view.disk(disk)).flat_map(|disk| disk.slots()) {
+        let disks = disks.filter_map(|disk| cx.view.disk(disk));
+        for (disk, id) in disks.flat_map(|disk| disk.slots().into_iter().map(move |id| (disk, id))) {
             let Some(slot) = cx.view.slot(id) else { continue };
             let was_holder = slot.holders.iter().any(|holder| holder.node == node && holder.tenure < since);
             // A copy that the cluster does not trust is rebuilt from both other replicas before it answers.
             let is_handled =
                 !cx.view.trusts(node, id) || cx.view.loss_accepted_at(id).is_some_and(|at| at >= since);
             if was_holder && !is_handled {
+                if disk.ownership.claims().any(|claim| claim.by == cx.me) {
+                    cx.rollbacks.guest_slots.insert(id);
+                }
                 for other in slot.old_holders().into_iter().filter(|&other| other != node) {
                     cx.rollbacks.required.insert((id, other), rollback);
                     cx.rollbacks.note_tenure(id, &slot, other);

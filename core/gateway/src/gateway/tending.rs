@@ -10,6 +10,7 @@ use super::Gateway;
 use crate::IoError;
 use crate::attachment::Attached;
 use crate::claimant::Demand;
+use crate::rollbacks::Rollbacks;
 use crate::subject::Subject;
 
 impl Gateway {
@@ -33,6 +34,8 @@ impl Gateway {
         // A client that has closed may have left reads, which would be refused for ever once their generation is over.
         if !attached.is_unused() || self.operations.has_any_under_a_generation(id) {
             self.disks.insert(id, attached);
+        } else {
+            Rollbacks::forget_given_back(&mut self.cx, self.disks.keys().copied());
         }
         if let Some(name) = awaits_release {
             self.propose_claim(&name);

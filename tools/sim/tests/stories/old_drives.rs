@@ -375,6 +375,21 @@ fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
 }
 
 #[test]
+fn a_gateway_remembers_a_rollback_while_its_guest_has_the_disk_closed() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, .. } = scene;
+    cluster.run_for(cluster.lease());
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    cluster.run_for(MOMENT);
+
+    let guest = cluster.open(guest.gateway, block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+}
+
+#[test]
 fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());

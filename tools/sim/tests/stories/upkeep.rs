@@ -1,8 +1,8 @@
 //! A disk that no guest has still gets its upkeep, from a caretaker.
 
 use paddock_gateway::IoError;
-use paddock_membership::{Access, Command};
-use paddock_sim::story::{Cluster, Sim, Traffic};
+use paddock_membership::{Access, Code, Command};
+use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 use paddock_types::GatewayId;
 
 use crate::{MOMENT, monday};
@@ -104,4 +104,39 @@ fn a_caretaker_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_ba
     let _silence = cluster.hold(Traffic::Everything, &[guest.gateway], &everyone);
     cluster.lose(cut);
     cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
+}
+
+#[test]
+fn a_caretaker_forgets_a_rollback_when_it_gives_the_disk_back() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [caretaker, old, third] = cluster.holders(block);
+    let other = cluster.create_disk("web-2");
+    let writer = cluster.open(cluster.gateway(2), other);
+    let sweep = cluster.hold(Traffic::Sweeps, &[caretaker], &[old]);
+    cluster.hold(Traffic::Sweeps, &[caretaker], &[third]);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.is_holding(sweep));
+
+    // The caretaker sees a mark that the voters never hear, and then the drive goes back behind it.
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
+    let backup = cluster.back_up(old);
+    cluster.write(writer, other, "tuesday");
+    cluster.release(sweep);
+    cluster.run_for(MOMENT);
+    cluster.restore(old, backup);
+    cluster.lose(heartbeats);
+    cluster.hold_all(Traffic::Merges);
+    cluster.start(old);
+    let reports_it = |cluster: &mut Cluster| {
+        cluster.run_for(cluster.lease());
+        let (exceptions, name) = (cluster.health(third).exceptions, &cluster.member(caretaker).name);
+        exceptions.iter().any(|it| it.code == Code::RollbackSeen && it.message.contains(name))
+    };
+    assert!(reports_it(&mut cluster));
+
+    cluster.take_over(writer.gateway, block);
+    // The caretaker keeps its record of the disk while it backs off.
+    cluster.run_for(cluster.lease() * 4);
+    assert!(!reports_it(&mut cluster));
 }
