@@ -76,14 +76,28 @@ That voter remembered the node, so the cluster did not wait, as condition 4 of p
 process was the one that returned, and here another had run in between. It now also allows for it when its own network delivered a delayed heartbeat of the serving
 process to a voter that was running when the returning process started. The voter's word alone is still not enough.
 
-### Open: a discard that relies on a stale read
+### A discard that relied on a stale read
 
-Seed 100187376 at commit e98529f still fails. Two replicas acknowledged a write over a discarded block, and one of them was rolled back unnoticed. A guest on another host
+In seed 100187376 at commit e98529f two replicas acknowledged a write over a discarded block, and one of them was rolled back unnoticed. A guest on another host
 then discarded the block. A discard first reads the versions, and stores nothing if the block reads as zeroes already. That read met all five conditions of promise 7: it heard
-the old drive and the replica that had missed the write. So the discard was acknowledged and stored nothing. The last copy of the write then spread, and a later read returned it.
+the old drive and the replica that had missed the write. So the discard was acknowledged and stored nothing. The last copy of the write then spread, and undid the discard.
 
-The guest sees a discard that was undone, which is more than the stale read that promise 7 allows, so the simulator does not excuse it. A cure would be to skip a discard only
-when all three replicas have answered. That has not been tried: with one replica away, every discard of unwritten space would then store stamps.
+| Option | Verdict |
+| --- | --- |
+| Add it to the limit of promise 7 | The limit allows a stale read. It would then allow the loss of an acknowledged request, which can be avoided. |
+| Skip a discard only when all three replicas have answered | During a reboot wave, every discard of unwritten space in 15% of the slots would store stamps for good. |
+| **Skip it unless a replica that answered has yet to merge from both others** | Chosen. A rollback always comes with a return, and a merge from both others undoes it. So stamps are stored needlessly only after two absences overlap, or between a move and the next patrol. |
+
+### A failed write that replaced the last copy
+
+In seed 200265233 at commit dff9497 the cluster did wait: the old drive was unverified, and had no room to merge from its verifier. A later write of the block reached the
+verifier alone and failed with `ENOSPC`. A read then heard all three replicas and buried that write under the value on the other two, which was older than the
+acknowledged write that the verifier had held. We had already stopped the burial of a *damaged* stamp in that state, and had missed this sibling. Now nothing is buried while
+a replica is unverified or a gateway has evidence of a rollback, which is also simpler. The price is that such a read waits for room.
+
+### More returns than the state lists
+
+The state lists a node's last four returns. A gateway that slept through five took the first for sound. It now takes it for a rollback, and so reads from both other replicas until they have merged.
 
 ## What 80,000 fresh seeds found
 

@@ -45,7 +45,7 @@ impl Comparison {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let fits = |answer| match answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks)
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
                 if blocks.range() == self.range && (!self.with_data || blocks.is_complete()) =>
             {
                 Some((node, blocks))

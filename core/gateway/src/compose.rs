@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, Stamp, Version,
 };
@@ -50,6 +50,9 @@ pub(crate) fn sure_zeroes(blocks: &Blocks, remedies: &[Remedy], since: Option<Ge
 /// A whole object is the exception: one stamp for all of it takes no table at all.
 pub(crate) fn discard(finding: &Finding, stamp: Stamp) -> Option<Blocks> {
     let (zero, range) = (Version { stamp, content: Content::Zero }, finding.blocks.range());
+    if finding.may_be_stale {
+        return Some(Blocks::uniform(range, zero, Bytes::new()));
+    }
     let is_zero = sure_zeroes(&finding.blocks, &finding.remedies, None);
     if !is_zero.contains(&false) {
         return None;

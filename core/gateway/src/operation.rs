@@ -264,7 +264,11 @@ impl Operation {
         finding: Finding,
     ) -> Result<Option<Yield>, IoError> {
         let finding = match above {
-            Some(above) => Finding { blocks: overlay(&above.blocks, &finding.blocks), ..above },
+            Some(above) => Finding {
+                blocks: overlay(&above.blocks, &finding.blocks),
+                may_be_stale: above.may_be_stale || finding.may_be_stale,
+                ..above
+            },
             None => finding,
         };
         if let Some(base) = self.base_showing_through(cx, layer, &finding.blocks) {
@@ -300,7 +304,9 @@ impl Operation {
                 None => return Ok(Some(Yield::Done)),
             },
             Purpose::Patch { .. }
-                if self.piece.purpose.zeroes() && sure_zeroes(&finding.blocks, remedies, None) == [true] =>
+                if self.piece.purpose.zeroes()
+                    && !finding.may_be_stale
+                    && sure_zeroes(&finding.blocks, remedies, None) == [true] =>
             {
                 return Ok(Some(Yield::Done));
             }
@@ -366,6 +372,7 @@ impl Operation {
             with_data,
             caution,
             may_bury,
+            is_for_discard: purpose.zeroes(),
             sealed_before,
             carries_damage,
         };

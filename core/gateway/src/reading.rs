@@ -27,6 +27,8 @@ pub(crate) struct Reading {
     asked_for_data: SmallVec<[NodeId; 2]>,
     /// The holders that have answered although they have had no room to catch up.
     unmerged: SmallVec<[NodeId; 2]>,
+    /// A replica that has answered has not merged from both others since it returned or was filled.
+    has_heard_uncompared: bool,
     /// Until then, the read waits for the data of every holder that is up.
     compare_until: Time,
 }
@@ -41,6 +43,8 @@ pub(crate) struct Question {
     pub with_data: bool,
     pub caution: Caution,
     pub may_bury: bool,
+    /// The read decides whether zeroes need to be written.
+    pub is_for_discard: bool,
     /// Stamps of earlier generations than this are not written back.
     pub sealed_before: Generation,
     /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
@@ -68,10 +72,6 @@ impl Question {
             target => target,
         }
     }
-
-    fn is_for_all(self) -> bool {
-        self.caution != Caution::None
-    }
 }
 
 type Holders = SmallVec<[(NodeId, Promptness); 4]>;
@@ -84,6 +84,7 @@ impl Reading {
             tally: Tally::default(),
             asked_for_data: SmallVec::new(),
             unmerged: SmallVec::new(),
+            has_heard_uncompared: false,
             compare_until: Time::ZERO,
         }
     }
@@ -102,12 +103,18 @@ impl Reading {
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let range = self.question.range;
         let is_unmerged = matches!(reply.answer, Answer::Unmerged(_));
+        let is_uncompared = is_unmerged || matches!(reply.answer, Answer::Uncompared(_));
         let fits = |answer| match answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) if blocks.range() == range => Some(blocks),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
+                if blocks.range() == range =>
+            {
+                Some(blocks)
+            }
             _ => None,
         };
         if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
             self.tally.record(node, blocks);
+            self.has_heard_uncompared |= is_uncompared;
             self.unmerged.retain(|earlier| *earlier != node);
             self.unmerged.extend(is_unmerged.then_some(node));
         }
@@ -131,6 +138,9 @@ impl Reading {
         }
         if awaits_more {
             return None;
+        }
+        if self.question.is_for_discard && self.may_be_stale() {
+            self.ask_for_quorum(cx, links);
         }
         match self.tally.judge(self.standard(cx)) {
             Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
@@ -199,9 +209,8 @@ impl Reading {
             (_, Caution::HearAll) if self.has_heard_all() => None,
             (Target::Disk(fence), _) => Some(fence.generation),
         };
-        let keeps_damage = self.unmerged.iter().any(|&node| !cx.view.is_verified(node, self.round.slot_id()));
-        let burial = (self.question.may_bury && self.has_heard_all())
-            .then_some(Burial { given_up: &cx.given_up, keeps_damage });
+        let may_bury = self.question.may_bury && self.has_heard_all() && !self.suspects_rollback(cx);
+        let burial = may_bury.then_some(Burial { given_up: &cx.given_up });
         let all_vouch = self.has_heard_all() && self.unmerged.is_empty();
         Standard {
             slot: self.round.slot,
@@ -209,16 +218,38 @@ impl Reading {
             rewrite_before,
             sealed_before: self.question.sealed_before,
             all_vouch,
+            may_be_stale: self.may_be_stale(),
             burial,
         }
+    }
+
+    /// Whether a replica may have lost an acknowledged write, of which one other has the last copy (R10).
+    ///
+    /// A stamp on just one replica may then be that write, or may have replaced it there. The value on the other two
+    /// would be older than the write in both cases, so the stamp must not be buried under it.
+    fn suspects_rollback(&self, cx: &Context) -> bool {
+        let slot = self.round.slot_id();
+        self.unmerged.iter().any(|&node| !cx.view.is_verified(node, slot))
+            || cx.rollbacks.required(slot).next().is_some()
+    }
+
+    fn may_be_stale(&self) -> bool {
+        self.has_heard_uncompared && !self.has_heard_all()
+    }
+
+    /// Whether to ask every replica, although a quorum would do, because its answer may save a write.
+    fn is_for_all(&self) -> bool {
+        self.question.caution != Caution::None || self.question.is_for_discard && self.has_heard_uncompared
     }
 
     /// Whether every holder not yet heard is about to answer, which may spare a rewrite.
     fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
         let imminent =
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
-        self.question.is_for_all()
-            && finding.remedies.contains(&Remedy::Rewrite)
+        let would_write = finding.remedies.contains(&Remedy::Rewrite)
+            || self.question.is_for_discard && finding.may_be_stale;
+        self.is_for_all()
+            && would_write
             && !self.has_heard_all()
             && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
     }
@@ -263,8 +294,7 @@ impl Reading {
         let hopeful = |reading: &Self, links: &Links, node| {
             reading.has_vouched(node) || reading.round.expects(links, node)
         };
-        let asks_all =
-            self.question.is_for_all() || cx.rollbacks.required(self.round.slot_id()).next().is_some();
+        let asks_all = self.is_for_all() || cx.rollbacks.required(self.round.slot_id()).next().is_some();
         let enough = |reading: &Self, links: &Links| {
             !asks_all && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
         };
@@ -331,7 +361,7 @@ impl Reading {
         let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
         let may_answer = |other| is(other, MemberState::Up) && links.may_answer(cx, other);
         is(node, MemberState::CatchingUp)
-            && !self.question.is_for_all()
+            && !self.is_for_all()
             && !self.must_hear(cx, node)
             && self.round.slot.is_write_quorum(may_answer)
     }

@@ -77,7 +77,9 @@ impl Sweep {
             {
                 Some(answer)
             }
-            (Step::Audit { .. }, Answer::Blocks(blocks)) if blocks.range() == BlockRange::OBJECT => {
+            (Step::Audit { .. }, Answer::Blocks(blocks) | Answer::Uncompared(blocks))
+                if blocks.range() == BlockRange::OBJECT =>
+            {
                 Some(answer)
             }
             _ => None,
@@ -130,7 +132,7 @@ impl Sweep {
         for answer in &self.answers {
             match answer {
                 Answer::Objects(page) => pages.push(page),
-                Answer::Blocks(blocks) => copies.push(blocks),
+                Answer::Blocks(blocks) | Answer::Uncompared(blocks) => copies.push(blocks),
                 _ => unreachable!("accepted an answer that fits no step"),
             }
         }

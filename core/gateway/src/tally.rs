@@ -23,6 +23,9 @@ pub(crate) struct Finding {
     pub remedies: Vec<Remedy>,
     /// The winners that were never acknowledged: every holder has caught up and answered, and only one has them.
     pub lone: Vec<Stamp>,
+    /// A replica that was not heard may have the last copy of a later write, if a drive lost the other unnoticed.
+    /// A read accepts that risk (promise 7). A discard does not, because that write would come back and undo it.
+    pub may_be_stale: bool,
 }
 
 /// What makes sure that no later read contradicts this one.
@@ -49,7 +52,10 @@ pub(crate) struct Standard<'a> {
     pub sealed_before: Generation,
     /// Every holder has caught up and answered.
     pub all_vouch: bool,
-    /// Only once every holder has answered, and only for a read that may draw a stamp, or settles nothing.
+    /// See [`Finding::may_be_stale`].
+    pub may_be_stale: bool,
+    /// Only once every holder has answered, only for a read that may draw a stamp or settles nothing, and only if
+    /// no replica is suspected of a rollback.
     pub burial: Option<Burial<'a>>,
 }
 
@@ -60,8 +66,6 @@ pub(crate) struct Standard<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Burial<'a> {
     pub given_up: &'a BTreeSet<Stamp>,
-    /// A replica that has answered may have lost a write in a rollback, so a lone damaged stamp may be an acknowledged one (R10).
-    pub keeps_damage: bool,
 }
 
 #[derive(Debug)]
@@ -89,9 +93,12 @@ impl Tally {
     pub(crate) fn judge(&self, standard: Standard) -> Verdict {
         assert!(standard.slot.is_write_quorum(|node| self.has_heard(node)), "judged a read without a quorum");
         match self.unanimous(standard) {
-            Some(blocks) => {
-                Verdict::Found(Finding { blocks: blocks.clone(), remedies: Vec::new(), lone: Vec::new() })
-            }
+            Some(blocks) => Verdict::Found(Finding {
+                blocks: blocks.clone(),
+                remedies: Vec::new(),
+                lone: Vec::new(),
+                may_be_stale: standard.may_be_stale,
+            }),
             None => self.judge_each_block(standard),
         }
     }
@@ -145,7 +152,12 @@ impl Tally {
         if remedies.iter().all(|&remedy| remedy == Remedy::None) {
             remedies.clear();
         }
-        Verdict::Found(Finding { blocks: found.finish(), remedies, lone })
+        Verdict::Found(Finding {
+            blocks: found.finish(),
+            remedies,
+            lone,
+            may_be_stale: standard.may_be_stale,
+        })
     }
 }
 
@@ -155,8 +167,7 @@ impl Burial<'_> {
     fn grave(self, highest: Version, versions: impl Iterator<Item = Version> + Clone) -> Option<Version> {
         let alone = versions.clone().filter(|&version| version == highest).count() == 1;
         let below = versions.filter(|&version| version != highest).max();
-        let is_worthless = (highest.content == Content::Damaged && !self.keeps_damage)
-            || self.given_up.contains(&highest.stamp);
+        let is_worthless = highest.content == Content::Damaged || self.given_up.contains(&highest.stamp);
         below.filter(|below| alone && is_worthless && below.content != Content::Damaged)
     }
 }
@@ -177,25 +188,10 @@ mod tests {
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
         let lone = version(2, Content::Data);
         let given_up = &BTreeSet::from([lone.stamp]);
-        let grave = |below| {
-            Burial { given_up, keeps_damage: false }
-                .grave(lone, [lone, below, Version::UNWRITTEN].into_iter())
-        };
+        let grave = |below| Burial { given_up }.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
 
         assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
         assert_eq!(grave(version(1, Content::Damaged)), None);
         assert_eq!(grave(version(2, Content::Damaged)), None);
-    }
-
-    #[test]
-    fn a_lone_damaged_stamp_is_kept_if_a_replica_may_have_lost_its_second_copy() {
-        let version =
-            |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
-        let (lone, below, given_up) =
-            (version(2, Content::Damaged), version(1, Content::Data), &BTreeSet::new());
-        let grave =
-            |keeps_damage| Burial { given_up, keeps_damage }.grave(lone, [lone, below, below].into_iter());
-
-        assert_eq!((grave(false), grave(true)), (Some(below), None));
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::State;
 
-/// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback.
+/// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback, and assumes so.
 const REMEMBERED_RETURNS: usize = 4;
 
 /// What a node's departures and returns show about the writes that its drive should have.
@@ -34,11 +34,17 @@ pub struct Continuity {
     /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive. A return after which
     /// the cluster trusted none of its copies is left out, since those are rebuilt whatever a gateway has seen.
     returns: Vec<(Epoch, Mark)>,
+    /// The epoch of the latest return that has been dropped from that list.
+    last_forgotten_return: Epoch,
 }
 
 impl Continuity {
     /// The first return at which the node's drive lacked something that it had at `seen`, and yet was trusted.
+    /// A return that is no longer listed counts as such, since nothing shows otherwise.
     pub fn rollback_behind(&self, seen: Mark) -> Option<Epoch> {
+        if seen.boot < self.last_forgotten_return {
+            return Some(self.last_forgotten_return);
+        }
         let is_rollback = |&&(epoch, found): &&(Epoch, Mark)| {
             epoch > seen.boot && found.store == seen.store && found < seen
         };
@@ -51,7 +57,7 @@ impl Continuity {
             return;
         }
         if self.returns.len() == REMEMBERED_RETURNS {
-            self.returns.remove(0);
+            (self.last_forgotten_return, _) = self.returns.remove(0);
         }
         self.returns.push((epoch, found));
     }

@@ -41,6 +41,7 @@ pub(crate) enum Shape {
     Room,
     Blocks,
     Unmerged,
+    Uncompared,
     Survey { layer: LayerId, from: ObjectIndex },
     List { layer: LayerId, with_chain: bool, from: ObjectIndex },
     Query(Query),

@@ -63,7 +63,9 @@ impl Reply {
     pub fn decode(frame: Bytes) -> Result<Self, WireError> {
         let (mut reply, data) = decode_head::<Self>(frame)?;
         let well_formed = match &mut reply.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) => attach(blocks, data),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) => {
+                attach(blocks, data)
+            }
             _ if !data.is_empty() => false,
             Answer::Summary(Summary::Objects(parts) | Summary::Groups(parts)) => {
                 parts.is_sorted_by(|a, b| (a.layer, a.index) < (b.layer, b.index))
@@ -81,7 +83,9 @@ impl Reply {
 
     fn data(&self) -> Bytes {
         match &self.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) => blocks.data.clone(),
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) => {
+                blocks.data.clone()
+            }
             _ => Bytes::new(),
         }
     }

@@ -43,6 +43,9 @@ pub enum Answer {
     },
     /// Those of the slots in an [`Ask::MergedFrom`](crate::Ask::MergedFrom) that the replica has merged.
     Merged(Vec<SlotId>),
+    /// As `Blocks`, from a replica that has not merged the slot from both others since it returned or was given the
+    /// slot. If a drive has lost a write unnoticed, the replica that it has not compared with may have the last copy.
+    Uncompared(Blocks),
 }
 
 impl Answer {

@@ -52,6 +52,7 @@ fn replies() -> impl Iterator<Item = Reply> {
         Answer::Merged(vec![SlotId(70_000)]),
         Answer::Blocks(blocks()),
         Answer::Unmerged(blocks()),
+        Answer::Uncompared(blocks()),
         Answer::Runs(Box::new([Digest::from_bits(5); RUNS])),
     ];
     answers.into_iter().map(|answer| Reply {
@@ -114,8 +115,10 @@ fn a_mangled_frame_is_refused_or_well_formed() {
             }
             _ => {}
         }
-        if let Ok(Reply { answer: Answer::Blocks(blocks) | Answer::Unmerged(blocks), .. }) =
-            Reply::decode(frame)
+        if let Ok(Reply {
+            answer: Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks),
+            ..
+        }) = Reply::decode(frame)
         {
             assert_eq!(blocks.iter().count(), usize::from(blocks.range().count()));
         }

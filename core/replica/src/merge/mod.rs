@@ -37,6 +37,9 @@ pub(crate) struct Merge {
     behind: BTreeSet<SlotId>,
     /// The objects of those slots whose merge has ended ahead of the rest.
     ahead: BTreeMap<ObjectId, Readiness>,
+    /// The slots that this node had when it returned, or has been filled with since. [`Merge::is_compared`] removes
+    /// each once it has been merged from both other replicas.
+    uncompared: BTreeSet<SlotId>,
     work: Work,
     notices: Notices,
     patrol: Patrol,
@@ -56,12 +59,21 @@ impl Merge {
     pub(crate) fn new(cx: &mut Context, return_epoch: Epoch) -> Self {
         // The gateways have yet to link to a node that has just returned, so their silence shows nothing.
         cx.guest_seen = Some(cx.now);
-        let (behind, ahead, work, notices) = Default::default();
-        let mut merge =
-            Self { return_epoch, behind, ahead, work, notices, patrol: Patrol::new(cx), reviewed: None };
+        let (behind, ahead, uncompared, work, notices) = Default::default();
+        let mut merge = Self {
+            return_epoch,
+            behind,
+            ahead,
+            uncompared,
+            work,
+            notices,
+            patrol: Patrol::new(cx),
+            reviewed: None,
+        };
         // A slot that came to this node since its return has missed nothing that a live holder could not.
         let missed = |&slot: &SlotId| cx.tenure(slot).is_some_and(|tenure| tenure < return_epoch);
         merge.behind = cx.view.slots_of(cx.me).filter(missed).collect();
+        merge.uncompared = merge.behind.clone();
         for &slot in merge.behind.iter().filter(|&&slot| cx.view.trusts(cx.me, slot)) {
             merge.work.set(cx, Scope::Slot(slot), Aim::CatchUp);
         }
@@ -82,6 +94,7 @@ impl Merge {
             }
             for (slot, moving) in cx.view.moves().filter(|(_, moving)| moving.newcomer == cx.me) {
                 if !moving.filled && !self.notices.has_filled(slot, moving.epoch) {
+                    self.uncompared.insert(slot);
                     self.work.set(cx, Scope::Slot(slot), Aim::Fill);
                 }
             }
@@ -93,6 +106,20 @@ impl Merge {
 
     pub(crate) fn is_behind(&self, slot: SlotId) -> bool {
         self.behind.contains(&slot)
+    }
+
+    /// Whether this copy has every acknowledged write that either other replica had when this node returned or was filled.
+    pub(crate) fn is_compared(&mut self, cx: &Context, id: SlotId) -> bool {
+        if !self.uncompared.contains(&id) {
+            return true;
+        }
+        let Some(slot) = cx.view.slot(id) else { return false };
+        let mut others = slot.old_holders().into_iter().filter(|&node| node != cx.me);
+        let is_compared = others.all(|node| self.work.has_merged(cx, id, node, self.return_epoch));
+        if is_compared {
+            self.uncompared.remove(&id);
+        }
+        is_compared
     }
 
     /// How far this node is from vouching for the object. If it has not tried to merge it, it starts at once.

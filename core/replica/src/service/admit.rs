@@ -96,7 +96,7 @@ pub(super) fn admit(
         &Ask::Merge(query) => plan_query(cx, query)?,
     };
     cx.take_up(slot, cx.tenure(slot).ok_or(NOT_READY)?);
-    if let Shape::Stored | Shape::Blocks | Shape::Unmerged = shape {
+    if let Shape::Stored | Shape::Blocks | Shape::Unmerged | Shape::Uncompared = shape {
         cx.guest_seen = Some(cx.now);
         *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
     }
@@ -188,7 +188,8 @@ fn plan_read(
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
     let shape = match merge.catch_up(cx, slot, &layers, index) {
-        Readiness::Merged => Shape::Blocks,
+        Readiness::Merged if merge.is_compared(cx, slot) => Shape::Blocks,
+        Readiness::Merged => Shape::Uncompared,
         Readiness::NoRoom if cx.speaks_of_room() => Shape::Unmerged,
         Readiness::NoRoom | Readiness::Merging => return Err(Halt::Wait),
     };

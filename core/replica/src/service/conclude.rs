@@ -38,6 +38,7 @@ pub(super) fn conclude(
     Ok(match (admitted.shape, done) {
         (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => Answer::Blocks(blocks),
         (Shape::Unmerged, Done::Blocks(blocks)) => Answer::Unmerged(blocks),
+        (Shape::Uncompared, Done::Blocks(blocks)) => Answer::Uncompared(blocks),
         (Shape::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
             Answer::Runs(compare::runs(object, &blocks))
         }

@@ -189,7 +189,9 @@ fn check_replies(cluster: &mut Cluster, reached: &mut Reached) {
     for reply in cluster.replies.drain(..) {
         assert!(reply.frame_bytes() <= MAX_FRAME_BYTES, "a reply is too long to be sent");
         reached.extend(match &reply.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) if reply.id != NODE_REQUEST => {
+            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
+                if reply.id != NODE_REQUEST =>
+            {
                 let has_secret = blocks.data.chunks(BLOCK_BYTES).any(|block| block[0] == SECRET);
                 assert!(!has_secret, "the attacker has read the victim's data");
                 (!blocks.data.is_empty()).then_some("data is read")
@@ -230,7 +232,8 @@ fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Reques
 }
 
 fn well_formed(mut reply: Reply) -> Option<Answer> {
-    if let Answer::Blocks(blocks) | Answer::Unmerged(blocks) = &mut reply.answer {
+    if let Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) = &mut reply.answer
+    {
         attach_data(blocks, 0xee);
     }
     let mut frame = Vec::new();

@@ -212,7 +212,7 @@ impl Cluster {
         self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
         self.wait_until(|cluster| cluster.world.probed.is_some());
         match self.world.probed.take().expect("it has come").answer {
-            Answer::Blocks(found) => {
+            Answer::Blocks(found) | Answer::Uncompared(found) => {
                 Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0])))
             }
             Answer::Refused(refusal) => Err(refusal),

@@ -71,7 +71,7 @@ impl Cluster {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
         let ask = Ask::Read { target: Target::Sealed(layer), index: object.index, range, with_data: true };
         match self.ask_as(node, node, ask) {
-            Answer::Blocks(found) => {
+            Answer::Blocks(found) | Answer::Uncompared(found) => {
                 let values = self.world.values(block.number, &found);
                 (found.spans[0].version, values.map_or("damaged", |values| self.word(values[0])))
             }

@@ -86,7 +86,7 @@ impl Traffic {
             (Self::Sweeps, Packet::Request(_, request)) => matches!(request.ask, Ask::Survey { .. }),
             (Self::MergeData, Packet::Reply(link, reply)) => {
                 link.lane == Lane::Merge
-                    && matches!(&reply.answer, Answer::Blocks(blocks) if !blocks.data.is_empty())
+                    && matches!(&reply.answer, Answer::Blocks(blocks) | Answer::Uncompared(blocks) if !blocks.data.is_empty())
             }
             _ => matches!(
                 (self, packet.lane()),

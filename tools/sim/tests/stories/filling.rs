@@ -269,6 +269,22 @@ fn discarding_what_was_never_written_stores_nothing() {
 }
 
 #[test]
+fn discarding_what_was_never_written_stores_nothing_while_a_replica_is_away_after_another_has_rebooted() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let block = cluster.create_disk_of("web-1", 1 << 30);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let [rebooted, away, _] = cluster.holders(block);
+    cluster.stop(rebooted, Ending::Goodbye);
+    cluster.start(rebooted);
+    cluster.settle();
+    cluster.stop(away, Ending::Goodbye);
+
+    let objects = cluster.objects_on(rebooted);
+    (1..20).for_each(|object| zero(&mut cluster, guest, block.plus(object * 1024)));
+    assert_eq!(cluster.objects_on(rebooted), objects);
+}
+
+#[test]
 fn a_discard_hides_what_a_snapshot_and_a_clone_s_base_hold() {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });

@@ -748,3 +748,92 @@ fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt
     assert_eq!(cluster.finish(read), Ok("tuesday"));
     catches_up_only_when_it_has_room(&mut cluster, partner, block);
 }
+
+#[test]
+fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_under_older_data() {
+    // Replicas that give no warning let a write reach the one that has room, and fail on the others.
+    let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.plenty_bytes = 0));
+    let [old, _, behind] = cluster.holders(first);
+    let blocks = Vec::from_iter((1..=100).map(|number| first.plus(number)));
+    cluster.run_for(cluster.lease() * 2);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    blocks.iter().for_each(|&block| cluster.write(guest, block, "tuesday"));
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    let merges = cluster.hold_all(Traffic::Merges);
+    for host in cluster.everyone() {
+        if [old, behind].contains(&host) {
+            cluster.launch_with_capacity(host, 256 << 10);
+        } else {
+            cluster.launch(host);
+        }
+    }
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+
+    let guest = cluster.open(cluster.gateway(1), first);
+    let is_refused = |&block: &Block| {
+        let write = cluster.begin_write(guest, block, "wednesday");
+        cluster.finish(write) == Err(IoError::NoSpace)
+    };
+    let refused = blocks.into_iter().find(is_refused).unwrap();
+    cluster.release(merges);
+
+    // The two full replicas have nothing beneath the failed write, so the read must wait for room to keep it.
+    let read = cluster.begin_read(guest, refused);
+    assert!(cluster.stalls(read));
+    cluster.set_capacity(old, 64 << 20);
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
+}
+
+#[test]
+fn a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnoticed() {
+    let (mut cluster, guest, first) = monday(seven_nodes());
+    let ([old, partner, _], block) = (cluster.holders(first), first.plus(1));
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    let merges = cluster.hold_all(Traffic::Merges);
+    cluster.write_to(&[old, partner], guest, block, "tuesday");
+    cluster.close(guest);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.lose(merges);
+    cluster.restore(old, backup);
+    start_all_but(&mut cluster, partner);
+    assert!(is_trusted(&cluster, old, block) && cluster.is_swept(block));
+
+    // Both running replicas say that the block was never written.
+    let guest = cluster.open(cluster.gateway(1), block);
+    let discard = cluster.begin_zero(guest, block);
+    assert_eq!(cluster.finish(discard), Ok(""));
+
+    cluster.start(partner);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "");
+}
+
+#[test]
+fn a_gateway_that_slept_through_more_returns_than_the_state_lists_still_reads_from_both_other_replicas() {
+    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
+    let [old, partner, _] = cluster.holders(block);
+    cluster.run_for(cluster.lease() * 2);
+    let backup = cluster.back_up(old);
+    cluster.write_to(&[old, partner], guest, block, "tuesday");
+    let asleep = cluster.hold(Traffic::Everything, &cluster.nodes(), &[guest.gateway]);
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    start_all_but(&mut cluster, partner);
+    for _ in 0..5 {
+        cluster.stop(old, Ending::Goodbye);
+        cluster.start(old);
+    }
+    // The gateway must get the state as it is now, and not one epoch after another.
+    (0..300).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
+    cluster.lose(asleep);
+
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("tuesday"));
+}
