@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::iter;
 
 use paddock_membership::{Disk, Holder, State};
-use paddock_types::{
-    Content, DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version,
-};
+use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version};
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Violation};
@@ -305,11 +303,15 @@ impl World {
         // A discard stores nothing for a block that reads as zeroes, so it is lost with the version that it found.
         let is_related = |id| self.descends_from(disk.lineage, id);
         let stamps = self.write_log.stamps_above(object.index, range.start, Stamp::default(), is_related);
-        let found = stamps.map(|(_, sent)| sent).filter(|sent| sent <= span.end()).max();
-        let found = found.filter(|sent| sent < span.start() && *span.end() < exposure.returned_at);
-        let found = found.filter(|_| self.write_log.is_zeroing(write));
+        let found = stamps.filter(|(_, sent)| sent <= span.end()).max_by_key(|&(_, sent)| sent);
+        let relied_on = found.filter(|&(stamp, sent)| {
+            self.write_log.is_zeroing(write)
+                && self.write_log.is_zero(object.index, range.start, stamp, sent)
+                && sent < *span.start()
+                && *span.end() < exposure.returned_at
+        });
         blocks.iter().any(|(&(of, within), lost)| {
-            let was_relied_on = |sent| found == Some(sent) && lost.newest.content == Content::Zero;
+            let was_relied_on = |sent| relied_on.is_some_and(|(_, found)| found == sent);
             // A fold, a sweep or a write of part of the block may have made the older data permanent before that.
             let is_healed = lost.healed_at.zip(began).is_some_and(|(healed, began)| healed < began)
                 && self.head().layer(of.layer).is_some()

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
-use paddock_types::{DiskId, ObjectIndex, Stamp, Time};
+use paddock_types::{Content, DiskId, ObjectIndex, Stamp, Time};
 use paddock_wire::Ask;
 
 /// By disk, first block and end.
@@ -18,6 +18,8 @@ pub(crate) struct WriteLog {
     /// When a stamp was first sent for a range of an object's blocks. A fold or a flattening sends it again, for
     /// another layer, so the layer is no part of the key. Disks that are attached in one entry use the same stamps.
     stamps: BTreeMap<(ObjectIndex, Stamp), Sendings>,
+    /// The same, for only the versions that are zeroes.
+    zeroes: BTreeMap<(ObjectIndex, Stamp), Sendings>,
 }
 
 impl WriteLog {
@@ -46,12 +48,22 @@ impl WriteLog {
             let end = start.saturating_add(span.count);
             let sendings = self.stamps.entry((*index, span.version.stamp)).or_default();
             sendings.entry((fence.disk, start, end)).or_insert(now);
+            if span.version.content == Content::Zero {
+                let sendings = self.zeroes.entry((*index, span.version.stamp)).or_default();
+                sendings.entry((fence.disk, start, end)).or_insert(now);
+            }
             start = end;
         }
     }
 
     pub(super) fn span_of(&self, tag: u64) -> Option<&RangeInclusive<Time>> {
         self.requests.get(&tag)
+    }
+
+    /// Whether what was first sent for the block at `sent`, with this stamp, was zeroes.
+    pub(super) fn is_zero(&self, index: ObjectIndex, block: u16, stamp: Stamp, sent: Time) -> bool {
+        let mut sendings = self.zeroes.get(&(index, stamp)).into_iter().flatten();
+        sendings.any(|(&(_, start, end), &at)| at == sent && (start..end).contains(&block))
     }
 
     /// The block's stamps above `floor`, each with the time when it was first sent for a disk that `counts`.
