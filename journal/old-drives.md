@@ -44,6 +44,22 @@ blackout are reported gone in one epoch, so none of them meets that condition.
   with two intact drives. The simulator's operator had begun to accept that loss, which hid it. A voter now also remembers a node if it was hearing that very process
   when the return was logged, and the log has no later mark. A voter that had stopped hearing the process earlier still does not count.
 
+## Which voters can vouch for a drive
+
+At first one voter that remembered the node was enough. A reviewer doubted that, and two stories then gave a stale read at the first try. In one, a voter stopped
+hearing the node five leases before the write, and outlived the blackout. In the other, the leader had stopped hearing it, and logged its old mark as final when the node died.
+The simulator excused both, because it asked only whether some voter had not restarted.
+
+| | |
+| --- | --- |
+| Compare the voter's mark with the log | It already was. An idle drive's mark does not move, and a leader that is deaf to the node logs none. |
+| Require that the voters who remember meet every majority | Sound, because one of them then granted the last lease. But of three voters it needs both others, so a plain restart would go unchecked while any node is away. |
+| Require that one voter heard the process until it ended | Sound too. But a host that loses power closes no link, so nobody sees when it ends. |
+| **Either of those** | Chosen. The leader logs a mark as final only if it has heard the node within a lease and a half, or until the end. |
+
+A heartbeat that was queued while its voter was paused does not count as recent. The price is that a blackout which spares a minority of the voters now counts as a blackout.
+The simulator now records which heartbeats its network delivers, and excuses a stale read only if one from just before the write reached a voter that could still tell.
+
 ## A superseded drive, while another replica is `Out`
 
 R10 empties a drive that is put back after its replacement has been used, because it may hold a dead writer's write that no sweep saw. It did not if another

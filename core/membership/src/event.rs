@@ -86,7 +86,7 @@ pub enum Event {
     /// A node joins, or returns (R10).
     Arrive(Box<Arrival>),
     /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it, or `None`
-    /// if the leader does not remember its heartbeats.
+    /// if the leader does not remember its last heartbeats.
     Leave {
         node: NodeId,
         return_epoch: Epoch,
@@ -262,7 +262,7 @@ pub struct Arrival {
     /// The highest mark in the answers of a majority of seats.
     pub heard: Option<Mark>,
     pub lost: Losses,
-    /// One of those voters remembers the heartbeats of the process that last served from this drive.
+    /// One of those voters must have heard the process that last served from this drive for as long as it held a lease.
     pub is_remembered: bool,
 }
 

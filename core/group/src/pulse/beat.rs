@@ -62,12 +62,21 @@ pub(super) struct Answer {
     pub(super) position: Position,
     /// The highest mark that it heard from the node's earlier processes (R10).
     pub(super) earlier_mark: Option<Mark>,
-    /// It has heard the node's last serving process report a mark no older than the one in the log, or
-    /// has heard that process up to its return, and the log has no later mark.
-    pub(super) is_remembered: bool,
+    pub(super) memory: Memory,
     pub(super) furthest: Progress,
     /// False while this voter's report that the process was silent may still be counted.
     pub(super) renews_lease: bool,
+}
+
+/// What a voter knows of the process that last served from a node's drive (R10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Memory {
+    Nothing,
+    /// It has heard that process report a mark no older than the one in the log, or has heard it up to its return, and
+    /// the log has no later mark. But the voter may have been cut off since, while the process served on.
+    Heartbeats,
+    /// Moreover it was still hearing that process when it ended. A voter that is behind may name an earlier one.
+    UntilEnd(Session),
 }
 
 /// How far one process has come. It only grows, unless the host is reverted together with its memory.

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use paddock_membership::State;
+use paddock_membership::{Session, State};
 use paddock_types::{Mark, NodeId, Peer, Position, Time};
 
-use super::beat::Answer;
+use super::beat::{Answer, Memory};
 use super::beat_gap;
 use crate::seats::majority;
 
@@ -21,7 +21,10 @@ pub(super) struct Lease {
     waiting: VecDeque<(Position, NodeId, Time)>,
     named: Position,
     earlier_mark: Option<Mark>,
-    is_remembered: bool,
+    /// The voters that remember heartbeats of the node's last serving process.
+    remembering: BTreeSet<NodeId>,
+    /// The node's earlier processes that some voter heard until they ended.
+    heard_until_end: BTreeSet<Session>,
     /// Seats whose process has ended, and so has forgotten what it heard.
     closed: BTreeSet<NodeId>,
     first_granted: Option<Time>,
@@ -35,7 +38,7 @@ pub(crate) struct Grant {
     pub(crate) until: Time,
     /// The highest mark in their answers (R10).
     pub(crate) earlier_mark: Option<Mark>,
-    /// One of them remembers the heartbeats of the node's previous process.
+    /// That mark is from the last moments in which the node's previous process could serve.
     pub(crate) is_remembered: bool,
     /// No further answer that is worth waiting for could show a higher one.
     pub(crate) has_all_marks: bool,
@@ -57,7 +60,12 @@ impl Lease {
     pub(super) fn add(&mut self, seat: NodeId, answer: &Answer) {
         self.named = self.named.max(answer.position);
         self.earlier_mark = self.earlier_mark.max(answer.earlier_mark);
-        self.is_remembered |= answer.is_remembered;
+        if answer.memory != Memory::Nothing {
+            self.remembering.insert(seat);
+        }
+        if let Memory::UntilEnd(session) = answer.memory {
+            self.heard_until_end.insert(session);
+        }
         if !answer.renews_lease {
             return;
         }
@@ -84,13 +92,38 @@ impl Lease {
         times.sort_unstable();
         let until = *times.iter().rev().nth(majority(state.seats().len()) - 1)? + state.settings().lease;
         let waited = now - *self.first_granted.get_or_insert(now);
-        let has_all_marks =
-            self.has_all_marks || self.has_heard_enough(me, state) || waited > beat_gap(state) * 2;
+        let is_remembered = self.is_remembered(me, state);
+        let is_decided = is_remembered || !self.may_yet_be_remembered(me, state);
+        let has_all_marks = self.has_all_marks
+            || (self.has_heard_enough(me, state) && is_decided)
+            || waited > beat_gap(state) * 2;
         (until > self.until || has_all_marks != self.has_all_marks).then(|| {
             (self.until, self.has_all_marks) = (self.until.max(until), has_all_marks);
-            let Self { until, earlier_mark, is_remembered, .. } = *self;
+            let Self { until, earlier_mark, .. } = *self;
             Grant { until, earlier_mark, is_remembered, has_all_marks }
         })
+    }
+
+    /// Whether some voter that has answered must have heard the last serving process for as long as it held a lease.
+    ///
+    /// One voter that merely remembers the process is not enough. It may have been cut off long before a write, and
+    /// its old mark would then pass a drive that has lost that write.
+    fn is_remembered(&self, me: Peer, state: &State) -> bool {
+        let Peer::Node(node) = me else { return false };
+        state.member(node).is_some_and(|member| self.heard_until_end.contains(&member.session))
+            || meets_every_majority(state, |seat| self.remembering.contains(&seat))
+    }
+
+    fn may_yet_be_remembered(&self, me: Peer, state: &State) -> bool {
+        meets_every_majority(state, |seat| {
+            let is_awaited =
+                Peer::Node(seat) != me && !self.is_answered_by(seat) && self.may_answer(seat, state);
+            self.remembering.contains(&seat) || is_awaited
+        })
+    }
+
+    fn may_answer(&self, seat: NodeId, state: &State) -> bool {
+        !self.closed.contains(&seat) && state.is_present(seat)
     }
 
     /// A seat has forgotten its own mark, so the others alone must meet every majority that heard it, if they can.
@@ -99,6 +132,10 @@ impl Lease {
         let unheard: Vec<_> = others.filter(|seat| !self.answered.contains_key(seat)).collect();
         let own = usize::from(matches!(me, Peer::Node(node) if state.is_seat(node)));
         unheard.len() + own < majority(state.seats().len())
-            || unheard.iter().all(|&seat| self.closed.contains(&seat) || !state.is_present(seat))
+            || unheard.iter().all(|&seat| !self.may_answer(seat, state))
     }
+}
+
+fn meets_every_majority(state: &State, is_included: impl Fn(NodeId) -> bool) -> bool {
+    state.seats().filter(|&seat| !is_included(seat)).count() < majority(state.seats().len())
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use paddock_membership::{Report, Session, State};
 use paddock_types::{Epoch, NodeId, Peer, RateLimit, RateLimiter, Time};
 
-use super::beat::{Answer, Heartbeat, Progress, Stay};
+use super::beat::{Answer, Heartbeat, Memory, Progress, Stay};
 use super::grantors::Grantors;
 use super::roll::{Record, Roll};
 use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
@@ -33,10 +33,13 @@ pub(super) struct Listener {
     verdicts: BTreeMap<NodeId, (Time, Vec<Stay>)>,
     grantors: Grantors,
     gateway_news: RateLimiter,
+    /// When this voter last began to listen, as after a pause.
+    listening_since: Time,
 }
 
 impl Listener {
-    pub(super) fn start_over(&mut self) {
+    pub(super) fn start_over(&mut self, now: Time) {
+        self.listening_since = now;
         self.watched.clear();
         self.verdicts.clear();
     }
@@ -74,6 +77,13 @@ impl Listener {
         {
             serving_mark = serving_mark.max(report.store.map(|store| store.mark));
         }
+        let mut heard_until_end = last.and_then(|last| last.heard_until_end);
+        if let (Peer::Node(node), Some(last)) = (from, last)
+            && state.member(node).is_some_and(|member| member.session == last.session)
+        {
+            let has_ended = restarted && last.is_within(longest_gap(state), now);
+            heard_until_end = has_ended.then_some(last.session);
+        }
         let record = Record {
             at: now,
             session,
@@ -85,6 +95,8 @@ impl Listener {
             serving_mark,
             return_heard: last.and_then(|last| last.return_heard),
             closed_at,
+            is_prompt: now - self.listening_since > beat_gap(state),
+            heard_until_end,
         };
         self.records.insert(from, record);
         let accuses = !silent.is_empty();
@@ -125,9 +137,12 @@ impl Listener {
 
     pub(super) fn answer(&self, to: Peer, state: &State) -> Option<Answer> {
         let record @ &Record { session, sent, earlier_mark, furthest, .. } = self.records.get(&to)?;
-        let is_remembered = record.remembers(to, state) || record.has_heard_return(to, state);
+        let mut memory = Memory::Nothing;
+        if record.remembers(to, state) || record.has_heard_return(to, state) {
+            memory = record.heard_until_end.map_or(Memory::Heartbeats, Memory::UntilEnd);
+        }
         let position = state.position();
-        Some(Answer { session, sent, position, earlier_mark, is_remembered, furthest, renews_lease: true })
+        Some(Answer { session, sent, position, earlier_mark, memory, furthest, renews_lease: true })
     }
 
     pub(super) fn heard_since(&self, since: impl Fn(Time) -> bool) -> Vec<Peer> {
@@ -162,7 +177,7 @@ impl Listener {
         if state.epoch() == before {
             return;
         }
-        let recent = beat_gap(state) * (2 + spared_beats(state));
+        let recent = longest_gap(state);
         for (node, member) in state.members().filter(|(_, member)| member.return_epoch > before) {
             if let Some(record) = self.records.get_mut(&Peer::Node(node))
                 && record.session == member.session
@@ -189,4 +204,9 @@ impl Listener {
         let spared = beat_gap(state) * spared_beats(state);
         Roll { taken: now, recent, spared, records: self.records.clone(), gone }
     }
+}
+
+/// A voter that has not heard a process for longer has missed a heartbeat, or the process has stopped.
+fn longest_gap(state: &State) -> Duration {
+    beat_gap(state) * (2 + spared_beats(state))
 }

@@ -169,7 +169,7 @@ impl Pulse {
             self.listener.follow_returns(now, before.epoch(), &view);
         }
         if standing.votes() && !was.votes() {
-            self.listener.start_over();
+            self.listener.start_over(now);
             for peer in self.listener.heard_since(|at| now - at < beat_gap(&view) * 2) {
                 self.answer(now, peer, &view);
             }
@@ -224,7 +224,7 @@ impl Pulse {
         let gap = now - std::mem::replace(&mut self.last_awake, now);
         let view = self.view.clone()?;
         if gap > beat_gap(&view) * 2 {
-            self.listener.start_over();
+            self.listener.start_over(now);
         }
         Some(view)
     }

@@ -38,6 +38,10 @@ pub(super) struct Record {
     /// The latest return that was logged while this voter was hearing the process that made it.
     pub(super) return_heard: Option<Epoch>,
     pub(super) closed_at: Option<Time>,
+    /// The voter was running normally when this heartbeat came. One that was queued during a pause may be of any age.
+    pub(super) is_prompt: bool,
+    /// The last serving process, if it has a successor and this voter was hearing it until it ended.
+    pub(super) heard_until_end: Option<Session>,
 }
 
 impl Record {
@@ -45,7 +49,12 @@ impl Record {
         self.furthest.mark
     }
 
-    /// Whether this voter has heard the node serve since the log last recorded its mark, and so can check its drive.
+    /// Whether this heartbeat came at most `gap` before its process closed its link, or else before `now`.
+    pub(super) fn is_within(&self, gap: Duration, now: Time) -> bool {
+        self.is_prompt && self.closed_at.unwrap_or(now) - self.at < gap
+    }
+
+    /// Whether this voter has heard the node serve since the log last recorded its mark.
     pub(super) fn remembers(&self, peer: Peer, state: &State) -> bool {
         let (Peer::Node(node), Some(mark)) = (peer, self.serving_mark) else { return false };
         state.member(node).is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.mark))
@@ -75,9 +84,17 @@ impl Roll {
         self.gone.iter().copied().filter(move |_| now - self.taken < self.recent)
     }
 
-    /// The last mark of a node that is gone. `None` if this voter did not hear it serve.
+    /// The last mark of a node that is gone. `None` unless this voter heard it about as long as the majority did,
+    /// whose report takes a little over a lease. An older mark would pass a drive that has lost later writes.
     pub(crate) fn mark(&self, peer: Peer, state: &State) -> Option<Mark> {
+        let Peer::Node(node) = peer else { return None };
         let record = self.records.get(&peer).filter(|record| record.remembers(peer, state))?;
+        let serving = state.member(node)?.session;
+        let is_last =
+            record.session == serving && record.is_within(state.settings().lease * 3 / 2, self.taken);
+        if !is_last && record.heard_until_end != Some(serving) {
+            return None;
+        }
         record.mark().max(record.earlier_mark).max(record.serving_mark)
     }
 

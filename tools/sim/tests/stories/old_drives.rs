@@ -219,6 +219,66 @@ fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_vouch_for_
     assert_eq!(cluster.finish(read), Ok("wednesday"));
 }
 
+/// The drive of `old` has lost "wednesday". A read must wait for `partner`, which has the last copy.
+fn waits_for_wednesday(cluster: &mut Cluster, block: Block, partner: HostId) {
+    start_all_but(cluster, partner);
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    cluster.start(partner);
+    assert_eq!(cluster.finish(read), Ok("wednesday"));
+}
+
+/// One voter stops hearing `old` long before a write, and outlives the blackout in which `old` loses that write.
+fn cut_off_a_voter_before_the_write(paused: &[Thread]) {
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
+    cluster.run_for(cluster.lease() * 2);
+    let survivor = cluster.seats().into_iter().find(|seat| ![old, partner, behind].contains(seat)).unwrap();
+    cluster.pause(survivor, paused);
+    cluster.run_for(cluster.lease() / 4);
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[survivor]);
+    cluster.run_for(cluster.lease() * 5);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "wednesday");
+
+    let others = Vec::from_iter(cluster.everyone().into_iter().filter(|&host| host != survivor));
+    cluster.stop_all(&others, Ending::PowerLoss);
+    cluster.lose(heartbeats);
+    cluster.restore(old, backup);
+    cluster.resume(survivor);
+    waits_for_wednesday(&mut cluster, block, partner);
+}
+
+#[test]
+fn a_voter_that_was_cut_off_long_before_a_write_does_not_vouch_for_the_drive_that_lost_it() {
+    cut_off_a_voter_before_the_write(&[]);
+}
+
+#[test]
+fn a_voter_does_not_take_a_heartbeat_that_was_queued_during_its_pause_for_a_recent_one() {
+    cut_off_a_voter_before_the_write(&[Thread::Pulse]);
+}
+
+#[test]
+fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_final() {
+    let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
+    cluster.run_for(cluster.lease() * 2);
+    let leader = cluster.leader().unwrap();
+    let [old, partner] = if leader == old { [partner, old] } else { [old, partner] };
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[leader]);
+    cluster.run_for(cluster.lease() * 5);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "wednesday");
+    cluster.stop(old, Ending::PowerLoss);
+    cluster.wait_until(|cluster| !cluster.member(old).state.is_present());
+    assert_eq!(cluster.leader(), Some(leader));
+
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.lose(heartbeats);
+    cluster.restore(old, backup);
+    waits_for_wednesday(&mut cluster, block, partner);
+}
+
 #[test]
 fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on_its_verifier() {
     let mut scene = Scene::during_a_reboot();
