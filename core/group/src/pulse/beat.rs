@@ -12,9 +12,12 @@ use crate::order::SeatMark;
 pub struct Beat(pub(super) Body);
 
 impl Beat {
-    /// If not, it is the answer to one.
-    pub fn is_heartbeat(&self) -> bool {
-        matches!(self.0, Body::Heartbeat(_))
+    /// The process that sent this heartbeat. `None` for the answer to one.
+    pub fn heartbeat_of(&self) -> Option<Session> {
+        match &self.0 {
+            Body::Heartbeat(heartbeat) => Some(heartbeat.session),
+            Body::Answer(_) => None,
+        }
     }
 
     pub fn encode(&self, frame: &mut Vec<u8>) {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Event, MemberState, Session, State};
+use paddock_membership::{Departure, Event, Member, MemberState, Session, State};
 use paddock_types::{NodeId, Time};
 
 use super::World;
@@ -15,16 +15,14 @@ use crate::host::HostId;
 pub(super) struct Absences {
     /// Since when the cluster has known that each node is missing writes, until it is `Up` again.
     behind_since: BTreeMap<NodeId, Time>,
-    /// The voters' processes that were running when each process started, and when it stopped.
-    voters_at_start: BTreeMap<Session, BTreeSet<Session>>,
-    voters_at_stop: BTreeMap<Session, BTreeSet<Session>>,
-    /// When each process started, and on which host.
-    starts: BTreeMap<Session, (HostId, Time)>,
-    /// When a process's last delayed heartbeat reaches each host.
-    delayed_heartbeats: BTreeMap<(Session, HostId), Time>,
-    /// The processes whose departure was logged together with a mark.
-    left_a_mark: BTreeSet<Session>,
-    /// The processes that a voter told, as they returned, that it remembered their predecessor.
+    /// When each process started, and when it stopped.
+    starts: BTreeMap<Session, Time>,
+    stops: BTreeMap<Session, Time>,
+    /// For each process of a node, when the network last delivered one of its heartbeats to each voter's process.
+    heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
+    /// The processes whose departure was logged together with a mark, and until when that mark's author had heard them.
+    final_marks: BTreeMap<Session, Time>,
+    /// The processes that said, as they returned, that the voters remembered their predecessor.
     remembered: BTreeSet<Session>,
     /// A node, and another that returned without its data when the first may have needed it as a verifier.
     lost_verifiers: BTreeSet<(NodeId, NodeId)>,
@@ -33,33 +31,34 @@ pub(super) struct Absences {
 }
 
 impl World {
-    pub(super) fn note_start(&mut self, host: HostId, session: Session) {
-        self.absences.starts.insert(session, (host, self.now()));
-        self.absences.voters_at_start.insert(session, self.running_voters());
+    pub(super) fn note_start(&mut self, session: Session) {
+        self.absences.starts.insert(session, self.now());
     }
 
     pub(super) fn note_stop(&mut self, host: HostId) {
-        let session = *self.host(host).sessions.last().expect("it has run");
-        self.absences.voters_at_stop.insert(session, self.running_voters());
+        self.absences.stops.insert(self.session_of(host), self.now());
     }
 
-    pub(super) fn note_delayed_heartbeat(&mut self, from: HostId, to: HostId, due: Time) {
-        let Some(&session) = self.host(from).sessions.last() else { return };
-        let last = self.absences.delayed_heartbeats.entry((session, to)).or_insert(due);
-        *last = due.max(*last);
+    pub(super) fn note_heartbeat(&mut self, of: Session, to: HostId) {
+        let (voter, now) = (self.session_of(to), self.now());
+        self.absences.heartbeats.entry(of).or_default().insert(voter, now);
     }
 
-    /// Whether a delayed heartbeat of the process has reached this process of a voter.
-    fn has_reached_late(&self, session: Session, voter: Session) -> bool {
-        let (host, started) = self.absences.starts[&voter];
-        let due = self.absences.delayed_heartbeats.get(&(session, host));
-        due.is_some_and(|due| (started..=self.now()).contains(due))
+    fn session_of(&self, host: HostId) -> Session {
+        *self.host(host).sessions.last().expect("it has run")
     }
 
-    fn running_voters(&self) -> BTreeSet<Session> {
-        let voters =
-            self.nodes().filter(|&(host, node)| self.host(host).is_running() && self.head().is_seat(node));
-        voters.filter_map(|(host, _)| self.host(host).sessions.last().copied()).collect()
+    /// When the process was last heard by one of the voters' processes that `counts` picks.
+    fn last_heard(&self, session: Session, counts: impl Fn(Session) -> bool) -> Option<Time> {
+        let voters = self.absences.heartbeats.get(&session)?;
+        voters.iter().filter(|&(&voter, _)| counts(voter)).map(|(_, &at)| at).max()
+    }
+
+    fn leads(&self, voter: Session) -> bool {
+        self.nodes().any(|(host, node)| {
+            let process = self.host(host).process.as_ref();
+            process.is_some_and(|it| it.control.leader() == Some(node)) && self.session_of(host) == voter
+        })
     }
 
     /// Call this after the epoch's returns have been judged.
@@ -76,8 +75,14 @@ impl World {
 
     pub(super) fn note_absence(&mut self, earlier: &State, head: &State, event: &Event) {
         match *event {
-            Event::Leave { node, mark: Some(_), .. } => {
-                self.absences.left_a_mark.extend(earlier.member(node).map(|member| member.session));
+            Event::Leave { node, return_epoch, cause, mark: Some(_) } => {
+                let is_current = |it: &&Member| it.return_epoch == return_epoch && it.state.is_present();
+                let Some(member) = earlier.member(node).filter(is_current) else { return };
+                let heard_until = match cause {
+                    Departure::Goodbye => Some(self.now()),
+                    Departure::Gone => self.last_heard(member.session, |voter| self.leads(voter)),
+                };
+                self.absences.final_marks.extend(heard_until.map(|until| (member.session, until)));
             }
             // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
             Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard.is_some() => {
@@ -97,22 +102,18 @@ impl World {
         self.absences.behind_since.get(&node).is_some_and(|&since| since < time)
     }
 
-    /// Whether every voter that heard the node has restarted before this return, and none logged its last mark.
-    pub(super) fn is_forgotten(&self, node: NodeId, earlier: &State, head: &State) -> bool {
+    /// Whether the drive with which the node returns was checked against no heartbeat from just before `time`, or later.
+    ///
+    /// A voter's word that it remembers the node is not enough. The network must have delivered such a heartbeat to a
+    /// process that could still tell the returning one, or to the leader that logged the node's departure.
+    pub(super) fn is_forgotten(&self, node: NodeId, time: Time, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
-        let Absences { voters_at_start, voters_at_stop, left_a_mark, .. } = &self.absences;
-        let voters = voters_at_stop.get(&was.session).zip(voters_at_start.get(&is.session));
-        // A heartbeat may be delivered after its sender has died, to a voter that has restarted since.
-        let sessions = &self.host(self.host_of(node)).sessions;
-        // If a process that never returned ran in between, the voter's word is not enough: it may have heard only that.
-        let has_reached = |&voter: &Session| self.has_reached_late(was.session, voter);
-        let was_heard_late = self.absences.remembered.contains(&is.session)
-            && (sessions.windows(2).any(|pair| pair == [was.session, is.session])
-                || voters.is_some_and(|(_, after)| after.iter().any(has_reached)));
-        was.session != is.session
-            && !was_heard_late
-            && !left_a_mark.contains(&was.session)
-            && voters.is_some_and(|(before, after)| before.is_disjoint(after))
+        let Absences { starts, stops, final_marks, remembered, .. } = &self.absences;
+        let could_tell = |voter| stops.get(&voter).is_none_or(|&stop| stop > starts[&is.session]);
+        let by_voters = self.last_heard(was.session, could_tell).filter(|_| remembered.contains(&is.session));
+        let heard = by_voters.max(final_marks.get(&was.session).copied());
+        // Promise 7 allows a lease and a half, by clocks that may be slow.
+        was.session != is.session && heard.is_none_or(|heard| time - heard > self.lease() * 13 / 8)
     }
 
     /// The node has returned without some of its data. After a blackout, or while another node is not `Up`, that
@@ -128,7 +129,7 @@ impl World {
             if was_waiting || !is_remembered || !is_serving || member.state != MemberState::Up {
                 self.absences.lost_verifiers.insert((other, node));
             }
-            if !is_serving && self.is_forgotten(node, earlier, head) {
+            if !is_serving && self.is_forgotten(node, Time::ZERO, earlier, head) {
                 self.absences.losses_while_down.insert((member.session, node));
             }
         }

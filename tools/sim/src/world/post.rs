@@ -57,16 +57,10 @@ impl World {
             (Fate::Arrives(delay), _) => delay,
             (Fate::Straggles(delay), _) => {
                 self.totals.suffered(Fault::MessageDelayed);
-                if matches!(&packet, Packet::Beat(beat) if beat.is_heartbeat()) {
-                    self.note_delayed_heartbeat(from, to, self.now() + delay);
-                }
                 delay
             }
             (Fate::ArrivesTwice(delay, again), _) => {
                 self.totals.suffered(Fault::MessageDuplicated);
-                if matches!(&packet, Packet::Beat(beat) if beat.is_heartbeat()) {
-                    self.note_delayed_heartbeat(from, to, self.now() + again);
-                }
                 self.agenda.after(again, Happening::Arrival { from, to, packet: packet.clone() });
                 delay
             }
@@ -87,6 +81,11 @@ impl World {
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
+        if let (Packet::Beat(beat), Peer::Node(_)) = (&packet, peer)
+            && let Some(session) = beat.heartbeat_of()
+        {
+            self.note_heartbeat(session, to);
+        }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
             (Packet::Beat(beat), _) => Input::Pulse(ToPulse::Beat(peer, beat)),

@@ -54,7 +54,7 @@ impl World {
             contacts: self.nodes().map(|(host, _)| self.host(host).name.clone()).collect(),
             tuning: self.setup.tunings.group,
         };
-        self.note_start(id, config.session);
+        self.note_start(config.session);
         let now = self.now();
         let clock = Clock::new(now, Time::from_micros(self.dice.pick(&[0, 1 << 36])));
         let host = &mut self.hosts[id.0];

@@ -92,7 +92,7 @@ impl World {
     /// The writes that the node has lost and some other replica lacks, but for those that the cluster must wait for.
     fn at_risk(&self, node: NodeId, had: Versions, earlier: &State, head: &State) -> Option<LostBlocks> {
         let (drives, mut exposed) = (self.readable_drives(), LostBlocks::new());
-        let (own, is_forgotten) = (drives.get(&node)?, self.is_forgotten(node, earlier, head));
+        let own = drives.get(&node)?;
         for (key @ (object, block), newest) in had {
             let Some(slot) = head.slot(object.slot).filter(|slot| slot.is_old_holder(node)) else { continue };
             let copy_of = |holder: NodeId| drives.get(&holder).and_then(|drive| drive.get(&key)).copied();
@@ -114,7 +114,7 @@ impl World {
             let must_wait = |stamp: Stamp, sent: Time| {
                 let pair = Vec::from_iter(slot.old_holders().into_iter().filter(|&holder| holder != node));
                 let mut roles = pair.iter().zip(pair.iter().rev());
-                is_forgotten
+                self.is_forgotten(node, sent, earlier, head)
                     && roles.any(|(&third, &partner)| {
                         self.was_known_behind(third, sent) && is_awaited(partner, stamp)
                     })
