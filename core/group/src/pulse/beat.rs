@@ -67,7 +67,8 @@ pub(super) struct Answer {
     pub(super) earlier_mark: Option<Mark>,
     pub(super) memory: Memory,
     pub(super) furthest: Progress,
-    /// False while this voter's report that the process was silent may still be counted.
+    /// False while this voter's report that the process was silent may still be counted. A lease that has
+    /// run out is renewed all the same.
     pub(super) renews_lease: bool,
 }
 

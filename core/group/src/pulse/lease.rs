@@ -66,7 +66,10 @@ impl Lease {
         if let Memory::UntilEnd(session) = answer.memory {
             self.heard_until_end.insert(session);
         }
-        if !answer.renews_lease {
+        // A voter withholds its renewal so that no node is reported gone whose lease never ran out. Once it has run
+        // out, the node would only keep guests waiting, for half a lease if some voter is paused.
+        let had_run_out = self.until <= answer.sent;
+        if !answer.renews_lease && !had_run_out {
             return;
         }
         if self.waiting.len() == MOST_WAITING {

@@ -61,6 +61,23 @@ fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() 
 }
 
 #[test]
+fn a_node_whose_lease_ran_out_serves_again_without_waiting_for_a_paused_voter() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let leader = cluster.leader().unwrap();
+    let [node, _] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
+    // The voters report the node silent, but no entry can be ordered that says so.
+    cluster.hold_all(Traffic::Events);
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &cluster.everyone());
+    cluster.run_for(cluster.lease() * 3 / 2);
+    assert_eq!(cluster.read_at(node, block, cluster.state().epoch()), Err(Refusal::NotServing));
+
+    cluster.lose(heartbeats);
+    cluster.pause(leader, Thread::ALL);
+    let write = cluster.begin_write(guest, block, "tuesday");
+    assert!(!cluster.stalls(write));
+}
+
+#[test]
 fn a_node_whose_disk_hangs_is_reported_gone() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [sick, ..] = cluster.holders(block);
