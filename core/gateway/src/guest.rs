@@ -34,7 +34,8 @@ pub(crate) struct GuestRequest {
 struct Part {
     /// Which of the piece's bytes the guest asked for.
     wanted: Range<usize>,
-    weight: u64,
+    /// What the piece counts for in its disk's window. It counts for nothing once it has stalled.
+    weight: Option<u64>,
     result: Option<Result<Yield, IoError>>,
 }
 
@@ -69,7 +70,7 @@ impl GuestRequest {
             let (piece, wanted) = piece(io, offset, bytes.clone());
             let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
             pieces.push(piece);
-            self.parts.push(Part { wanted, weight, result: None });
+            self.parts.push(Part { wanted, weight: Some(weight), result: None });
             at = bytes.end;
         }
         self.remaining = pieces.len();
@@ -77,15 +78,20 @@ impl GuestRequest {
     }
 
     pub(crate) fn weight(&self, part: usize) -> u64 {
-        self.parts[part].weight
+        self.parts[part].weight.expect("a piece stalls only after it has started")
     }
 
-    /// Returns the piece's weight.
-    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) -> u64 {
+    /// Returns the weight that the piece had, unless it has stalled before.
+    pub(crate) fn stall(&mut self, part: usize) -> Option<u64> {
+        self.parts[part].weight.take()
+    }
+
+    /// Returns the piece's weight, unless it has stalled.
+    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) -> Option<u64> {
         let earlier = self.parts[part].result.replace(result);
         assert!(earlier.is_none(), "a piece ended twice");
         self.remaining -= 1;
-        self.weight(part)
+        self.parts[part].weight
     }
 
     pub(crate) fn is_complete(&self) -> bool {

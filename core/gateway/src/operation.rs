@@ -114,6 +114,22 @@ impl Operation {
         }
     }
 
+    pub(crate) fn awaits_lock(&self) -> bool {
+        matches!(self.phase, Phase::Locking)
+    }
+
+    /// Whether the operation waits for a fault in its slot to end, and not merely for its turn at a replica.
+    pub(crate) fn is_stalled(&self, cx: &Context, links: &Links) -> bool {
+        match &self.phase {
+            Phase::Reading { reading, .. } => reading.is_stalled(cx, links),
+            Phase::Writing { writing: Writing { round, .. }, .. } => {
+                !round.may_reach_quorum(cx, links, |node| !round.is_full(node))
+            }
+            Phase::Resting { .. } => true,
+            Phase::Locking | Phase::Listing(_) | Phase::Comparing(_) | Phase::Stranded => false,
+        }
+    }
+
     /// Starts the work. The operation must hold its lock.
     pub(crate) fn begin(&mut self, cx: &mut Context) -> Result<(), IoError> {
         let data = match &self.piece.purpose {

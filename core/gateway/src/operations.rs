@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use paddock_types::{DiskId, NodeId, Time};
+use paddock_types::{BlockRange, DiskId, NodeId, Time};
 use paddock_wire::{Fence, Reply};
 
 use crate::IoError;
@@ -74,6 +74,25 @@ impl Operations {
     /// Whether [`leave_generation`](Self::leave_generation) would end any operation of the disk.
     pub(crate) fn has_any_under_a_generation(&self, disk: DiskId) -> bool {
         self.running.iter().any(|(_, it)| it.0.subject.fence().is_some_and(|fence| fence.disk == disk))
+    }
+
+    /// The operations that wait for a fault in their slot to end, and those that wait for the locks of such.
+    pub(crate) fn stalled(&self, cx: &Context, links: &Links) -> Vec<(Subject, Owner)> {
+        let mut stalled = Vec::new();
+        let mut ranges: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        // Locks are granted in the order of arrival, which is this order.
+        for (_, entry) in self.running.iter() {
+            let (operation, owner) = entry.as_ref();
+            let (object, range) = ((operation.subject.disk(), operation.piece.index), operation.piece.range);
+            let overlaps = |&(start, end): &(u16, u16)| range.overlaps(BlockRange::new(start, end));
+            let is_behind_one =
+                operation.awaits_lock() && ranges.get(&object).is_some_and(|it| it.iter().any(overlaps));
+            if is_behind_one || operation.is_stalled(cx, links) {
+                ranges.entry(object).or_default().insert((range.start, range.end));
+                stalled.push((operation.subject, *owner));
+            }
+        }
+        stalled
     }
 
     pub(crate) fn accept(

@@ -193,6 +193,23 @@ impl Reading {
                 && slot.all_holders().all(|node| self.tally.has_heard(node) || is_silent(node))
     }
 
+    /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.
+    pub(crate) fn is_stalled(&self, cx: &Context, links: &Links) -> bool {
+        let (round, id) = (&self.round, self.round.slot_id());
+        let is_missing = |node| !self.tally.has_heard(node) && !links.may_answer(cx, node);
+        let has_lost_its_copy = |node| {
+            round.slot.all_holders().all(|holder| holder != node)
+                || cx.rollbacks.is_replaced(id, &round.slot, node)
+        };
+        // This is a read that looks for a good copy of a damaged block.
+        let has_nobody_left =
+            round.slot.all_holders().all(|node| round.has_answered(node) || is_missing(node));
+        has_nobody_left
+            || !round.may_reach_quorum(cx, links, |node| !round.is_untrusted(cx, node))
+            || round.slot.all_holders().any(|node| is_missing(node) && self.must_hear(cx, node))
+            || cx.rollbacks.required(id).any(has_lost_its_copy)
+    }
+
     /// Whether the replica may have the last copy of a write that another's drive has lost (R10).
     fn must_hear(&self, cx: &Context, node: NodeId) -> bool {
         let slot = self.round.slot_id();

@@ -181,6 +181,17 @@ impl Round {
         matches!(self.state(node), CallState::Refused { full: true, .. })
     }
 
+    /// Whether the replicas that have answered or may yet, and of which `counts` approves, make a quorum.
+    pub(crate) fn may_reach_quorum(
+        &self,
+        cx: &Context,
+        links: &Links,
+        counts: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        self.slot
+            .is_write_quorum(|node| self.has_answered(node) || links.may_answer(cx, node) && counts(node))
+    }
+
     /// Whether an answer from `node` is on its way, and not yet late.
     pub(crate) fn expects(&self, links: &Links, node: NodeId) -> bool {
         matches!(self.state(node), CallState::Asked { request, .. } if links.fate(request) == Fate::Pending)

@@ -6,6 +6,8 @@
 
 mod stage;
 
+use std::mem;
+
 use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::Time;
 use paddock_wire::Fence;
@@ -40,6 +42,8 @@ pub(crate) struct Attached {
     /// The attachment was asked for to run background jobs, and is kept until they are done.
     is_adopted: bool,
     backoff: Option<Backoff>,
+    /// A stalled operation keeps the drain from ending, so a snapshot holds back no I/O for now.
+    is_drain_postponed: bool,
     /// I/O that waits for a drain to end, or for the disk to be attached.
     pub deferred: Vec<(Piece, Owner)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
@@ -61,6 +65,7 @@ impl Attached {
             awaits_bar: false,
             is_adopted: false,
             backoff: None,
+            is_drain_postponed: false,
             deferred,
             fenced_through: 0,
             upkeep,
@@ -80,6 +85,12 @@ impl Attached {
 
     pub(crate) fn is_draining(&self) -> bool {
         matches!(self.stage, Stage::Draining(_))
+    }
+
+    /// Hears whether one of the disk's operations is stalled. Says whether that changes which I/O may start.
+    pub(crate) fn postpone_drain(&mut self, has_stalled: bool) -> bool {
+        let is_postponed = has_stalled && self.is_draining();
+        mem::replace(&mut self.is_drain_postponed, is_postponed) != is_postponed
     }
 
     pub(crate) fn is_detaching(&self, disk: &Disk) -> bool {
@@ -127,7 +138,8 @@ impl Attached {
         if self.awaits_bar && piece.purpose.writes() {
             return false;
         }
-        let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !may_seal(disk);
+        let awaits_seal = may_seal(disk) && !self.is_drain_postponed;
+        let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
             return is_writable;
         }

@@ -1,6 +1,7 @@
 mod opening;
 mod reconnection;
 mod requests;
+mod stalls;
 mod tending;
 mod transfers;
 
@@ -49,6 +50,8 @@ pub struct Gateway {
     scheduler: Scheduler<Ticket>,
     /// When each disk next needs [`Gateway::tend`], or its transfer can go on.
     timers: BTreeSet<(Time, DiskId)>,
+    /// When to look for stalled operations that hold others up.
+    review_stalls_at: Time,
     submitted: u64,
     gave_way: u64,
     /// The furthest position that a refusal has named.
@@ -102,6 +105,7 @@ impl Gateway {
             claim_timers: BTreeSet::new(),
             requests: Numbered::default(),
             timers: BTreeSet::new(),
+            review_stalls_at: Time::NEVER,
             submitted: 0,
             gave_way: 0,
             heard_of: Position(0),
@@ -209,7 +213,7 @@ impl Gateway {
     pub fn deadline(&self) -> Time {
         let timers = (self.claim_timers.first().map(|&(at, _)| at).into_iter())
             .chain(self.timers.first().map(|&(at, _)| at))
-            .chain([self.scheduler.deadline()]);
+            .chain([self.scheduler.deadline(), self.review_stalls_at]);
         timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
@@ -274,6 +278,9 @@ impl Gateway {
             self.timers.pop_first();
             self.tend(disk);
             self.advance_transfer(disk);
+        }
+        if self.review_stalls_at <= self.cx.now {
+            self.review_stalls();
         }
     }
 

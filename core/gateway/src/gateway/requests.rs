@@ -99,7 +99,10 @@ impl Gateway {
     pub(super) fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) -> FlowId {
         let request = self.requests.get_mut(number).expect("a request outlives its pieces");
         let flow = request.flow;
-        self.scheduler.end(self.cx.now, flow, request.record(part, result));
+        match request.record(part, result) {
+            Some(weight) => self.scheduler.end(self.cx.now, flow, weight),
+            None => self.scheduler.end_stalled(flow),
+        }
         if request.is_complete()
             && let Some(request) = self.requests.remove(number)
         {
@@ -147,6 +150,9 @@ impl Gateway {
             }
         }
         deferring.into_iter().for_each(|disk| self.tend(disk));
+        if self.scheduler.has_waiting() {
+            self.watch_for_stalls();
+        }
     }
 
     /// Returns the piece's disk if that cannot take it yet, and keeps it until it can.

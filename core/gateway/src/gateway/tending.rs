@@ -30,6 +30,9 @@ impl Gateway {
             self.start_deferred(&mut attached, disk);
             self.advance(&mut attached, disk);
         }
+        if attached.is_draining() {
+            self.watch_for_stalls();
+        }
         let awaits_release = (attached.demand == Demand::None).then(|| attached.name.clone());
         // A client that has closed may have left reads, which would be refused for ever once their generation is over.
         if !attached.is_unused() || self.operations.has_any_under_a_generation(id) {

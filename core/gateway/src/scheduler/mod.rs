@@ -8,6 +8,7 @@
 //! - A *busy* disk *gives way* while another is *quiet*: it keeps to its `window`, which widens as far as
 //!   that builds no queue, and its large requests are cut into slices.
 //!   When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
+//! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 
 mod habit;
 #[cfg(test)]
@@ -96,6 +97,8 @@ struct Flow<T> {
     under_way: u64,
     /// What is under way or waits.
     load: u64,
+    /// How many pieces have stalled and not ended. They are in neither of those sums.
+    stalled: usize,
     /// A large request is on its way from a client.
     is_receiving: bool,
     habit: Habit,
@@ -196,7 +199,7 @@ impl<T> Scheduler<T> {
         self.waiting_jobs += 1;
     }
 
-    /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) of the flow's own
+    /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) or a [`stall`](Self::stall) of the flow's own
     /// or its being [`due`](Self::due) can change that.
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
         let flow = self.flows.get(id.0)?;
@@ -247,6 +250,22 @@ impl<T> Scheduler<T> {
             self.quiet = [(until, Some(id)), other];
         }
         self.forget_if_unused(id);
+    }
+
+    /// Takes a piece that is under way out of the window. It must end with [`end_stalled`](Self::end_stalled).
+    pub(crate) fn stall(&mut self, now: Time, id: FlowId, weight: u64) {
+        self.set_load(now, id, self.flows[id.0].load - weight);
+        self.flows[id.0].under_way -= weight;
+        self.flows[id.0].stalled += 1;
+    }
+
+    pub(crate) fn end_stalled(&mut self, id: FlowId) {
+        self.flows[id.0].stalled -= 1;
+        self.forget_if_unused(id);
+    }
+
+    pub(crate) fn has_waiting(&self) -> bool {
+        self.waiting_jobs > 0
     }
 
     /// Whether a request that needs no I/O may be answered now. If not, the flow will be [`due`](Self::due).
@@ -311,7 +330,7 @@ impl<T> Scheduler<T> {
     }
 
     fn forget_if_unused(&mut self, id: FlowId) {
-        if let Flow { clients: 0, load: 0, .. } = self.flows[id.0] {
+        if let Flow { clients: 0, load: 0, stalled: 0, .. } = self.flows[id.0] {
             let Flow { export, throttle, .. } = self.flows.remove(id.0);
             self.by_export.remove(&export);
             self.closed.insert(export, throttle);
@@ -329,6 +348,7 @@ impl<T> Flow<T> {
             waiting: VecDeque::new(),
             under_way: 0,
             load: 0,
+            stalled: 0,
             is_receiving: false,
             habit,
             window: None,

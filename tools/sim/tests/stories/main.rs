@@ -14,6 +14,7 @@ mod rebooting;
 mod returning;
 mod sharing;
 mod size;
+mod stalled_slots;
 mod upkeep;
 mod writing;
 

@@ -1,0 +1,64 @@
+//! Keeps a request that must wait for one slot from holding up requests for other slots.
+//!
+//! An operation has *stalled* if it waits for a fault to end: for a verifier, a second replica or a good copy.
+//! That may take hours. It would hold up its whole disk by filling the scheduler's window, or by keeping the drain
+//! for a snapshot from ending. So it leaves the window, and the drain waits until no operation is stalled.
+//!
+//! The gateway looks for such operations on a timer, which runs only while a piece waits or a disk drains.
+
+use std::collections::BTreeSet;
+
+use paddock_types::{DiskId, Time};
+
+use super::Gateway;
+use crate::attachment::Attached;
+use crate::operations::Owner;
+use crate::subject::Subject;
+
+impl Gateway {
+    pub(super) fn watch_for_stalls(&mut self) {
+        if self.review_stalls_at == Time::NEVER {
+            self.review_stalls_at = self.cx.now + self.cx.tuning.retry;
+        }
+    }
+
+    pub(super) fn review_stalls(&mut self) {
+        self.review_stalls_at = Time::NEVER;
+        let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
+        for (subject, owner) in self.operations.stalled(&self.cx, &self.links) {
+            if let Subject::Disk(fence) = subject {
+                disks.insert(fence.disk);
+            }
+            if let Owner::Guest { request, part } = owner
+                && let Some(request) = self.requests.get_mut(request)
+                && let Some(weight) = request.stall(part)
+            {
+                self.scheduler.stall(self.cx.now, request.flow, weight);
+                flows.insert(request.flow);
+            }
+        }
+        self.postpone_drains(&disks);
+        if !flows.is_empty() {
+            // The pieces that start now may be for the same slot, and a long request has many windows of them.
+            self.review_stalls_at = self.cx.now;
+        }
+        for flow in flows {
+            self.start_scheduled(flow);
+        }
+        if self.scheduler.has_waiting() || self.disks.values().any(Attached::is_draining) {
+            self.watch_for_stalls();
+        }
+    }
+
+    fn postpone_drains(&mut self, stalled: &BTreeSet<DiskId>) {
+        let mut changed = Vec::new();
+        for (&id, attached) in &mut self.disks {
+            if attached.postpone_drain(stalled.contains(&id)) {
+                changed.push(id);
+            }
+        }
+        for disk in changed {
+            self.tend(disk);
+        }
+    }
+}

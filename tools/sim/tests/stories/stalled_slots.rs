@@ -1,0 +1,102 @@
+//! A request that must wait for one slot holds up no request for another (promise 4).
+
+use paddock_membership::Command;
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread};
+use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
+
+use crate::{MOMENT, seven_nodes};
+
+const OBJECTS: u64 = 16;
+
+fn with_a_small_window() -> Sim {
+    seven_nodes().tune(|tuning| (tuning.gateway.fairness.window, tuning.gateway.fairness.spare) = (2, 1))
+}
+
+/// A block of the same disk that has no replica on `node`.
+fn block_without(cluster: &Cluster, first: Block, node: HostId) -> Block {
+    let mut blocks = (0..OBJECTS).map(|object| first.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
+    blocks.find(|&block| !cluster.holders(block).contains(&node)).expect("the disk is spread over all nodes")
+}
+
+/// An open, swept disk. Reads of `stalled` wait for `verifier`, which is paused, and those of `sound` need not.
+struct Scene {
+    cluster: Cluster,
+    guest: Guest,
+    stalled: Block,
+    sound: Block,
+    verifier: HostId,
+}
+
+fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
+    let mut cluster = sim.start();
+    let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), stalled);
+    let [_, verifier, behind] = cluster.holders(stalled);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, stalled, "monday");
+    cluster.close(guest);
+    cluster.run_for(cluster.lease() * 2);
+
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    cluster.pause(verifier, &[Thread::Data]);
+    let others = cluster.nodes_but(&[verifier]);
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    let (guest, sound) =
+        (cluster.open(cluster.gateway(1), stalled), block_without(&cluster, stalled, verifier));
+    cluster.write(guest, sound, "monday");
+    assert!(cluster.is_swept(stalled));
+    Scene { cluster, guest, stalled, sound, verifier }
+}
+
+#[test]
+fn reads_that_wait_for_a_verifier_do_not_fill_the_window_of_their_disk() {
+    let Scene { mut cluster, guest, stalled, sound, verifier } =
+        after_a_blackout_during_a_reboot(with_a_small_window());
+    let reads = Vec::from_iter((0..100).map(|number| cluster.begin_read(guest, stalled.plus(number))));
+    // These wait for the lock of the first read.
+    let writes = Vec::from_iter((0..10).map(|_| cluster.begin_write(guest, stalled, "tuesday")));
+    let other = cluster.begin_read(guest, sound);
+    assert!(!cluster.stalls(other));
+    assert!(reads.iter().chain(&writes).all(|&it| !cluster.has_ended(it)));
+
+    cluster.resume(verifier);
+    assert_eq!(cluster.finish(reads[0]), Ok("monday"));
+    cluster.wait_until(|cluster| reads.iter().chain(&writes).all(|&it| cluster.has_ended(it)));
+    assert_eq!(cluster.read(guest, stalled), "tuesday");
+}
+
+#[test]
+fn writes_that_wait_for_a_second_replica_do_not_fill_the_window_and_outlast_their_client() {
+    let mut cluster = with_a_small_window().start();
+    let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), stalled);
+    let [_, absent @ ..] = cluster.holders(stalled);
+    let sound = block_without(&cluster, stalled, absent[0]);
+    cluster.stop_all(&absent, Ending::Goodbye);
+    let writes =
+        Vec::from_iter((0..10).map(|number| cluster.begin_write(guest, stalled.plus(number), "monday")));
+    let other = cluster.begin_write(guest, sound, "tuesday");
+    assert!(!cluster.stalls(other));
+
+    cluster.close(guest);
+    cluster.run_for(MOMENT);
+    cluster.start(absent[0]);
+    writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+}
+
+#[test]
+fn a_snapshot_that_waits_for_a_stalled_read_holds_up_no_other_slot() {
+    let Scene { mut cluster, guest, stalled, sound, verifier } =
+        after_a_blackout_during_a_reboot(seven_nodes());
+    let read = cluster.begin_read(guest, stalled);
+    cluster.command(Command::Snapshot { disk: stalled.disk, name: "daily".into() });
+    cluster.run_for(MOMENT);
+    let write = cluster.begin_write(guest, sound, "tuesday");
+    assert!(!cluster.stalls(write));
+    assert!(!cluster.has_ended(read) && cluster.disk(stalled).history.needs_seal());
+
+    cluster.resume(verifier);
+    assert_eq!(cluster.finish(read), Ok("monday"));
+    cluster.wait_until(|cluster| !cluster.disk(stalled).history.snapshots.is_empty());
+}
