@@ -1,7 +1,7 @@
 # Waits beside a hung replica
 
 Of a million fresh seeds at `e98529f`, fifteen failed with "I/O waited for a node to be reported gone". None gave a wrong
-answer. They have four causes. One is fixed, and no check was changed, so the other seeds may still fail.
+answer. They have four causes. Six more failed among 300,000 seeds at `dff9497`, from two of those causes. Three causes are fixed, and no check was changed.
 
 ## An owner and a caretaker replaced each other for ever (fixed)
 
@@ -17,7 +17,7 @@ adopted again, every few milliseconds: over 4,000 log entries in 30 s. The guest
 While the owner stays reported gone, each new adoption restarts the sweep. A sweep that takes over four leases therefore
 ends only when the owner is live again or dead, and the snapshot waits for that. The guest does not.
 
-## Requests wait behind one that waits for verification (not fixed)
+## Requests wait behind one that waits for verification (fixed)
 
 After a blackout, a read of a slot with an unverified copy waits for that copy's verifier, as promise 7 says. In eleven seeds the
 verifier was the hung replica. The check excuses requests that touch such a slot, but the same disk also had requests for other
@@ -29,9 +29,23 @@ slots, which the gateway had not started:
 | For a drain, which waits for the stalled request | 100347213, 100686117, 100006334 | The attachment was `Draining`, with deferred requests. |
 | Probably in the scheduler | 100359773, 100171227 | The same pattern of requests and a window of 2, but the gateway's state was not inspected. The back-off changes these runs so that they pass, which is no fix. |
 
-So a wait for one slot can spread to its whole disk. The drain does so at any tuning. Either the gateway should let other slots'
-requests pass, or the promise should state this and the check should excuse exactly the requests that are queued behind an excused
-one. Excusing the whole disk would hide real stalls.
+So a wait for one slot spread to its whole disk. The drain did so at any tuning. At `dff9497`, seeds 200017797, 200134693 and 200203479 had
+3 to 7 jobs in the scheduler, and in 200174797 the disk was draining.
+
+The gateway now finds the operations that have *stalled*, and those that wait for their locks. They leave the scheduler's window, and
+a snapshot's drain holds back no I/O until none is left. Only this option was built. The others were rejected on paper:
+
+- **Excuse the queued requests in the check.** The wait for a verifier can last until an operator comes, and the other slots need not share it.
+- **Call a piece stalled once it is old.** On overloaded nodes every piece is old, so the window would open just when it is needed. And a
+  long read would cost that age once for each window of its slices. The gateway instead asks whether the replicas that may still answer can end the operation.
+- **Give each stalled slot a window of its own.** That bounds the burst when the replica returns, but writes to the slot, which need no verifier, would queue behind its reads.
+  The burst is bounded by the disk's share of the gateway's memory, and by each link's window.
+- **Withdraw stalled reads from the drain, and take the snapshot.** A write that has been sent cannot be withdrawn (R5), so postponing the drain is needed anyway.
+
+The search runs every 25 ms, and only while a piece waits in the scheduler or a disk drains. A request that starts at once pays two comparisons.
+
+The drain for a switch-over or a close still waits for a stalled operation, and the disk's next host waits with it. Postponing that drain would not help
+the next host. Withdrawing stalled reads would, and has not been built.
 
 ## A slow write that never stood still (the check's deadline, not changed)
 
@@ -39,9 +53,28 @@ Seed 100726847. The scheduler cut large writes into slices of one block, and the
 written every 1.6 s until the 60 leases were over. The trial with a paused node allows for the seed's bounds (`time_to_serve`), and the trial with a hung
 replica does not.
 
-## A second replica had no lease (not fixed)
+## A second replica had no lease (fixed)
 
 Seed 100889737. The storm had blocked heartbeats for about a lease, and the trial paused n3 at the instant that it ended, because the state
 still showed n1 and n3 as `Up`. n1 refused every request with `NotServing` for the trial's half a lease, so only one replica was available, which is a wait
-by promise 4. The trial is repeated only if a second node leaves, not if its lease has lapsed. Why n1's lease was not renewed
-within that time was not established.
+by promise 4. The trial is repeated only if a second node leaves, not if its lease has lapsed.
+
+Seeds 200169990 and 200188814 showed why no lease came within that time. Every answer from the running voter had `renews_lease: false`. That voter had
+reported the node silent, and waited until every voter had heard the report withdrawn, or for half a lease. The paused node was a voter. So I/O did wait for it, and the check was right.
+
+That rule keeps a node from being reported gone although its lease never ran out. It protects nothing once the lease has run out, so such a node now
+counts the answer. The node decides this itself, because a voter cannot know what the other voters have granted.
+
+## How the fixes were checked
+
+A new timer changes a seed's run, so a seed that passes proves little. A scratch build switched both fixes on only when the storm ended. For all six seeds of
+`dff9497`, its trace was identical to the failing one up to that moment, and the seed passed.
+
+## A gateway that minded a rollback for ever (fixed)
+
+Seeds 200285698 and 200295033 at `dff9497`. A node's gateway saw a rollback while it was the caretaker of a disk, and gave the disk back. The replica that it
+required then left the slot. In the first seed the replica that had merged from that one left too. In the second the replicas restarted, and forgot their merges, before they had told this gateway.
+So the requirement could never be met, and the node reported `ROLLBACK_SEEN` although no guest of its host had used the disk.
+
+A caretaker now forgets its evidence when it gives the disk back. To forget it for every closed disk would be simpler, but a guest that reconnects would then get the stale read
+that its gateway had held back.
