@@ -47,7 +47,7 @@ Tables have a parity sector a page too. The label, root, catalogue and a checkpo
 | one bit or sector, anywhere | nothing, or one block that is `Damaged` and keeps its stamp |
 | one page | the same, or one object and a listed loss of its slot |
 | both frames of a commit | the store goes back to before it, and lists every slot as lost |
-| both roots, both copies of a catalogue page, or a commit during its checkpoint | the store starts empty under a new id, and lists every slot as lost |
+| both roots, both copies of a catalogue page, or a commit during its checkpoint | the store starts empty under a new id, which the cluster treats as a wipe |
 | both labels | refused as foreign: nothing says that it is ours to format |
 
 **Two limits.** A commit that loses more than a sector of data, or both frames, and also has no seal and no

@@ -53,11 +53,9 @@ impl Block {
 }
 
 impl Recovered {
-    pub(crate) fn empty(label: &Label, losses: Losses) -> Self {
+    pub(crate) fn empty(label: &Label) -> Self {
         let catalogue = Catalogue::new(label.key(Kind::Catalogue), Root::default().log);
-        let mut empty = Self::new(label, Index::default(), catalogue, Seal::default(), Vec::new());
-        empty.contents.change(&Change::Losses(losses));
-        empty
+        Self::new(label, Index::default(), catalogue, Seal::default(), Vec::new())
     }
 
     fn new(label: &Label, index: Index, catalogue: Catalogue, end: Seal, repairs: Vec<(u64, Bytes)>) -> Self {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::BytesMut;
-use paddock_types::{Losses, StoreId};
+use paddock_types::StoreId;
 use slab::Slab;
 
 use super::promises::Promises;
@@ -22,8 +22,9 @@ use crate::{Action, Device, OpenError, Settings};
 impl Store {
     /// Recovers the store on the device, or formats the device if it is blank.
     ///
-    /// A store that is ruined beyond what its second copies can mend starts again: empty, under a
-    /// fresh id, and with every slot listed as lost.
+    /// A store that is ruined beyond what its second copies can mend starts again, empty and under a fresh id.
+    /// The id tells the cluster of the loss, once, as it does after a wipe. A list of lost slots would tell it again
+    /// at every start before the first commit, and after a blackout that second loss would need an operator (R10).
     pub fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (label, recovered) = find(device, &settings)?;
         let limits = Limits::new(&label, &settings)?;
@@ -86,7 +87,7 @@ impl Store {
 fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Label, Recovered), OpenError> {
     let mut fresh = Label::new(settings, device.fixed_bytes());
     let label = match Label::find(device) {
-        Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh, Losses::None))),
+        Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh))),
         found => found?,
     };
     label.check(settings.owner, device.fixed_bytes())?;
@@ -96,7 +97,7 @@ fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Label, Recovere
             if fresh.store == label.store {
                 fresh.store = StoreId(label.store.0.wrapping_add(1));
             }
-            Ok((fresh, Recovered::empty(&fresh, Losses::All)))
+            Ok((fresh, Recovered::empty(&fresh)))
         }
         recovered => Ok((label, recovered?)),
     }

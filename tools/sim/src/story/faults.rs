@@ -132,6 +132,12 @@ impl Cluster {
         self.restore(node, Backup(blank));
     }
 
+    /// A wiped node's first start fails after it has labelled the drive, so that its next start finds a ruined store.
+    #[track_caller]
+    pub fn interrupt_formatting(&mut self, node: HostId) {
+        self.world.interrupt_formatting(node);
+    }
+
     pub fn back_up(&self, node: HostId) -> Backup {
         Backup(self.world.host(node).media.after_power_loss())
     }

@@ -150,6 +150,11 @@ impl Cluster {
         self.nodes().into_iter().filter(|node| !excepted.contains(node)).collect()
     }
 
+    /// Adds a host with a blank drive, in a zone of its own. It joins when it is started.
+    pub fn add_node(&mut self) -> HostId {
+        self.world.add_node(Some(format!("spare{}", self.world.hosts.len())))
+    }
+
     /// Counts from 1.
     pub fn gateway(&self, number: usize) -> HostId {
         HostId(self.world.setup.nodes + number - 1)

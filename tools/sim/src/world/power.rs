@@ -141,6 +141,15 @@ impl World {
         }
     }
 
+    /// Formats the node's blank drive as far as its label.
+    pub(crate) fn interrupt_formatting(&mut self, host: HostId) {
+        let (node, id) = (self.host(host).node().expect("only nodes have stores"), StoreId(self.dice.bits()));
+        let settings = self.store_settings(host, node, id);
+        let device = &mut self.hosts[host.0].media.device;
+        device.fail_next_sync();
+        assert!(Store::open(device, settings).is_err(), "the label's sync fails");
+    }
+
     fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, OpenError> {
         let fresh_id = StoreId(self.dice.bits());
         let settings = self.store_settings(host, node, fresh_id);

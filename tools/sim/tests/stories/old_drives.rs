@@ -350,6 +350,26 @@ fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_no
 }
 
 #[test]
+fn a_blackout_before_the_first_commit_of_a_replaced_store_needs_no_operator() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [intact, wiped, behind] = cluster.holders(block);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.wipe(wiped);
+    cluster.interrupt_formatting(wiped);
+    cluster.launch(wiped);
+    cluster.wait_until(|cluster| !is_trusted(cluster, wiped, block));
+    assert!(!cluster.takes_requests(wiped), "the store must not have recorded its return");
+
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| [intact, wiped, behind].iter().all(|&node| cluster.takes_requests(node)));
+    assert_eq!(cluster.state().lost_slots(), []);
+    cluster.settle();
+    assert_eq!(cluster.copy_on(wiped, block), Some("tuesday"));
+}
+
+#[test]
 fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_return() {
     for late in [[0, 1], [1, 0], [0, 0], [1, 1]] {
         let (mut cluster, guest, block) = monday(Sim::new().nodes(12));

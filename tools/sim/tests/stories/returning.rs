@@ -221,3 +221,20 @@ fn disks_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() 
     cluster.settle();
     assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));
 }
+
+#[test]
+fn a_new_node_whose_formatting_was_interrupted_is_trusted_when_it_restarts_before_its_first_commit() {
+    let mut cluster = Sim::new().nodes(3).start();
+    let new = cluster.add_node();
+    cluster.interrupt_formatting(new);
+    cluster.launch(new);
+    cluster.wait_until(|cluster| cluster.state().member(cluster.id(new)).is_some());
+    cluster.stop(new, Ending::PowerLoss);
+    cluster.create_disk_of("web-1", 1 << 30);
+    assert!(cluster.state().slots_of(cluster.id(new)).next().is_some());
+
+    cluster.launch(new);
+    cluster.wait_until(|cluster| cluster.member(new).state == MemberState::CatchingUp);
+    assert_eq!(cluster.state().distrusted_slots(cluster.id(new)).next(), None);
+    cluster.settle();
+}
