@@ -55,10 +55,19 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
             Err(OpenError::Foreign) => return,
             store => store.unwrap(),
         };
+        let id = bench.store.mark().store;
         let mut bench = Bench { store, device, ..bench };
-        count_damaged(&mut bench, &expected);
+        let has_started_again = bench.store.mark().store != id;
+        if has_started_again {
+            // Its new id is how it reports that every slot is lost (R10).
+            assert_eq!(bench.store.slots().count(), 0);
+            assert_eq!(bench.store.lost(), Losses::None);
+        } else {
+            count_damaged(&mut bench, &expected);
+        }
         let losses = bench.store.lost();
         bench.lose_power();
+        assert_eq!(bench.store.mark().store != id, has_started_again);
         assert!(SLOTS.iter().all(|&slot| !losses.contains(slot) || bench.store.lost().contains(slot)));
 
         // Once the losses are owned up to, whatever is left must be sound in itself.
