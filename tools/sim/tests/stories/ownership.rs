@@ -166,6 +166,23 @@ fn reading_at_a_destination_moves_no_disk_and_cancelling_leaves_it_with_the_sour
 }
 
 #[test]
+fn a_write_at_a_destination_takes_the_disk_although_the_migration_is_cancelled_and_ordered_again() {
+    let (mut cluster, [source, destination], block) = migrating();
+    cluster.close(source);
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
+    let delay = cluster.hold(Traffic::Events, &[destination.gateway], &cluster.everyone());
+    let write = cluster.begin_write(destination, block, "tuesday");
+    for to in [None, Some(cluster.gateway_id(destination.gateway))] {
+        order(&mut cluster, Command::Migrate { disk: block.disk, to });
+    }
+    assert!(!cluster.has_ended(write));
+
+    cluster.release(delay);
+    assert_eq!(cluster.finish(write), Ok(""));
+    assert_eq!(cluster.disk(block).attached_to(), Some(cluster.gateway_id(destination.gateway)));
+}
+
+#[test]
 fn the_source_of_a_migration_is_barred_from_the_destination_s_first_write_until_it_has_closed() {
     let (mut cluster, [source, destination], block) = migrating();
     cluster.write(destination, block, "tuesday");

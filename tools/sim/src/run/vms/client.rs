@@ -324,7 +324,7 @@ impl Vms {
     }
 
     fn send(&mut self, world: &mut World, id: u64, block: u64) {
-        let Client { disk, host, role, connection: Connection::Open { id: connection, at }, .. } =
+        let Client { disk, host, role, claim, connection: Connection::Open { id: connection, at }, .. } =
             self.clients[&id]
         else {
             return;
@@ -340,7 +340,7 @@ impl Vms {
         let io = if writes {
             disk.continuity.begin_write(attempt);
             disk.is_written = true;
-            disk.writers.insert(host);
+            disk.written_claims.extend(claim.map(|since| (host, since)));
             Io::Write { offset, data: Sectors::whole_blocks().encode(block..block + 1, tag).into() }
         } else {
             Io::Read { offset, length: BLOCK_BYTES.try_into().expect("a block is small") }

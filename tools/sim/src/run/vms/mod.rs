@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, Ending, Io};
-use paddock_types::Time;
+use paddock_types::{Position, Time};
 
 use self::client::{Client, Connection, Role};
 use self::operator::Move;
@@ -66,8 +66,8 @@ struct NamedDisk {
     empty_snapshots: Vec<String>,
     /// The operator is removing the disk's snapshots, and then the disk.
     is_doomed: bool,
-    /// The hosts at which a write was sent since the latest migration began.
-    writers: BTreeSet<HostId>,
+    /// The claims under which a client has sent a write, each by its host and the position at which it began.
+    written_claims: BTreeSet<(HostId, Position)>,
     /// A last guest has read it through.
     is_checked: bool,
 }
@@ -93,7 +93,7 @@ impl Vms {
             is_written: false,
             empty_snapshots: Vec::new(),
             is_doomed: false,
-            writers: BTreeSet::new(),
+            written_claims: BTreeSet::new(),
             is_checked: false,
         };
         let mut cues = Agenda::new();

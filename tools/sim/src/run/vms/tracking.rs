@@ -79,6 +79,7 @@ impl Vms {
     fn follow_disk(&mut self, world: &mut World, change: Change) -> Result<(), Violation> {
         let Change { at, was, later, .. } = change;
         self.check_releases(world, change)?;
+        self.check_switch_overs(world, change)?;
         let (named, is) = (&mut self.disks[at], later.disk(was.id));
         if is.is_none()
             || change.has_command(|it| matches!(*it, Command::RollBack { disk, .. } if disk == was.id))
@@ -92,7 +93,8 @@ impl Vms {
             }
             Some(_) => {}
         }
-        self.follow_migration(world, change)
+        self.follow_migration(world, change);
+        Ok(())
     }
 
     /// A gateway may release a disk only when every client that it has admitted has closed or ended.
@@ -116,20 +118,31 @@ impl Vms {
         Ok(())
     }
 
-    fn follow_migration(&mut self, world: &mut World, change: Change) -> Result<(), Violation> {
-        let Change { at, was, later, events } = change;
+    /// A migration's destination may ask for the disk only if a client has sent a write under the claim that it names.
+    fn check_switch_overs(
+        &self,
+        world: &World,
+        Change { at, was, events, .. }: Change,
+    ) -> Result<(), Violation> {
+        for event in events {
+            let &Event::SwitchOver { disk, by, since } = event else { continue };
+            let host = host_of(world, by.gateway);
+            if disk == was.id && !self.disks[at].written_claims.contains(&(host, since)) {
+                let (disk, host) = (was.name.clone(), world.host(host).name.clone());
+                return Err(Violation::MovedWithoutWrite { disk, host });
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_migration(&mut self, world: &mut World, change: Change) {
+        let Change { at, was, later, .. } = change;
         let destination = |disk: &Disk| disk.ownership.migration().map(|migration| migration.to);
         let (before, after) = (destination(was), later.disk(was.id).and_then(destination));
         let is_cancelled = change.has_command(|it| *it == Command::Migrate { disk: was.id, to: None });
         let is_ordered =
             change.has_command(|it| matches!(*it, Command::Migrate { disk, to: Some(_) } if disk == was.id));
         if let Some(host) = before.map(|to| host_of(world, to)) {
-            let asks_for_disk =
-                |event: &Event| matches!(*event, Event::SwitchOver { disk, .. } if disk == was.id);
-            if events.iter().any(asks_for_disk) && !self.disks[at].writers.contains(&host) {
-                let (disk, host) = (was.name.clone(), world.host(host).name.clone());
-                return Err(Violation::MovedWithoutWrite { disk, host });
-            }
             if before != after || is_cancelled {
                 // A client that opens there from now on is a new one, and no cluster could know that an old guest is to enter it.
                 let is_late =
@@ -143,7 +156,6 @@ impl Vms {
         if let Some(to) = after.filter(|_| is_ordered && (before != after || is_cancelled)) {
             self.begin_migration(world, at, later.disk(was.id).expect("it is migrating"), to);
         }
-        Ok(())
     }
 
     /// A guest that has switched over goes on at its source, if that still runs, and the destination's QEMU is ended.
@@ -163,7 +175,6 @@ impl Vms {
 
     fn begin_migration(&mut self, world: &mut World, at: usize, disk: &Disk, to: GatewayId) {
         let host = host_of(world, to);
-        self.disks[at].writers.clear();
         // Neither an earlier migration's source nor its destination must be taken for this one's.
         self.stop_where(world, |client| {
             let is_left_over = matches!(client.role, Role::Source { .. } | Role::Destination { .. });
