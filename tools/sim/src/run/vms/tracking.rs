@@ -1,15 +1,15 @@
 //! Follows the log, and tells the checks and the clients what the cluster has made of the operator's commands.
 
-use paddock_membership::{Access, Command, Disk, Event, State};
+use paddock_membership::{Access, Bar, Command, Disk, Event, State};
 use paddock_types::GatewayId;
 
-use super::client::{Client, Migrating, Role};
+use super::client::{Client, Connection, Migrating, Role};
 use super::{Phase, Vms};
 use crate::check::Violation;
 use crate::host::HostId;
 use crate::run::follower::Progress;
 use crate::trace::trace;
-use crate::world::World;
+use crate::world::{World, process_identity};
 
 /// What one entry of the log did to one of the disks.
 #[derive(Clone, Copy)]
@@ -98,7 +98,12 @@ impl Vms {
     }
 
     /// A gateway may release a disk only when every client that it has admitted has closed or ended.
-    fn check_releases(&self, world: &World, Change { at, was, events, .. }: Change) -> Result<(), Violation> {
+    /// The exception is an inspector that had lost its connection, and that was barred when a guest took its place.
+    fn check_releases(
+        &self,
+        world: &World,
+        Change { at, was, later, events }: Change,
+    ) -> Result<(), Violation> {
         for event in events {
             let Event::Clients(list) = event else { continue };
             let claim = was.ownership.claim_of(list.by.gateway).map(|claim| claim.since);
@@ -106,10 +111,21 @@ impl Vms {
             let runs = |client: &Client| (client.disk, client.host, client.claim) == (at, host, claim);
             // Those who share an address cannot be told apart, so the last to write there stands for all.
             let counts = |client: &Client| !self.share_addresses || client.role != Role::Inspector;
+            let is_barred = |id: u64, client: &Client| {
+                let Some(Bar::Clients { clients, .. }) = later.bar(&was.name, list.by.gateway) else {
+                    return false;
+                };
+                client.role == Role::Inspector
+                    && !matches!(client.connection, Connection::Open { .. })
+                    && clients.contains(&process_identity(id))
+            };
             if list.disk == was.id
                 && list.clients.is_empty()
                 && claim.is_some()
-                && self.clients.values().any(|client| runs(client) && counts(client))
+                && self
+                    .clients
+                    .iter()
+                    .any(|(&id, client)| runs(client) && counts(client) && !is_barred(id, client))
             {
                 let (disk, host) = (was.name.clone(), world.host(host).name.clone());
                 return Err(Violation::ReleasedUnderClient { disk, host });
