@@ -225,7 +225,17 @@ impl World {
         };
         let in_a_block = self.guests.sectors.in_a_block();
         let blocks = operation.sectors.start / in_a_block..operation.sectors.end.div_ceil(in_a_block);
+        let needs_erased_data = |block: u64| {
+            let (sectors, first) = (&operation.sectors, block * in_a_block);
+            let is_overwritten = matches!(operation.kind, Kind::Write | Kind::Zero)
+                && sectors.start <= first
+                && first + in_a_block <= sectors.end;
+            let history = &self.guests.histories[&(operation.disk, first.max(sectors.start))];
+            let written = history.acknowledged_before(operation.rank);
+            !is_overwritten && disk.is_some_and(|disk| self.is_erased(disk, block, written))
+        };
         match error {
+            IoError::Damaged if blocks.clone().any(needs_erased_data) => Some(Work::FailedAsDamaged),
             IoError::Fenced if !has_claim => Some(Work::FailedAsFenced),
             IoError::NoSpace if needs_space && self.met_full_replica(disk, blocks, operation.began) => {
                 Some(Work::FailedAsFull)

@@ -89,10 +89,12 @@ impl World {
         self.lasting_rot().next().is_some()
     }
 
-    /// Whether such a block is still there, perhaps on other nodes than those where it rotted.
+    /// Whether such a block is still there, perhaps on other nodes than those where it rotted. A block whose last
+    /// data was erased counts too.
     pub(crate) fn has_lost_blocks(&self) -> bool {
         let has_some = |host| self.bad_blocks(host).is_some_and(|bad| !bad.is_empty());
         self.has_lasting_rot() && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host))
+            || self.has_erased_blocks()
     }
 
     /// Whether such rot can have reached what the write `tag` put into a sector.
@@ -123,6 +125,7 @@ impl World {
         );
         self.stop(host, Ending::PowerLoss);
         let had = versions_on(&self.host(host).media);
+        let erased = self.may_have_stamps_without_data().then(|| self.host(host).media.clone());
         let media = &mut self.hosts[host.0].media;
         media.device = older.device;
         if whole {
@@ -131,6 +134,9 @@ impl World {
         // An old disk brings back the rot that it had.
         for loss in self.losses.iter_mut().filter(|loss| loss.host == host) {
             loss.made_good &= !loss.is_on(&media.device);
+        }
+        if let Some(drive) = erased {
+            self.note_erased(&drive);
         }
         self.record(host, harm, whole);
         self.losses.last_mut().expect("it was just recorded").had = had;
@@ -224,6 +230,9 @@ impl World {
         trace!(self, Events, "{} is destroyed", self.host(host).name);
         self.retired.push(host);
         self.stop(host, Ending::PowerLoss);
+        if self.may_have_stamps_without_data() {
+            self.note_erased(&self.host(host).media.clone());
+        }
         self.record(host, Harm::Destruction, true);
     }
 
@@ -353,6 +362,11 @@ impl World {
                 history.forgive();
             }
         }
+    }
+
+    /// Only a rebuild stores those. It lasts until it has the data too, unless a second loss was accepted.
+    fn may_have_stamps_without_data(&self) -> bool {
+        self.has_losses() || self.totals.has(Fault::SecondLoss)
     }
 
     fn open_losses(&self) -> impl Iterator<Item = &Loss> {

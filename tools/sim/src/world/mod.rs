@@ -7,6 +7,7 @@ mod absences;
 mod connections;
 mod dams;
 mod effects;
+mod erased;
 mod losses;
 mod post;
 mod power;
@@ -29,6 +30,7 @@ use self::connections::Connections;
 pub(crate) use self::connections::process_identity;
 pub(crate) use self::dams::Dam;
 pub use self::dams::Traffic;
+use self::erased::Erased;
 use self::losses::Loss;
 pub use self::power::Ending;
 use self::rollbacks::{Ancestry, Exposure};
@@ -75,6 +77,7 @@ pub(crate) struct World {
     connections: Connections,
     fences: Fences,
     losses: Vec<Loss>,
+    erased: Erased,
     exposures: Vec<Exposure>,
     ancestry: Ancestry,
     absences: Absences,
@@ -145,6 +148,7 @@ impl World {
             connections: Connections::default(),
             fences: Fences::default(),
             losses: Vec::new(),
+            erased: Erased::new(),
             exposures: Vec::new(),
             ancestry: Ancestry::new(),
             absences: Absences::default(),

@@ -431,6 +431,31 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_roo
 }
 
 #[test]
+fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_overwritten() {
+    let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
+    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    cluster.settle();
+    let ([last, small @ ..], slot) = (cluster.holders(block), cluster.slot_id(block));
+    small.into_iter().for_each(|node| cluster.wipe(node));
+    small.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    cluster.command(Command::AcceptLoss { slots: vec![slot] });
+    cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
+    let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
+    let erased = (1..=100).map(|number| block.plus(number)).find(lacks_data).unwrap();
+
+    cluster.wipe(last);
+    cluster.start(last);
+    cluster.wait_until(|cluster| cluster.state().trusts(cluster.id(last), slot));
+    let guest = cluster.open(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, erased);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+
+    small.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+    cluster.write(guest, erased, "wednesday");
+    assert_eq!(cluster.read(guest, erased), "wednesday");
+}
+
+#[test]
 fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_only_data() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));

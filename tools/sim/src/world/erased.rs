@@ -1,0 +1,92 @@
+//! Versions whose last data a fault has erased.
+//!
+//! A replica that has no room for its rebuild stores the stamps without the data. If the drives that have the data are
+//! then erased, and the operator accepts the loss, such a block reads as an error until it is overwritten (promise 7).
+//! This record comes from the drives at the moment of the fault, so it cannot excuse data that the cluster dropped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_membership::Disk;
+use paddock_types::{Content, ObjectId, ObjectIndex, SlotId, Stamp};
+
+use super::World;
+use crate::host::{HostId, Media, locate};
+
+/// One version of one block. It names no layer, because a fold carries a version from one layer to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BlockVersion {
+    slot: SlotId,
+    index: ObjectIndex,
+    block: u16,
+    stamp: Stamp,
+}
+
+/// Each erased version, with the first tag that was given out afterwards.
+pub(super) type Erased = BTreeMap<BlockVersion, u64>;
+
+impl BlockVersion {
+    fn new(object: ObjectId, block: u16, stamp: Stamp) -> Self {
+        Self { slot: object.slot, index: object.index, block, stamp }
+    }
+}
+
+impl World {
+    /// Records the versions of which this drive had the last data. A fault has just taken it from its host.
+    pub(super) fn note_erased(&mut self, drive: &Media) {
+        let mut erased = with_data(drive);
+        for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
+            let is_replica =
+                |slot| self.head().slot(slot).is_some_and(|slot| slot.all_holders().any(|it| it == node));
+            for kept in with_data(&self.host(host).media).iter().filter(|kept| is_replica(kept.slot)) {
+                erased.remove(kept);
+            }
+        }
+        let next_tag = self.guests.next_tag;
+        self.erased.extend(erased.into_iter().map(|version| (version, next_tag)));
+    }
+
+    /// Whether a replica has only the stamp of an erased version of the block, no replica has its data, and the
+    /// operator has accepted that. The write `tag` is the last that was acknowledged there, and must not be later.
+    pub(super) fn is_erased(&self, disk: &Disk, block: u64, tag: u64) -> bool {
+        let (wanted, range) = locate(disk, block);
+        let Some(slot) = self.head().slot(wanted.slot) else { return false };
+        let hosts = Vec::from_iter(slot.all_holders().map(|node| self.host_of(node)));
+        let has_data = |version: &BlockVersion| {
+            let mut drives = hosts.iter().filter(|host| !self.retired.contains(host));
+            drives.any(|&host| with_data(&self.host(host).media).contains(version))
+        };
+        hosts.iter().flat_map(|&host| self.erased_on(host)).any(|(object, version)| {
+            (object.layer == disk.top || disk.history.sealed.contains(&object.layer))
+                && version == BlockVersion::new(wanted, range.start, version.stamp)
+                && tag < self.erased[&version]
+                && !has_data(&version)
+        })
+    }
+
+    /// Whether a running node has the stamp of an erased version, in a slot whose loss was accepted.
+    pub(super) fn has_erased_blocks(&self) -> bool {
+        let has_some = |host| self.host(host).is_running() && !self.erased_on(host).is_empty();
+        self.nodes().any(|(host, _)| has_some(host))
+    }
+
+    fn erased_on(&self, host: HostId) -> Vec<(ObjectId, BlockVersion)> {
+        let is_accepted = |version: &BlockVersion| self.head().loss_accepted_at(version.slot).is_some();
+        if !self.erased.keys().any(is_accepted) {
+            return Vec::new();
+        }
+        let blocks = self.host(host).media.blocks().into_iter().flatten();
+        blocks
+            .filter(|(_, it)| it.version.content == Content::Damaged)
+            .map(|(object, it)| (object, BlockVersion::new(object, it.block, it.version.stamp)))
+            .filter(|(_, version)| self.erased.contains_key(version) && is_accepted(version))
+            .collect()
+    }
+}
+
+fn with_data(drive: &Media) -> BTreeSet<BlockVersion> {
+    let blocks = drive.blocks().into_iter().flatten();
+    blocks
+        .filter(|(_, it)| it.intact && it.version.content == Content::Data)
+        .map(|(object, it)| BlockVersion::new(object, it.block, it.version.stamp))
+        .collect()
+}
