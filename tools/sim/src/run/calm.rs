@@ -1,6 +1,8 @@
 //! After the storm: once faults stop, everything completes, or stalls exactly as R3 or R12 says.
 
+use std::collections::BTreeSet;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -114,11 +116,30 @@ impl Run {
         let Some(hung) = world.dice.any(candidates).filter(|_| applies) else { return Ok(()) };
         trace!(world, Events, "the replica of {} hangs", world.host(hung).name);
         world.hold(hung, &[Thread::Data], Time::NEVER);
+        self.serve_beside(hung, Self::finish_beside_hung)
+    }
+
+    /// I/O has the usual patience. Only if the seed's bounds cut it into too many rounds for that does it get the time
+    /// of those rounds, and then the oldest request of every disk must keep sending new pieces.
+    fn finish_beside_hung(&mut self) -> Result<Option<String>, Violation> {
         let waiting = |run: &Self| run.pending().or_else(|| run.unopened());
-        self.serve_beside(hung, |run| {
-            run.wait(run.world.lease() * PATIENCE, |run| waiting(run).is_none())?;
-            Ok(waiting(run))
-        })
+        let deadline = self.world.now() + time_to_serve_pending(&self.world);
+        self.wait(self.world.lease() * PATIENCE, |run| waiting(run).is_none())?;
+        if self.pending().is_none() || self.unopened().is_some() || self.world.now() >= deadline {
+            return Ok(waiting(self));
+        }
+        self.world.totals.did(Work::DeadlinesExtended, 1);
+        while self.pending().is_some() && self.world.now() < deadline {
+            // The next request may be for the same blocks as the last, so the record begins anew for each.
+            self.world.progress = Some(Progress::default());
+            let (began, count) = (self.world.now(), self.world.guests.pending.len());
+            let has_ended_one = |run: &Self| run.world.guests.pending.len() < count;
+            self.wait(deadline - began, |run| has_ended_one(run) || has_stuck_disk(&run.world, began))?;
+            if !has_ended_one(self) {
+                break;
+            }
+        }
+        Ok(waiting(self))
     }
 
     /// A node stops dead, and I/O goes on long before anyone could know.
@@ -158,10 +179,7 @@ impl Run {
     /// I/O has half a lease. Only if the seed's bounds cut it into too many rounds for that does it get the time of
     /// those rounds. Then the node heartbeats again, so that no report can help, and no request may stand still.
     fn finish_beside_paused(&mut self, paused: HostId) -> Result<Option<String>, Violation> {
-        let (lease, in_a_block) = (self.world.lease(), self.world.guests.sectors.in_a_block());
-        let blocks = |it: &Operation| it.sectors.start / in_a_block..it.sectors.end.div_ceil(in_a_block);
-        let rounds = |it| self.world.setup.time_to_serve(blocks(it).end - blocks(it).start);
-        let deadline = self.world.now() + self.world.guests.pending.values().map(rounds).sum::<Duration>();
+        let (lease, deadline) = (self.world.lease(), self.world.now() + time_to_serve_pending(&self.world));
         self.world.progress = Some(Progress::default());
         if self.wait(lease / 2, |run| run.pending().is_none())? || self.world.now() >= deadline {
             return Ok(self.pending());
@@ -169,8 +187,10 @@ impl Run {
         self.world.totals.did(Work::DeadlinesExtended, 1);
         self.world.hold(paused, &[Thread::Control, Thread::Pulse], self.world.now());
         let stands_still = |world: &World, operation: &Operation| {
-            let last =
-                world.progress.as_ref().and_then(|it| it.last_piece(operation.disk, blocks(operation)));
+            let last = world
+                .progress
+                .as_ref()
+                .and_then(|it| it.last_piece(operation.disk, blocks_of(world, operation)));
             last.is_none_or(|last| world.now() - last > lease / 4)
         };
         self.wait(deadline - self.world.now(), |run| {
@@ -478,6 +498,28 @@ impl Run {
             })
             .map(|disk| format!("{} is still attached", disk.name))
     }
+}
+
+fn blocks_of(world: &World, operation: &Operation) -> Range<u64> {
+    let in_a_block = world.guests.sectors.in_a_block();
+    operation.sectors.start / in_a_block..operation.sectors.end.div_ceil(in_a_block)
+}
+
+/// The time that the seed's bounds need for the guests' unanswered requests, one after another.
+fn time_to_serve_pending(world: &World) -> Duration {
+    let blocks = world.guests.pending.values().map(|operation| blocks_of(world, operation));
+    blocks.map(|blocks| world.setup.time_to_serve(blocks.end - blocks.start)).sum()
+}
+
+/// Whether the oldest request of some disk has sent no new piece for a lease, counting from `began`.
+fn has_stuck_disk(world: &World, began: Time) -> bool {
+    let mut disks = BTreeSet::new();
+    let mut oldest = world.guests.pending.values().filter(|operation| disks.insert(operation.disk));
+    oldest.any(|operation| {
+        let progress = world.progress.as_ref();
+        let last = progress.and_then(|it| it.last_piece(operation.disk, blocks_of(world, operation)));
+        world.now() - last.unwrap_or(began) > world.lease()
+    })
 }
 
 /// Whether a node other than `paused` has left since `before`, whether or not it is back.
