@@ -568,7 +568,7 @@ fn has_lost_a_verifier(world: &World) -> bool {
     world.head().lost_slots().into_iter().all(has_lost_it)
 }
 
-/// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good.
+/// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good or was destroyed.
 fn stranded_gateway(world: &World) -> Option<HostId> {
-    world.wary_gateways().find(|&host| is_complete(world) && world.is_stranded_by_a_move(host))
+    world.wary_gateways().find(|&host| is_complete(world) && world.is_stranded(host))
 }

@@ -132,6 +132,11 @@ impl Cluster {
         self.restore(node, Backup(blank));
     }
 
+    /// Cuts the node's power for good.
+    pub fn destroy(&mut self, node: HostId) {
+        self.world.destroy(node);
+    }
+
     /// A wiped node's first start fails after it has labelled the drive, so that its next start finds a ruined store.
     #[track_caller]
     pub fn interrupt_formatting(&mut self, node: HostId) {

@@ -262,6 +262,11 @@ impl Cluster {
         Health::of(self.state(), &reports.collect())
     }
 
+    /// Whether the operator of a seeded run may restart this gateway, to end its wait after a rollback.
+    pub fn is_stranded(&self, gateway: HostId) -> bool {
+        self.world.is_stranded(gateway)
+    }
+
     pub fn vouch(&mut self, through: HostId) {
         self.world.hand(through, Input::Control(ToControl::Vouch));
     }

@@ -214,16 +214,21 @@ impl World {
         })
     }
 
-    /// Whether the gateway waits because of a rollback in a slot of its disks that has changed replicas since.
-    pub(crate) fn is_stranded_by_a_move(&self, host: HostId) -> bool {
+    /// Whether the gateway waits because of a rollback in a slot of its disks that has changed replicas since, or
+    /// of which another replica has been destroyed. A full newcomer can keep that one in the slot for ever.
+    pub(crate) fn is_stranded(&self, host: HostId) -> bool {
         let Some(process) = &self.host(host).process else { return false };
         let node = process.gateway.as_ref().and_then(|gateway| gateway.report().rolled_back);
         let disks = self.head().disks().filter(|disk| process.admissions.contains_key(&disk.id));
         disks.flat_map(Disk::slots).any(|slot| {
-            self.exposures
-                .iter()
-                .any(|exposure| Some(exposure.node) == node && self.has_moved(exposure, slot))
+            let mut exposures = self.exposures.iter().filter(|exposure| Some(exposure.node) == node);
+            exposures.any(|it| self.has_moved(it, slot) || self.has_retired_partner(it, slot))
         })
+    }
+
+    fn has_retired_partner(&self, exposure: &Exposure, id: SlotId) -> bool {
+        let mut holders = exposure.slots.get(&id).into_iter().flatten();
+        holders.any(|it| it.node != exposure.node && self.retired.contains(&self.host_of(it.node)))
     }
 
     fn has_moved(&self, exposure: &Exposure, id: SlotId) -> bool {

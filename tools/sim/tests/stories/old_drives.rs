@@ -470,6 +470,20 @@ fn a_gateway_remembers_a_rollback_while_its_guest_has_the_disk_closed() {
 }
 
 #[test]
+fn a_gateway_that_needs_a_destroyed_replica_waits_for_an_operator_before_the_slot_has_moved() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    assert!(!cluster.is_stranded(guest.gateway), "the replica may still return");
+
+    cluster.destroy(partner);
+    assert!(cluster.stalls(read));
+    assert!(cluster.holders(block).contains(&partner) && cluster.is_stranded(guest.gateway));
+}
+
+#[test]
 fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
