@@ -76,6 +76,11 @@ impl Cluster {
         self.wait_until(|cluster| hosts.iter().all(|&host| !cluster.world.host(host).is_running()));
     }
 
+    /// Asks the process to say goodbye, and does not wait for it to end.
+    pub fn begin_goodbye(&mut self, host: HostId) {
+        self.world.stop(host, Ending::Goodbye);
+    }
+
     /// Does not wait for the process to do anything.
     #[track_caller]
     pub fn launch(&mut self, host: HostId) {

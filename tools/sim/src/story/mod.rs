@@ -267,6 +267,11 @@ impl Cluster {
         self.world.is_stranded(gateway)
     }
 
+    /// Whether the operator of a seeded run may accept a loss because the node's verifier has lost its data.
+    pub fn may_have_lost_verifier(&self, node: HostId, verifier: HostId) -> bool {
+        self.world.may_have_lost_verifier(self.id(node), self.id(verifier))
+    }
+
     pub fn vouch(&mut self, through: HostId) {
         self.world.hand(through, Input::Control(ToControl::Vouch));
     }

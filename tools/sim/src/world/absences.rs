@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Departure, Event, Member, MemberState, Session, State};
+use paddock_membership::{Departure, Event, Member, MemberState, Session, State, View};
 use paddock_types::{NodeId, Time};
 
 use super::World;
@@ -118,15 +118,16 @@ impl World {
 
     /// The node has returned without some of its data. After a blackout, or while another node is not `Up`, that
     /// may leave the other's drive with nobody to verify it.
-    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {
+    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &View) {
         let is_remembered =
             head.member(node).is_some_and(|it| self.absences.remembered.contains(&it.session));
         for (other, member) in earlier.members() {
+            let is_up = member.state == MemberState::Up && !has_left_first(other, node, earlier, head);
             let host = self.host(self.host_of(other));
             let is_serving = host.is_running() && host.sessions.last() == Some(&member.session);
             // A node becomes `Up` without waiting for a copy whose verifier is `Out`.
             let was_waiting = earlier.unverified_copies().any(|(of, _, by)| (of, by) == (other, node));
-            if was_waiting || !is_remembered || !is_serving || member.state != MemberState::Up {
+            if was_waiting || !is_remembered || !is_serving || !is_up {
                 self.absences.lost_verifiers.insert((other, node));
             }
             if !is_serving && self.is_forgotten(node, Time::ZERO, earlier, head) {
@@ -151,4 +152,15 @@ impl World {
     pub(crate) fn may_have_lost_verifier(&self, node: NodeId, verifier: NodeId) -> bool {
         self.absences.lost_verifiers.contains(&(node, verifier))
     }
+}
+
+/// Whether the departure of `other` was ordered just before the return of `node`, between these two states.
+fn has_left_first(other: NodeId, node: NodeId, earlier: &State, head: &View) -> bool {
+    let session = head.member(node).map(|member| member.session);
+    let entries = head.entries_after(earlier.position());
+    let events = entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event);
+    let mut before_return = events
+        .take_while(|event| !matches!(event, Event::Arrive(arrival) if Some(arrival.session) == session));
+    !head.is_present(other)
+        && before_return.any(|event| matches!(*event, Event::Leave { node, .. } if node == other))
 }

@@ -284,7 +284,7 @@ impl World {
         if self.open_losses().count() < open { self.audit_everything() } else { Ok(()) }
     }
 
-    fn judge_return(&mut self, node: NodeId, earlier: &State, head: &State) -> Result<(), Violation> {
+    fn judge_return(&mut self, node: NodeId, earlier: &State, head: &View) -> Result<(), Violation> {
         let id = self.host_of(node);
         let (host, session) = (&self.hosts[id.0], head.member(node).map(|member| member.session));
         let life =

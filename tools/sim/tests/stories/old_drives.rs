@@ -331,6 +331,24 @@ fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_r
 }
 
 #[test]
+fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry() {
+    let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.group.epoch_gap = MOMENT * 4));
+    let [leaving, wiped, behind] = cluster.holders(block);
+    cluster.wipe(wiped);
+    cluster.begin_goodbye(behind);
+    cluster.wait_until(|cluster| !cluster.member(behind).state.is_present());
+    let epoch = cluster.state().epoch();
+    cluster.begin_goodbye(leaving);
+    cluster.run_for(MOMENT);
+    cluster.launch(wiped);
+    cluster.wait_until(|cluster| cluster.state().epoch() > epoch);
+
+    assert!(!cluster.member(leaving).state.is_present() && !is_trusted(&cluster, wiped, block));
+    assert!(cluster.may_have_lost_verifier(leaving, wiped));
+    assert!(!cluster.may_have_lost_verifier(cluster.nodes_but(&[leaving, wiped, behind])[0], wiped));
+}
+
+#[test]
 fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.holders(block);
