@@ -218,13 +218,12 @@ replaced may take some of the reserve, as one whose reservation has lapsed alway
 A mutant that ends no earlier reservation was tried and dropped: it breaks the rule that keys are unique, and hangs rather than fails.
 A first story for this passed without the fix too, so the store's `abandoned_writes_reserve_room_for_their_blocks_only_once` tests it instead.
 
-## Stamps that outlive their data (seeds left failing)
+## Stamps that outlive their data
 
 Seeds 100507730, 100507663 and 100763034 fail with "every copy of a block is damaged", and none has any rot. In each, a wiped node with no room
 holds the stamps alone, the fault injector then wipes further replicas, and the operator accepts the loss. The surviving stamps are those of damaged
 blocks, so the read gets `EIO`. In 100507730, n2 and n5 took the stamps from n3, which was wiped 0.2 s later. In 100507663, n2 took them from n3, which was
 wiped 2.6 s later. In 100763034, n3 reported such blocks at 13.6 s, and n5 and n2 were wiped within 1.6 s; that seed was traced less closely.
 
-The error is the right answer for data that no drive has. The simulator's `excuse` knows only rot as a cause of it. That check was not changed.
-A check as strict would record, when a drive is erased, each block and stamp of which it had the last data, and excuse the error for those alone.
-Promise 7 should then name this case too.
+The error is the right answer for data that no drive has. The simulator's `excuse` knew only rot as a cause of it.
+[It now records](wrong-checks.md), when a drive is erased, each version of which it had the last data, and excuses the error for those alone. Promise 7 names the case.

@@ -116,12 +116,12 @@ Of seeds 100,000,000 to 100,999,999, 47 failed. A seed means the same run only f
 | A stale read: a discard relied on a read that promise 7 excepts. | 100187376 | [Open](old-drives.md#open-a-discard-that-relies-on-a-stale-read). |
 | A wiped verifier was rebuilt from the copy that it should have verified. | 100594728 | [Fixed](old-drives.md). |
 | The simulator did not match a failure with the rollback that caused it. | 100938891, 100234298, 100248427, 100599823, 100082253, 100613340, 100530649 | [The checks were corrected](old-drives.md). |
-| I/O waited for a paused node. | 15 seeds | [The causes of all but one are fixed](hung-replica-trials.md). Most queued behind a request that had to wait. |
-| A disk moved where nobody had written. | 100669220, 100871195 | Open. The check seems wrong: a write had been sent, but `begin_migration` forgets the writers when a migration is ordered again. |
-| A disk was released under a client. | 100351235 | Open. The check seems wrong: that client had been barred, and `check_releases` counts it all the same. |
+| I/O waited for a paused node. | 15 seeds | [The causes of all but one are fixed](hung-replica-trials.md). Most queued behind a request that had to wait. In 100726847 [the check was wrong](wrong-checks.md). |
+| A disk moved where nobody had written. | 100669220, 100871195 | [The check was wrong](wrong-checks.md): a write had been sent before the migration was ordered again. |
+| A disk was released under a client. | 100351235 | [The check was wrong](wrong-checks.md): that client had been barred. |
 | A needless `ENOSPC`: abandoned writes kept their reservations. | 6 seeds | [Fixed](counting-space.md). |
-| `EIO` after an accepted loss, with no rot. | 100507663, 100507730, 100763034 | [Open](counting-space.md). The check seems wrong. |
-| A stall after the faults had stopped. | 9 seeds | [Five are fixed](stalls-after-faults.md). Two are a needless report of loss, and two seem to be the simulated operator's. |
+| `EIO` after an accepted loss, with no rot. | 100507663, 100507730, 100763034 | [The check was wrong](wrong-checks.md): a wipe had erased the block's last data. |
+| A stall after the faults had stopped. | 9 seeds | [Seven are fixed](stalls-after-faults.md). In two [the simulated operator was wrong](wrong-checks.md). |
 
 ## 300,000 seeds at dff9497
 
@@ -130,9 +130,9 @@ Of seeds 200,000,000 to 200,299,999, 13 failed. None of them has been diagnosed.
 | Failure | Seeds |
 | --- | --- |
 | A stale read, in a run with rollbacks | 200170048, 200265233 |
-| A disk moved where nobody had written. | 200042789 |
-| A node came back with all that it had, and was not trusted. | 200147880 |
-| `EIO` that no fault explains | 200205608 |
+| A disk moved where nobody had written. | 200042789 ([the check was wrong](wrong-checks.md)) |
+| A node came back with all that it had, and was not trusted. | 200147880 ([fixed](stalls-after-faults.md#a-ruined-store-reported-its-loss-twice)) |
+| `EIO` that no fault explains | 200205608 ([the check was wrong](wrong-checks.md)) |
 | A gateway still minds a rollback after the faults have stopped. | 200285698, 200295033 ([fixed](hung-replica-trials.md)) |
 | I/O waited for a paused node. | 200017797, 200134693, 200169990, 200174797, 200188814, 200203479 ([fixed](hung-replica-trials.md)) |
 

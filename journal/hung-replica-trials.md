@@ -1,7 +1,7 @@
 # Waits beside a hung replica
 
 Of a million fresh seeds at `e98529f`, fifteen failed with "I/O waited for a node to be reported gone". None gave a wrong
-answer. They have four causes. Six more failed among 300,000 seeds at `dff9497`, from two of those causes. Three causes are fixed, and no check was changed.
+answer. They have four causes. Six more failed among 300,000 seeds at `dff9497`, from two of those causes. Three causes are fixed with no change to a check, and the fourth was the check's own.
 
 ## An owner and a caretaker replaced each other for ever (fixed)
 
@@ -47,11 +47,11 @@ The search runs every 25 ms, and only while a piece waits in the scheduler or a 
 The drain for a switch-over or a close still waits for a stalled operation, and the disk's next host waits with it. Postponing that drain would not help
 the next host. Withdrawing stalled reads would, and has not been built.
 
-## A slow write that never stood still (the check's deadline, not changed)
+## A slow write that never stood still (the check was wrong)
 
 Seed 100726847. The scheduler cut large writes into slices of one block, and the drive took 12.5 ms for each. The trace shows 120 blocks
 written every 1.6 s until the 60 leases were over. The trial with a paused node allows for the seed's bounds (`time_to_serve`), and the trial with a hung
-replica does not.
+replica did not. [It now does](wrong-checks.md).
 
 ## A second replica had no lease (fixed)
 

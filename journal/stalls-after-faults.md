@@ -1,9 +1,9 @@
 # Stalls after the faults had stopped
 
 Nine of a million fresh seeds, at commit `e98529f`, stalled after their faults had stopped. None gave a wrong answer.
-Five showed three bugs in the gateway, which are fixed. Four still fail.
+Five showed three bugs in the gateway, and two a bug in the store. All are fixed. In the other two [the simulated operator was wrong](wrong-checks.md).
 
-## Fixed
+## In the gateway
 
 Each has a story, which was seen to fail before its fix.
 
@@ -21,28 +21,25 @@ so had to write zeroes to settle them. The stores took that for a discard and an
 read therefore never asked for the reserve, and never started again, although the disk was swept within a second. While it
 only asks for room, such a write now treats the two refusals alike. No data has been sent at that stage.
 
-## Not fixed
+## A ruined store reported its loss twice
 
-These diagnoses come from the traces and the code. No experiment has confirmed them, and no check was changed.
+Seeds 100675027 and 100814167. A wiped node's return was logged, and a blackout followed before its store had committed anything.
+Its second return counted as a second loss of all its data. Another replica of the slot was still catching up, so the third needed the wiped node
+as its verifier, and the slot was lost until `accept-loss`, although two copies were intact.
 
-**A wiped node restarts before its first commit** (100675027, 100814167). The node's return is logged, and a blackout follows
-before its store has committed a mark. It comes back with the same store and mark 0, which counts as a second loss of
-all its data. Another replica of the slot was still catching up, so the third needs the wiped node as its verifier, and the slot
-is lost until `accept-loss`. The simulator knows that nothing was lost the second time, so its operator does not accept.
+We first blamed the mark of 0, and thought that the cluster could not trust it. That was wrong: the mark matched the logged one, and a blank drive
+already came through this. The arrival said `lost: All`. Formatting had been interrupted after the label, so the next start found a ruined store. That
+started again under a new id, *and* listed every slot as lost until its first commit. Seed 200147880 at `dff9497` had the same cause:
+a new node, whose formatting had run out of space, was given slots, restarted, and was distrusted for them.
 
-The system is too cautious here, and an operator is needed although two copies are intact. The cluster cannot simply trust mark 0, because
-a drive that acknowledged writes and then went back to its empty state looks the same. A cure would be to log that a return
-has been committed before the node acknowledges any write, so that a return without that entry is known to have acknowledged none.
-That changes a safety rule, and needs its own stories and mutants.
+| Option | Verdict |
+| --- | --- |
+| Log that a return has been committed, before the node acknowledges any write. | Not built. It adds an entry and a wait to every return. |
+| Have the cluster ignore the losses of a store whose mark is 0. | Unsafe. Rot that takes a store's first commit leaves the same mark, and then that list is the only evidence. |
+| **List no losses in a store that has a new id.** | Chosen. The id already makes the cluster distrust every slot, once, so the store is now just like a wiped one. |
 
-**A wiped node returns just before a blackout** (100891948). n3 is wiped, and counts as `Up` until it returns. Meanwhile n5 is
-reported gone, and n4's goodbye is logged in the same entry as n3's return. As far as the cluster knows, n3 and n4 may
-have acknowledged writes that n5 missed. After the blackout n4 needs n3 as its verifier, and n3 has lost its data. That is
-the wait in condition 4 of promise 7, which needs an operator. The simulator's operator does not act, probably because
-`note_return_with_loss` took n4 for a serving node. If so the check is wrong. The cluster could also avoid this wait,
-since n4's goodbye carried its mark.
+A scratch build applied the fix to that one store alone. Each of the three seeds then repeated its trace up to that store's first arrival, went through
+the same restart, and passed. Two stories failed before the fix.
 
-**A gateway needs a destroyed replica** (100356760). n2 is destroyed, and then n3 loses an acknowledged write in a rollback that only
-g2 has seen. A partial write must read that very block, so g2 rightly waits for n2. The runbook for `ROLLBACK_SEEN` says to restart
-the gateway. The simulator's operator does that only once the slot has changed replicas, and this slot cannot, because
-the newcomer's store is full. So the check is wrong: `stranded_gateway` should also cover a replica that is destroyed and still holds the slot.
+A store that keeps its id and has lost stamps to rot still reports that at each start until it has committed a return. A blackout just then, while the third replica
+is behind, still needs `accept-loss`. No seed has shown that, and we have not changed it.

@@ -1,0 +1,33 @@
+# Seeds on which the simulator was wrong
+
+Eleven fresh seeds failed although the cluster had kept its promises. We read each trace before we changed a check, and replaced
+each check by one that is at least as exact about what it had been written to catch. Seeds from 100,000,000 replay at `e98529f`, and
+those from 200,000,000 at `dff9497`.
+
+| Seeds | What happened | The check now |
+| --- | --- | --- |
+| 100669220, 100871195, 200042789 | A guest wrote at a migration's destination. Before its request for the disk was ordered, one entry cancelled the migration and ordered it again. The claim and the write outlast that, but the check forgot who had written. | It requires a write under the very claim that the request names, whenever the request is ordered. |
+| 100351235 | An inspector lost its connection, and was barred when a new guest on its host wrote. The guest closed, and the disk was released. | It leaves out an inspector that has no connection and is barred by name. |
+| 100507663, 100507730, 100763034, 200205608 | A full replica had stamps without data, the drives with the data were wiped, and the loss was accepted. A read got `EIO`. | When a fault erases a drive, it records the versions of which no other replica has the data. It excuses the error only for such a block, after `accept-loss`, while a replica has that stamp and none has the data, and not for a write of the whole block. |
+| 100726847 | Beside a hung replica, a guest's queue of 2,560 blocks was served in order, in slices of one block, at 13 ms each. That took more than 60 leases. | It allows the time that the seed's bounds need, while the oldest request of every disk sends a new piece in each lease. |
+| 100891948 | One entry had a node's goodbye and then a wiped node's return, and a blackout followed. Promise 7 leaves that to an operator. The simulator took the first node for `Up`, from the state before the entry. | It follows the order of the events within the entry. |
+| 100356760 | A gateway had seen a rollback, and the last copy was on a destroyed node. The runbook says to restart the gateway. The operator waited for the slot to move first, which a full newcomer prevented. | The operator also acts if another replica of that slot is gone for good. |
+
+We had taken 100889737 for such a seed too, and had written a second trial for a node that begins it without a lease. That would have hidden
+[a real wait](hung-replica-trials.md#a-second-replica-had-no-lease-fixed), so it was dropped.
+
+After an accepted loss, a block whose data is gone could also be made to read as zeroes. An error is the only answer that does not pass for data,
+so the cluster is unchanged.
+
+## How we checked the new checks
+
+With only these checks patched into the old commits, each of the eleven seeds repeated its trace up to the failure or the operator's
+decision, and then passed. A first attempt also had a fix to the store in it, which changed most of the runs, and so proved nothing.
+
+We then broke the code in three ways, and ran seeds from 0 until about 20 had failed. The old checks and the new failed the same seeds.
+
+| The code was broken so that | Seeds run | Failed |
+| --- | --- | --- |
+| A migration's destination asks for the disk with no write. | 70 | 21 |
+| A gateway does not list the clients that have yet to reconnect. | 57 | 21 |
+| A catch-up waits for a hung replica. | 254 | 20 |
