@@ -43,6 +43,7 @@ a snapshot's drain holds back no I/O until none is left. Only this option was bu
 - **Withdraw stalled reads from the drain, and take the snapshot.** A write that has been sent cannot be withdrawn (R5), so postponing the drain is needed anyway.
 
 The search runs every 25 ms, and only while a piece waits in the scheduler or a disk drains. A request that starts at once pays two comparisons.
+With the default spare full of small reads, one search took 0.27 to 0.36 ms, or just over 1% of the worker's time. That was in the simulator, with debug assertions, on an overloaded machine.
 
 The drain for a switch-over or a close still waits for a stalled operation, and the disk's next host waits with it. Postponing that drain would not help
 the next host. Withdrawing stalled reads would, and has not been built.
@@ -68,7 +69,8 @@ counts the answer. The node decides this itself, because a voter cannot know wha
 ## How the fixes were checked
 
 A new timer changes a seed's run, so a seed that passes proves little. A scratch build switched both fixes on only when the storm ended. For all six seeds of
-`dff9497`, its trace was identical to the failing one up to that moment, and the seed passed.
+`dff9497`, its trace was identical to the failing one up to that moment, and the seed passed. The same patch on `e98529f` did the same for the eleven
+seeds in the table above, and for 100889737.
 
 ## A gateway that minded a rollback for ever (fixed)
 
