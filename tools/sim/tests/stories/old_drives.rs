@@ -332,7 +332,8 @@ fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_r
 
 #[test]
 fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry() {
-    let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.group.epoch_gap = MOMENT * 4));
+    // The gap gathers both events, and ends before the leaving process gives up on its goodbye.
+    let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.group.epoch_gap = MOMENT * 2));
     let [leaving, wiped, behind] = cluster.holders(block);
     cluster.wipe(wiped);
     cluster.begin_goodbye(behind);
