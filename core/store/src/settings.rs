@@ -21,6 +21,8 @@ pub struct Settings {
     pub checkpoint_bytes: u64,
     /// How many requests a checkpoint keeps in flight while it is in no hurry. At least one.
     pub checkpoint_depth: u64,
+    /// How much data is read from the drive at once for one gateway. Its further reads wait. At least one.
+    pub read_depth_bytes: u64,
     /// Writes wait once this much has piled up behind a running checkpoint.
     pub backlog_bytes: u64,
     /// Memory for the stamp tables that were used last, or have notes. Long chains of layers may take a third more.
@@ -52,6 +54,7 @@ impl Settings {
             most_objects: 8 << 20,
             checkpoint_bytes: 4 * MIB,
             checkpoint_depth: 4,
+            read_depth_bytes: 2 * MIB,
             backlog_bytes: 64 * MIB,
             cache_bytes: 32 * MIB,
             large_write_bytes: 64 * KIB,
@@ -66,6 +69,7 @@ impl Settings {
     pub fn tiny(self) -> Self {
         Self {
             checkpoint_bytes: 64 * KIB,
+            read_depth_bytes: 64 * KIB,
             backlog_bytes: 128 * KIB,
             cache_bytes: 16 * KIB,
             large_write_bytes: 12 * KIB,

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use paddock_types::{Blocks, BlocksBuilder, Content, Version};
 use smallvec::SmallVec;
 
-use super::Store;
 use super::queue::Job;
 use super::read::{Finding, Winner};
+use super::{Store, Writer};
 use crate::Done;
 use crate::contents::Pending;
 use crate::table::checksum;
@@ -29,7 +29,7 @@ pub(super) struct Wanted {
 }
 
 impl Store {
-    pub(super) fn deliver(&mut self, token: u64, finding: Finding, with_data: bool) {
+    pub(super) fn deliver(&mut self, token: u64, reader: Writer, finding: Finding, with_data: bool) {
         let mut delivery = Delivery { token, finding, pieces: SmallVec::new(), missing: 0 };
         let wanted = if with_data { self.gather(&mut delivery) } else { SmallVec::new() };
         if wanted.is_empty() {
@@ -37,7 +37,7 @@ impl Store {
         }
         delivery.missing = wanted.len();
         let key = self.deliveries.insert(delivery);
-        wanted.into_iter().for_each(|wanted| self.ios.read(key, wanted, self.journal.round));
+        wanted.into_iter().for_each(|wanted| self.read_piece(reader, key, wanted));
     }
 
     /// Takes the data that is in memory, and returns what must come from the device.

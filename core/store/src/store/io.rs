@@ -6,8 +6,9 @@ use paddock_types::ObjectId;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use super::Store;
 use super::delivery::Wanted;
+use super::read_queue::ReadQueue;
+use super::{Store, Writer};
 use crate::checkpoint::{Checkpoint, Saving};
 use crate::layout::{PAGE, Place};
 use crate::{Action, Io, IoId, OpError, Outcome};
@@ -19,6 +20,8 @@ pub(super) struct Ios {
     purposes: Slab<Purpose>,
     /// What an operation waits for, and the driver has not taken yet.
     urgent: VecDeque<Io>,
+    /// Reads of data, which go after those.
+    data_reads: ReadQueue,
     /// Writes for which the file system had no room.
     refused: Vec<Io>,
     loading: FxHashSet<u64>,
@@ -29,7 +32,7 @@ pub(super) struct Ios {
 #[derive(Debug)]
 enum Purpose {
     Load { object: ObjectId, page: u64, round: u64 },
-    Read { delivery: usize, wanted: Wanted, round: u64 },
+    Read { reader: Writer, delivery: usize, wanted: Wanted, round: u64 },
     Commit,
     Seal,
     Checkpoint(Saving),
@@ -43,11 +46,6 @@ impl Ios {
             *self.reads_of(round) += 1;
             self.push(Action::read(page, 1), Purpose::Load { object, page, round });
         }
-    }
-
-    pub(super) fn read(&mut self, delivery: usize, wanted: Wanted, round: u64) {
-        *self.reads_of(round) += 1;
-        self.push(Action::read(wanted.page, wanted.count), Purpose::Read { delivery, wanted, round });
     }
 
     pub(super) fn waits_for_space(&self) -> bool {
@@ -73,6 +71,14 @@ impl Ios {
 }
 
 impl Store {
+    pub(super) fn read_piece(&mut self, reader: Writer, delivery: usize, wanted: Wanted) {
+        let round = self.journal.round;
+        *self.ios.reads_of(round) += 1;
+        let purpose = Purpose::Read { reader, delivery, wanted, round };
+        let io = self.ios.begin(Action::read(wanted.page, wanted.count), purpose);
+        self.ios.data_reads.push(reader, io, wanted.count, self.settings.read_depth_bytes.div_ceil(PAGE));
+    }
+
     /// The next device operation that a submitted operation waits for.
     /// Call it until None after every batch of submissions and outcomes.
     pub fn poll_io(&mut self) -> Option<Io> {
@@ -90,7 +96,8 @@ impl Store {
                 break;
             }
         }
-        self.ios.urgent.pop_front()
+        // If reads went first, no commit would start for as long as a gateway kept sending them.
+        self.ios.urgent.pop_front().or_else(|| self.ios.data_reads.pop())
     }
 
     /// The next device operation that may wait a little. The driver must get to them all in the end,
@@ -135,8 +142,13 @@ impl Store {
                 self.contents.loaded(object, page, &outcome.into_pages(1));
                 self.queue.stirred = true;
             }
-            Purpose::Read { delivery, wanted, round } => {
+            Purpose::Read { reader, delivery, wanted, round } => {
                 *self.ios.reads_of(round) -= 1;
+                self.ios.data_reads.finish(
+                    reader,
+                    wanted.count,
+                    self.settings.read_depth_bytes.div_ceil(PAGE),
+                );
                 self.piece_read(delivery, wanted.piece, outcome.into_pages(wanted.count));
             }
             Purpose::Commit => self.commit_advanced(),

@@ -7,6 +7,7 @@ mod open;
 mod promises;
 mod queue;
 mod read;
+mod read_queue;
 mod write;
 
 use std::collections::{BTreeMap, VecDeque};

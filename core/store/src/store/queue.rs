@@ -77,7 +77,7 @@ impl Store {
         self.submit_for(Writer::Local, token, op);
     }
 
-    /// Like [`Self::submit`], with the room that the operation takes counted against this writer.
+    /// Like [`Self::submit`], with the room or the reads that the operation takes counted against this writer.
     pub fn submit_for(&mut self, writer: Writer, token: u64, mut op: Op) {
         match op {
             Op::Write { ref blocks, .. } => {
@@ -165,7 +165,7 @@ impl Store {
                 return Attempt::Over;
             }
             Op::Read { slot, ref layers, index, range, with_data } => {
-                return self.read(token, &Read { slot, layers, index, range }, with_data);
+                return self.read(token, writer, &Read { slot, layers, index, range }, with_data);
             }
             Op::Barrier => {}
             _ if !self.has_room() => return Attempt::Later,

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::Attempt;
-use super::Store;
+use super::{Attempt, Store, Writer};
 use crate::OpError;
 use crate::chain_cache::{Below, Runs};
 use crate::index::Record;
@@ -55,13 +54,13 @@ impl Read<'_> {
 }
 
 impl Store {
-    pub(super) fn read(&mut self, token: u64, read: &Read, with_data: bool) -> Attempt {
+    pub(super) fn read(&mut self, token: u64, reader: Writer, read: &Read, with_data: bool) -> Attempt {
         if self.contents.index.losses.contains(read.slot) {
             self.done.push_back((token, Err(OpError::LostStamps)));
             return Attempt::Over;
         }
         match self.deciding_runs(read).and_then(|runs| self.find(read, &runs, read.range)) {
-            Ok(finding) => self.deliver(token, finding, with_data),
+            Ok(finding) => self.deliver(token, reader, finding, with_data),
             Err(Obstacle::Loading) => return Attempt::Later,
             Err(Obstacle::Rotten(object)) => return self.lose(object, Some(token)),
         }

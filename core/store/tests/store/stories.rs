@@ -1,10 +1,14 @@
 //! One promise at a time.
 
+use std::collections::VecDeque;
+
 use paddock_store::{
-    Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Room, Settings, Store,
+    Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Room, Settings, Store, Writer,
 };
 use paddock_types::Content::{Damaged, Data, Zero};
-use paddock_types::{Allowance, BlockRange, Epoch, LayerId, Losses, NodeId, ObjectIndex, SlotId, Time};
+use paddock_types::{
+    Allowance, BlockRange, Epoch, GatewayId, LayerId, Losses, NodeId, ObjectIndex, Peer, SlotId, Time,
+};
 
 use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
 use crate::crashes::Dying;
@@ -292,4 +296,33 @@ fn formatting_can_be_cut_short_anywhere() {
         device.lose_power();
         Bench::on(device, settings(64 * MIB)).apply(write(object(0, 0, 0), 0..1, version(1, Data)));
     }
+}
+
+#[test]
+fn a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read() {
+    let mut bench = Bench::new(settings(64 * MIB));
+    let (flooded, quiet) = (object(0, 0, 0), object(1, 0, 0));
+    bench.apply(write(flooded, 0..256, version(1, Data)));
+    bench.apply(write(quiet, 0..1, version(1, Data)));
+    bench.reopen();
+    let gateway = |name| Writer::Gateway(Peer::Gateway(GatewayId::of(name)));
+    // The tables are then in memory, and the data is not.
+    bench.read(flooded, BlockRange::new(0, 256)).unwrap();
+    bench.read(quiet, FIRST).unwrap();
+
+    for _ in 0..96 {
+        bench.store.submit_for(gateway("flood"), 0, read(flooded, BlockRange::new(0, 256)));
+    }
+    bench.store.submit_for(gateway("quiet"), 1, read(quiet, FIRST));
+    bench.store.submit_for(gateway("quiet"), 2, write(quiet, 1..2, version(2, Data)));
+    // The drive serves one operation at a time, in order of arrival.
+    let (mut drive, mut answers) = (VecDeque::new(), Vec::new());
+    while answers.len() < 98 {
+        drive.extend(std::iter::from_fn(|| bench.store.poll_io()));
+        let io = drive.pop_front().expect("every read is handed out in the end");
+        bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
+        answers.extend(std::iter::from_fn(|| bench.store.poll_done()).map(|(token, _)| token));
+    }
+    let last_of_quiet = answers.iter().rposition(|&token| token != 0).unwrap();
+    assert!(last_of_quiet < 8, "it waited for {} MiB of the flood", last_of_quiet - 1);
 }

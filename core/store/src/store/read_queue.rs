@@ -1,0 +1,58 @@
+//! Orders the reads of data, so that one gateway's flood of them does not fill the drive's queue for all others.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Writer;
+use crate::Io;
+
+/// A drive takes about as long for a smaller read as for one of this many pages.
+const LEAST_COST_PAGES: u64 = 4;
+
+#[derive(Debug, Default)]
+pub(super) struct ReadQueue {
+    /// Reads that the driver may take.
+    ready: VecDeque<Io>,
+    shares: BTreeMap<Writer, Share>,
+}
+
+#[derive(Debug, Default)]
+struct Share {
+    /// The cost of the reads that are ready or at the drive.
+    started_pages: u64,
+    /// Each with its cost.
+    waiting: VecDeque<(Io, u64)>,
+}
+
+impl ReadQueue {
+    pub(super) fn push(&mut self, reader: Writer, io: Io, pages: usize, most_pages: u64) {
+        let share = self.shares.entry(reader).or_default();
+        if share.started_pages < most_pages {
+            share.started_pages += cost(pages);
+            self.ready.push_back(io);
+        } else {
+            share.waiting.push_back((io, cost(pages)));
+        }
+    }
+
+    pub(super) fn pop(&mut self) -> Option<Io> {
+        self.ready.pop_front()
+    }
+
+    pub(super) fn finish(&mut self, reader: Writer, pages: usize, most_pages: u64) {
+        let share = self.shares.get_mut(&reader).expect("a read that has started has a share");
+        share.started_pages -= cost(pages);
+        while share.started_pages < most_pages
+            && let Some((io, cost)) = share.waiting.pop_front()
+        {
+            share.started_pages += cost;
+            self.ready.push_back(io);
+        }
+        if share.started_pages == 0 {
+            self.shares.remove(&reader);
+        }
+    }
+}
+
+fn cost(pages: usize) -> u64 {
+    LEAST_COST_PAGES.max(pages as u64)
+}
