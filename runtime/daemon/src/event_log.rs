@@ -32,7 +32,7 @@ pub(crate) enum Scrubbed {
 }
 
 /// The log without its padding. Empty if there is no log.
-pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
+fn read(path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         outcome => outcome?,
@@ -53,6 +53,14 @@ impl EventLog {
     pub(crate) fn open(path: PathBuf) -> io::Result<Self> {
         let contents = read(&path)?;
         Ok(Self { path, snapshot_bytes: contents.len() as u64, contents })
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn contents(&self) -> &[u8] {
+        &self.contents
     }
 
     /// Allocates room beyond the end of both files, as far as the file system allows.

@@ -48,8 +48,8 @@ pub fn store_in(data: &Path) -> PathBuf {
 /// The last view that a stopped node recorded, if any.
 pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
     let path = data.join(LOG);
-    let log = Folder::lock(data)?.read_log()?;
-    paddock_group::recorded_view(&log).map_err(|source| DaemonError::Log { path, source })
+    let log = Folder::lock(data)?.open_log()?;
+    paddock_group::recorded_view(log.contents()).map_err(|source| DaemonError::Log { path, source })
 }
 
 /// What a node keeps in its data folder.
@@ -77,11 +77,7 @@ impl Folder {
         self.path.join(LOG)
     }
 
-    /// Empty if there is no log.
-    pub(crate) fn read_log(&self) -> Result<Vec<u8>, DaemonError> {
-        event_log::read(&self.log_path()).map_err(DaemonError::file(self.log_path()))
-    }
-
+    /// It is empty if there is no log yet.
     pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
         EventLog::open(self.log_path()).map_err(DaemonError::file(self.log_path()))
     }

@@ -26,8 +26,12 @@ pub(crate) enum LogJob {
 }
 
 /// A write that outgrows the room that the log has allocated waits for space. Any other failure ends the process.
-pub(crate) fn run(shared: &Shared, folder: &Folder, jobs: &Receiver<LogJob>) -> Result<(), DaemonError> {
-    let mut log = folder.open_log()?;
+pub(crate) fn run(
+    shared: &Shared,
+    folder: &Folder,
+    mut log: EventLog,
+    jobs: &Receiver<LogJob>,
+) -> Result<(), DaemonError> {
     let failed = |error| DaemonError::file(folder.log_path())(error);
     let mut next_scrub = Instant::now() + SCRUB_INTERVAL;
     loop {

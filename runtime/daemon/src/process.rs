@@ -20,6 +20,7 @@ use crate::control::ControlThread;
 use crate::data::OpenStore;
 use crate::doors::NodeDoors;
 use crate::ending::Ending;
+use crate::event_log::EventLog;
 use crate::folder::Folder;
 use crate::gateway::Gateways;
 use crate::log_thread::{self, LogJob};
@@ -132,7 +133,8 @@ impl<'a> Process<'a> {
         let company = is_founder.then(|| Company::of(&self.credential, &self.config.credential));
         let contacts = company.as_ref().map_or_else(|| self.config.contacts.clone(), Company::contacts);
         let group = self.group_config(node.as_ref().map(|node| node.config), &contacts);
-        let control = self.recover_control(&group, node.as_ref().map(|node| &node.folder))?;
+        let log = node.as_ref().map(|node| node.folder.open_log()).transpose()?;
+        let control = self.recover_control(&group, log.as_ref())?;
         let views = Arc::new(Views::default());
         if let Some(view) = control.view() {
             // The port must know who is revoked from its first connection on.
@@ -162,7 +164,8 @@ impl<'a> Process<'a> {
         if let Some(address) = self.config.metrics {
             tokio::spawn(metrics::serve(metrics::listen(address).await?, shared.clone()));
         }
-        let log = node.map(|node| self.start_log(shared.clone(), node.folder)).transpose()?;
+        let log =
+            node.zip(log).map(|(node, log)| self.start_log(shared.clone(), node.folder, log)).transpose()?;
         let control = ControlThread::new(shared.clone(), control, control_turns, log)?;
         self.ending.spawner.spawn("control", || control.run())?;
         let pulse = PulseThread::new(shared.clone(), Pulse::new(&group, self.clock.now()), pulse_turns)?;
@@ -195,21 +198,26 @@ impl<'a> Process<'a> {
     fn recover_control(
         &self,
         group: &paddock_group::Config,
-        folder: Option<&Folder>,
+        log: Option<&EventLog>,
     ) -> Result<Control, DaemonError> {
-        let log = folder.map(Folder::read_log).transpose()?.unwrap_or_default();
-        if log.is_empty() && group.contacts.is_empty() {
+        let contents = log.map(EventLog::contents).unwrap_or_default();
+        if contents.is_empty() && group.contacts.is_empty() {
             return Err(DaemonError::NoContacts);
         }
-        let path = folder.map(Folder::log_path).unwrap_or_default();
-        Control::new(group.clone(), &log, self.clock.now())
+        let path = log.map(|log| log.path().to_owned()).unwrap_or_default();
+        Control::new(group.clone(), contents, self.clock.now())
             .map_err(|source| DaemonError::Log { path, source })
     }
 
-    fn start_log(&self, shared: Arc<Shared>, folder: Folder) -> Result<mpsc::Sender<LogJob>, DaemonError> {
-        let (log, jobs) = mpsc::channel();
-        self.ending.spawner.spawn("log", move || log_thread::run(&shared, &folder, &jobs))?;
-        Ok(log)
+    fn start_log(
+        &self,
+        shared: Arc<Shared>,
+        folder: Folder,
+        log: EventLog,
+    ) -> Result<mpsc::Sender<LogJob>, DaemonError> {
+        let (sender, jobs) = mpsc::channel();
+        self.ending.spawner.spawn("log", move || log_thread::run(&shared, &folder, log, &jobs))?;
+        Ok(sender)
     }
 
     /// `None` if the process is told to stop first.
