@@ -9,6 +9,7 @@ use std::sync::Arc;
 use paddock_device::StoreFile;
 use paddock_membership::{Settings, View};
 use paddock_types::NodeId;
+use rustix::fs::IFlags;
 
 use crate::event_log::{self, EventLog};
 use crate::{DaemonError, NodeConfig};
@@ -67,7 +68,10 @@ impl Folder {
     pub(crate) fn lock(path: &Path) -> Result<Self, DaemonError> {
         let handle = create(path).map_err(DaemonError::file(path))?;
         match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), _handle: handle }),
+            Ok(()) => {
+                forbid_copy_on_write(&handle);
+                Ok(Self { path: path.into(), _handle: handle })
+            }
             Err(TryLockError::WouldBlock) => Err(DaemonError::FolderInUse(path.into())),
             Err(TryLockError::Error(source)) => Err(DaemonError::File { path: path.into(), source }),
         }
@@ -80,6 +84,16 @@ impl Folder {
     /// It is empty if there is no log yet.
     pub(crate) fn open_log(&self) -> Result<EventLog, DaemonError> {
         EventLog::open(self.log_path()).map_err(DaemonError::file(self.log_path()))
+    }
+}
+
+/// Has btrfs overwrite in place the files that are made in this folder. Otherwise every overwrite needs a new block,
+/// and a node on a full file system could not use the space that it has allocated. Other file systems refuse the flag.
+fn forbid_copy_on_write(folder: &File) {
+    if let Ok(flags) = rustix::fs::ioctl_getflags(folder)
+        && !flags.contains(IFlags::NOCOW)
+    {
+        let _ = rustix::fs::ioctl_setflags(folder, flags | IFlags::NOCOW);
     }
 }
 

@@ -11,6 +11,7 @@ const PROGRAMS: &[(&str, &str)] = &[
     ("dpkg-shlibdeps", "dpkg-dev"),
     ("fio", "fio"),
     ("libvirtd", "libvirt-daemon"),
+    ("mkfs.btrfs", "btrfs-progs"),
     ("mkfs.ext4", "e2fsprogs"),
     ("ip", "iproute2"),
     ("nbdcopy", "libnbd-bin"),

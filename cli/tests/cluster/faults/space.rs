@@ -29,11 +29,19 @@ impl Mount {
         Self(folder)
     }
 
-    /// Its loop device and its image go when it is unmounted.
     fn ext4() -> Self {
+        Self::formatted_by(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096"]))
+    }
+
+    fn btrfs() -> Self {
+        Self::formatted_by(Command::new("mkfs.btrfs").arg("-q"))
+    }
+
+    /// Its loop device and its image go when it is unmounted.
+    fn formatted_by(mkfs: &mut Command) -> Self {
         let (folder, image) = (TempDir::new().unwrap(), NamedTempFile::new_in("/dev/shm").unwrap());
         image.as_file().set_len(512 * MIB).unwrap();
-        succeed(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096"]).arg(image.path()));
+        succeed(mkfs.arg(image.path()));
         succeed(Command::new("mount").args(["-o", "loop"]).arg(image.path()).arg(folder.path()));
         Self(folder)
     }
@@ -156,8 +164,26 @@ fn nodes_beside_a_program_that_keeps_filling_ext4_start_serve_reads_and_remove_a
     start_read_and_remove_while_filling(&Mount::ext4());
 }
 
+#[test]
+fn nodes_beside_a_program_that_keeps_filling_btrfs_start_serve_reads_and_remove_a_disk_as_root() {
+    let mount = Mount::btrfs();
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    let mut folders = Vec::new();
+    // Only files that a node has made itself are overwritten in place, so each node begins there with an empty folder.
+    for node in rig.manifest().unwrap().nodes {
+        let (name, folder) = ([&node.process.name], mount.0.path().join(&node.process.name));
+        rig.stop(&name).unwrap();
+        fs::remove_dir_all(&node.data).unwrap();
+        fs::create_dir(&folder).unwrap();
+        symlink(&folder, node.data).unwrap();
+        rig.start(&name).unwrap();
+        rig.settle();
+        folders.push(folder);
+    }
+    fill_beside(&mount, &rig, &folders);
+}
+
 fn start_read_and_remove_while_filling(mount: &Mount) {
-    const WRITES: u64 = 250;
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     let nodes = rig.nodes();
     rig.stop(&nodes).unwrap();
@@ -169,6 +195,12 @@ fn start_read_and_remove_while_filling(mount: &Mount) {
         folders.push(moved);
     }
     rig.start(&nodes).unwrap();
+    fill_beside(mount, &rig, &folders);
+}
+
+fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
+    const WRITES: u64 = 250;
+    let nodes = rig.nodes();
     rig.run("disk create kept 1G");
     rig.run("disk create doomed 1G");
     let (mut kept, mut doomed) = (rig.client("kept"), rig.client("doomed"));
@@ -196,7 +228,7 @@ fn start_read_and_remove_while_filling(mount: &Mount) {
         let inspected = succeed(
             Command::new(env!("CARGO_BIN_EXE_paddock"))
                 .arg("inspect")
-                .args(&folders)
+                .args(folders)
                 .args(["--disk", "kept", "--offset", "7M", "--json"]),
         );
         let digest = hex::encode(ring::digest::digest(&ring::digest::SHA256, &block(7)));
