@@ -87,6 +87,8 @@ pub struct StoreReport {
     pub fill: Fill,
     /// The gateway that has most recently said that the node missed writes, if one has just now.
     pub hinted_by: Option<GatewayId>,
+    /// The node has merged all of its slots from both other holders within this time, so it lacks no older write.
+    pub compared_within: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -250,6 +250,26 @@ fn a_gateway_holds_up_wait_for_no_more_than_two_leases_by_silence_and_only_by_na
 }
 
 #[test]
+fn a_gateway_with_no_disk_is_overruled_once_every_node_has_compared_its_copies_during_the_wait() {
+    let mut cluster = Cluster::new(3, 3).with_disks(1);
+    cluster.order(Event::GatewayHello { name: "g1".into(), session: Session(1) }).unwrap();
+    cluster.reports.entry(Peer::Gateway(GatewayId::of("g1"))).or_default().report.gateway.hints_owed = 1;
+    let is_settled = |cluster: &Cluster, waited| {
+        Health::after_waiting(&cluster.state, &cluster.reports, waited).is_settled(waited)
+    };
+    for node in ["n1", "n2", "n3"] {
+        assert!(!is_settled(&cluster, seconds(60)));
+        cluster.store(node).compared_within = Some(seconds(30));
+    }
+    assert!(is_settled(&cluster, seconds(60)));
+    assert!(!is_settled(&cluster, seconds(30)), "the comparison may have begun before the wait");
+
+    cluster.reports.remove(&Peer::Gateway(GatewayId::of("g1")));
+    cluster.store("n1").slots_behind = 1;
+    assert!(!is_settled(&cluster, seconds(60)), "a node's own word always counts");
+}
+
+#[test]
 fn a_view_brings_a_peer_up_to_date_unless_it_is_far_behind() {
     let cluster = Cluster::new(100, 3);
     let mut view = View::new(State::genesis(Settings::default()));

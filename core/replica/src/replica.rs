@@ -144,6 +144,7 @@ impl Replica {
             catch_up_bytes: self.cx.counters.merge_received_bytes.catch_up,
             fill: self.cx.store.fill(),
             hinted_by: self.cx.hinted_by(),
+            compared_within: self.merge.as_ref().and_then(|merge| Some(self.cx.now - merge.complete_as_of?)),
         }
     }
 

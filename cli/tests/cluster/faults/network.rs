@@ -65,6 +65,24 @@ fn a_zone_that_only_the_gateway_cannot_reach_serves_nothing_that_it_missed() {
 }
 
 #[test]
+fn a_gateway_that_says_that_a_node_misses_its_writes_holds_up_wait_only_for_the_grace_period() {
+    let rig = Rig::with(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    rig.run("disk create vm 4M");
+    rig.run("recovery grace 50s");
+    let mut guest = rig.client("vm");
+    guest.write(0, &OLD).unwrap();
+    let _partition =
+        Partition::between(&[rig.process("g1").address], &rig.addresses(&rig.zone("z1"))).unwrap();
+    guest.write(0, &NEW).unwrap();
+    rig.until_status("the gateway's claim shows", |status| status.slots.degraded > 0);
+
+    let began = std::time::Instant::now();
+    rig.run("wait --timeout 120s");
+    assert!(began.elapsed().as_secs() >= 50);
+    assert!(rig.status().slots.degraded > 0);
+}
+
+#[test]
 fn the_minority_side_of_a_partition_acknowledges_nothing() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);

@@ -6,7 +6,7 @@ use std::fmt;
 use paddock_types::{NodeId, Peer};
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Health, Level, running};
+use super::{Findings, Health, Level, hints, running};
 use crate::report::store_of;
 use crate::space::Space;
 use crate::words::{count, list, natural, span};
@@ -117,14 +117,18 @@ impl Found<'_> {
             format!("stalled: {}", list(&health.stalled_disks))
         });
         // Only a gateway knows that a holder missed its write, so it is believed, and named in case it lies.
-        let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
-        let behind = reports.values().filter_map(|it| it.report.store).filter(|it| it.slots_behind > 0);
-        let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
-        let owing = self.state.gateways().filter(|&(id, it)| it.live && owes(id) || hinting.contains(&id));
-        let owing = Vec::from_iter(owing.map(|(_, gateway)| gateway.name.clone()));
+        let names = |ids: BTreeSet<_>| Vec::from_iter(ids.into_iter().map(|id| self.state.host_name(id)));
+        let (owing, unheard) =
+            (names(hints::senders(self.state, reports)), names(hints::unheard(self.state, reports)));
         self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
-            let message = format!("a running holder is behind in up to {}", some(findings.behind));
-            if owing.is_empty() { message } else { format!("{message}; reported by {}", list(&owing)) }
+            let mut message = format!("a running holder is behind in up to {}", some(findings.behind));
+            if !unheard.is_empty() {
+                message += &format!(", or more, since the leader does not hear {}", list(&unheard));
+            }
+            if !owing.is_empty() {
+                message += &format!("; reported by {}", list(&owing));
+            }
+            message
         });
         self.note(Code::TooFewZones, zones < 3, || {
             format!("3 copies need 3 zones, and nodes serve in {zones}")

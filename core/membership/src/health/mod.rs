@@ -1,6 +1,7 @@
 //! How the cluster is doing, in counts and in words: what `status` shows and `wait` waits for.
 
 mod exception;
+mod hints;
 mod preview;
 
 use std::collections::BTreeSet;
@@ -89,12 +90,24 @@ struct Findings {
 impl Health {
     /// This places every slot in use, so keep it off the threads that serve I/O.
     pub fn of(state: &State, reports: &Reports) -> Self {
+        Self::after_waiting(state, reports, Duration::ZERO)
+    }
+
+    /// For somebody who has waited this long for the cluster to settle. A gateway's word cannot hold that up for ever.
+    pub fn after_waiting(state: &State, reports: &Reports, waited: Duration) -> Self {
         let mut health = Self { epoch: state.epoch(), disks: state.disks.len(), ..Self::default() };
         let mut findings = Findings::default();
         let space = Space::of(state, reports);
         health.count_nodes(state, &mut findings);
         health.count_slots(state, &mut findings);
         health.add_reports(state, reports, &mut findings);
+        findings.behind += hints::unheard(state, reports).len();
+        if hints::are_overruled(state, reports, waited) {
+            findings.behind = 0;
+        }
+        // Reports do not name their slots, and mostly speak of the same ones as the state.
+        findings.behind = findings.behind.min(health.slots.in_use);
+        health.slots.degraded = health.slots.degraded.max(findings.behind);
         health.bytes_to_move = findings.copies_left.saturating_mul(space.slot_bytes);
         health.exceptions = exception::find(state, reports, &space, &health, &findings);
         health.level = health.exceptions.iter().map(|each| each.code.level()).max().unwrap_or_default();
@@ -163,8 +176,7 @@ impl Health {
         for (peer, heard) in running(state).map(|peer| (peer, reports.get(&peer))) {
             let mut silence = heard.map(|heard| heard.age);
             if let Peer::Gateway(_) = peer {
-                // One that is silent for this long is reported gone, unless it keeps saying hello to hold up `wait`.
-                let longest = 2 * state.settings().lease;
+                let longest = hints::longest_silence(state);
                 silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
             }
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
@@ -175,9 +187,6 @@ impl Health {
             self.capacity_bytes = self.capacity_bytes.saturating_add(store.capacity_bytes);
             self.rates.add(report.rates);
         }
-        // Reports do not name their slots, and mostly speak of the same ones as the state.
-        findings.behind = findings.behind.min(self.slots.in_use);
-        self.slots.degraded = self.slots.degraded.max(findings.behind);
     }
 
     fn verdict(&self) -> String {

@@ -44,6 +44,8 @@ pub(crate) struct Merge {
     notices: Notices,
     patrol: Patrol,
     reviewed: Option<Epoch>,
+    /// This node has every write that was acknowledged before then, whatever hints it was or was not given.
+    pub complete_as_of: Option<Time>,
 }
 
 /// How far a returned node has come with one object, best first.
@@ -69,6 +71,7 @@ impl Merge {
             notices,
             patrol: Patrol::new(cx),
             reviewed: None,
+            complete_as_of: None,
         };
         // A slot that came to this node since its return has missed nothing that a live holder could not.
         let missed = |&slot: &SlotId| cx.tenure(slot).is_some_and(|tenure| tenure < return_epoch);
@@ -202,6 +205,9 @@ impl Merge {
             // One visit at a time, so that few links are open.
             self.patrol.due = cx.now + cx.tuning.patrol_step;
         } else if self.patrol.due <= cx.now {
+            if self.patrol.is_between_rounds() {
+                self.complete_as_of = self.work.all_merged_since(cx);
+            }
             for (peer, slot) in self.patrol.visit(cx) {
                 self.work.patrol(cx, slot, peer);
             }
@@ -231,7 +237,11 @@ impl Merge {
                 return true;
             }
             (Scope::Object(_), _) => return false,
-            (_, Aim::Fill) if reached => self.notices.filled(cx, slot, tenure),
+            (_, Aim::Fill) if reached => {
+                // The last round did not include this slot.
+                self.complete_as_of = None;
+                self.notices.filled(cx, slot, tenure)
+            }
             (_, Aim::Rebuild) if outcome == Outcome::StampsOnly => {
                 // The node stays `CatchingUp` until it has the data too, so that no other zone is stopped meanwhile.
                 self.notices.rebuilt_stamps(cx, slot);

@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 
 use paddock_store::{Done, Op, OpError};
-use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Version};
+use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Time, Version};
 use paddock_wire::{Answer, Part, Query, Refusal, Reply, Summary};
 
 use super::aim::{Aim, Scope};
@@ -22,6 +22,7 @@ pub(super) struct Pass {
     pub aim: Aim,
     pub source: NodeId,
     pub began: Epoch,
+    pub began_at: Time,
     /// A source that has returned since may have lost what it showed us, so the pass is void.
     source_return: Option<Epoch>,
     tenure: Epoch,
@@ -62,6 +63,7 @@ impl Pass {
             aim,
             source,
             began: cx.view.epoch(),
+            began_at: cx.now,
             source_return,
             tenure,
             queries,

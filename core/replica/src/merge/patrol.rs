@@ -20,8 +20,12 @@ impl Patrol {
         Self { route: Vec::new(), due: cx.now + cx.tuning.patrol_rest }
     }
 
+    pub(super) fn is_between_rounds(&self) -> bool {
+        self.route.is_empty()
+    }
+
     pub(super) fn visit(&mut self, cx: &Context) -> Vec<(NodeId, SlotId)> {
-        if self.route.is_empty() {
+        if self.is_between_rounds() {
             self.plan(cx);
         }
         let peer = self.route.last().map(|&(peer, _)| peer);

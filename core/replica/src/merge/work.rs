@@ -38,8 +38,8 @@ pub(super) struct Work {
     /// Replies from sources that are ahead of this node. Their stamps may be of generations it has not installed (R4).
     early: Vec<(Asked, Reply)>,
     ended: VecDeque<Ended>,
-    /// For each slot and source, the epoch in which the latest complete pass over the whole slot began.
-    completed: BTreeMap<(SlotId, NodeId), Epoch>,
+    /// For each slot and source, when the latest complete pass over the whole slot began.
+    completed: BTreeMap<(SlotId, NodeId), (Epoch, Time)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,10 +99,25 @@ impl Work {
     }
 
     pub(super) fn has_merged(&self, cx: &Context, slot: SlotId, source: NodeId, since: Epoch) -> bool {
-        let (Some(&began), Some(tenure)) = (self.completed.get(&(slot, source)), cx.tenure(slot)) else {
+        let (Some(&(began, _)), Some(tenure)) = (self.completed.get(&(slot, source)), cx.tenure(slot)) else {
             return false;
         };
         began >= since.max(tenure)
+    }
+
+    /// Since when this node has merged every one of its slots from both other holders. It goes through all of them.
+    pub(super) fn all_merged_since(&self, cx: &Context) -> Option<Time> {
+        let mut since = cx.now;
+        for slot in cx.view.slots_of(cx.me) {
+            for source in cx.view.slot(slot)?.old_holders().into_iter().filter(|&node| node != cx.me) {
+                let &(epoch, at) = self.completed.get(&(slot, source))?;
+                if epoch < cx.tenure(slot)? {
+                    return None;
+                }
+                since = since.min(at);
+            }
+        }
+        Some(since)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -215,7 +230,7 @@ impl Work {
             goal.repair_after |= matches!(goal.aim, Aim::Patrol(_));
         }
         if let (Ok(()), Scope::Slot(slot)) = (result, pass.scope) {
-            self.completed.insert((slot, pass.source), pass.began);
+            self.completed.insert((slot, pass.source), (pass.began, pass.began_at));
         }
         match result {
             Ok(()) => goal.merged.push(pass.source),

@@ -92,7 +92,8 @@ impl Client {
         loop {
             let waited = began.elapsed();
             let patience = timeout.saturating_sub(waited).clamp(QUORUM_PATIENCE, PATIENCE);
-            let obstacle = match self.ask::<Status>(&self.contacts, &Request::get("/status"), patience) {
+            let request = Request::get(format!("/status?waited_ms={}", waited.as_millis()));
+            let obstacle = match self.ask::<Status>(&self.contacts, &request, patience) {
                 Err(problem) if problem.kind == Kind::Unreachable => {
                     "no node with a quorum answers".to_owned()
                 }

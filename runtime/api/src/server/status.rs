@@ -6,6 +6,8 @@ use axum::Json;
 use axum::extract::{Query, State};
 use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Code, Command, Level, View};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::Answer;
 use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
@@ -13,17 +15,28 @@ use crate::types::{
     Exception, Health, NodeCounts, Preview, Seat, SeatHolder, Settings, SettingsChange, SlotCounts, Status,
 };
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Waiting {
+    /// How long the caller has waited for the cluster to settle. Once the nodes have compared all their copies within
+    /// that time, a gateway's claim that they missed writes no longer counts: at once if it has no disk, and
+    /// otherwise after the grace period.
+    #[serde(default)]
+    waited_ms: u64,
+}
+
 /// Show the cluster's health, and what needs attention
 #[utoipa::path(
     get, path = "/status", operation_id = "status",
-    params(Freshness), responses((status = OK, body = Status))
+    params(Freshness, Waiting), responses((status = OK, body = Status))
 )]
 pub(super) async fn show(
     State(cluster): State<Cluster>,
     Query(freshness): Query<Freshness>,
+    Query(waiting): Query<Waiting>,
 ) -> Answer<Status> {
     let survey = cluster.survey(freshness).await?;
-    Ok(Json(at_leisure(move || status_in(&survey)).await))
+    Ok(Json(at_leisure(move || status_in(&survey, Duration::from_millis(waiting.waited_ms))).await))
 }
 
 /// Show the cluster's settings
@@ -72,8 +85,8 @@ fn settings_in(view: &View) -> Settings {
     }
 }
 
-pub(crate) fn status_in(survey: &Survey) -> Status {
-    let health = membership::Health::of(&survey.view, &survey.reports);
+pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
+    let health = membership::Health::after_waiting(&survey.view, &survey.reports, waited);
     let holder = |node| Some(SeatHolder { node: survey.view.name_of(node), seat: survey.seat_of(node)? });
     let mut seats: Vec<SeatHolder> = survey.view.seats().filter_map(holder).collect();
     seats.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));

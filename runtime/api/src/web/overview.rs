@@ -66,7 +66,7 @@ struct Epoch {
 
 impl Overview {
     pub(super) fn of(handle: &Handle, survey: &Survey, epochs: &[EpochRecord]) -> Self {
-        let mut status = server::status_in(survey);
+        let mut status = server::status_in(survey, Duration::ZERO);
         let stalled =
             status.exceptions.iter().find(|it| it.code == paddock_membership::Code::DisksStalled.name());
         let stalled_disks = stalled.map_or(0, |exception| exception.names.len());

@@ -257,9 +257,13 @@ impl Cluster {
 
     /// What `paddock status` would report, asked of a running node.
     pub fn health(&mut self, through: HostId) -> Health {
+        self.health_after_waiting(through, Duration::ZERO)
+    }
+
+    pub fn health_after_waiting(&mut self, through: HostId, waited: Duration) -> Health {
         let heard = self.census(through).heard;
         let reports = heard.into_iter().map(|it| (it.peer, Heard { age: Duration::ZERO, report: it.report }));
-        Health::of(self.state(), &reports.collect())
+        Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 
     /// Whether the operator of a seeded run may restart this gateway, to end its wait after a rollback.

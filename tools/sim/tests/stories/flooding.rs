@@ -1,7 +1,7 @@
 //! A gateway that floods a node does not have other gateways refused, nor keep the node from its other work.
 
 use paddock_membership::Command;
-use paddock_sim::story::Sim;
+use paddock_sim::story::{Cluster, Sim, Traffic};
 use paddock_types::{BlockRange, ObjectIndex};
 use paddock_wire::{Answer, Ask, Fence, Refusal, Target};
 
@@ -68,4 +68,28 @@ fn a_read_beyond_the_end_of_a_disk_is_refused() {
     let read = Ask::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
 
     assert_eq!(cluster.ask_as(guest.gateway, node, read), Answer::Refused(Refusal::Invalid));
+}
+
+#[test]
+fn a_gateway_that_keeps_claiming_missed_writes_holds_up_a_wait_only_until_the_nodes_have_compared() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [missing, other, third] = cluster.holders(block);
+    // To the cluster, a gateway that cannot deliver its hints looks exactly like one that lies about them.
+    cluster.hold(Traffic::Io, &[guest.gateway], &[missing]);
+    let merges = cluster.hold(Traffic::Merges, &[missing], &[other, third]);
+    cluster.write(guest, block, "tuesday");
+    let began = cluster.age();
+    let is_settled = |cluster: &mut Cluster| {
+        let waited = cluster.age() - began;
+        cluster.health_after_waiting(other, waited).is_settled(waited)
+    };
+
+    cluster.run_for(2 * cluster.state().settings().grace);
+    assert!(!is_settled(&mut cluster), "the write has only two copies");
+
+    cluster.release(merges);
+    cluster.run_for(cluster.state().settings().grace);
+    assert!(is_settled(&mut cluster));
+    assert_eq!(cluster.copy_on(missing, block), Some("tuesday"));
+    assert!(cluster.health(other).slots.degraded > 0, "status still shows what the gateway says");
 }

@@ -1,0 +1,60 @@
+//! How long a gateway is believed when it says that a replica has missed its writes.
+//!
+//! At first only the gateway can know that. But anti-entropy repairs every missed write without a hint, so a
+//! complete round of it settles the question for all writes that came before the round.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use paddock_types::{GatewayId, Peer};
+
+use crate::{Claim, Heard, Reports, State};
+
+/// The gateways that say that they owe a hint, or have just sent one to a node that is behind.
+pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+    let owes = |id| reports.get(&Peer::Gateway(id)).is_some_and(|it| it.report.gateway.hints_owed > 0);
+    let behind = reports.values().filter_map(|it| it.report.store).filter(|it| it.slots_behind > 0);
+    let hinting = BTreeSet::from_iter(behind.filter_map(|store| store.hinted_by));
+    let senders = state.gateways().filter(|&(id, it)| it.live && owes(id) || hinting.contains(&id));
+    senders.map(|(id, _)| id).collect()
+}
+
+/// The gateways that have disks and are running, but that the leader does not hear. They cannot reach at least that
+/// node, and whatever they say about the writes that it misses is in no report.
+pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
+    let longest = longest_silence(state);
+    let is_unheard = |&id: &GatewayId| reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest);
+    let silent = BTreeSet::from_iter(state.lone_gateways().map(|(id, _)| id).filter(is_unheard));
+    hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
+}
+
+/// A gateway that no voter hears for this long is reported gone, unless it keeps saying hello to hold up `wait`.
+pub(super) fn longest_silence(state: &State) -> Duration {
+    2 * state.settings().lease
+}
+
+fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
+    state.disks().flat_map(|disk| disk.ownership.claims()).map(Claim::host)
+}
+
+/// Whether a wait that has lasted this long may disregard what those gateways say.
+///
+/// A gateway that has disks may really be cut off from a node, and its guests would then stall when another zone
+/// stops. So its operator gets the grace period to repair that, as for a node that is away.
+pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) -> bool {
+    // A report is a little older than the heartbeat that carries it.
+    let margin = state.settings().lease;
+    let confirms = |&Heard { age, report }: &Heard| {
+        let compared_within = report.store.and_then(|store| store.compared_within);
+        let age = compared_within.map(|within| within.saturating_add(age).saturating_add(margin));
+        // A node's own gateway is trusted like the node.
+        report.gateway.hints_owed == 0 && age.is_some_and(|age| age <= waited)
+    };
+    let mut nodes = state.members().filter(|(_, member)| member.state.is_present());
+    if !nodes.all(|(node, _)| reports.get(&Peer::Node(node)).is_some_and(confirms)) {
+        return false;
+    }
+    let senders = &senders(state, reports) | &unheard(state, reports);
+    !senders.is_empty()
+        && (waited >= state.settings().grace || !hosts_with_disks(state).any(|host| senders.contains(&host)))
+}
