@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use paddock_api::AdminConfig;
 use paddock_api::types::Status;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
@@ -276,6 +277,21 @@ fn while_filling(path: &Path, act: impl FnOnce()) {
         let _stop = Stop(&is_over);
         act();
     });
+}
+
+#[test]
+fn the_nodes_that_a_command_remembers_are_on_the_drive_when_it_ends_as_root() {
+    let (mount, rig) = (Mount::ext4(), Rig::with(&Options { nodes: 3, ..options() }));
+    let (path, memory) = (mount.0.path().join("admin.toml"), mount.0.path().join("admin.nodes"));
+    let config = AdminConfig::load(&rig.admin_config()).unwrap();
+    let nodes = config.nodes[..1].to_vec();
+    AdminConfig { nodes, remember: Some(memory.clone()), ..config }.save(&path).unwrap();
+
+    succeed(rig.command("status").env("PADDOCK_CONFIG", path));
+
+    // ext4 gives cached data no block until it writes it, so a power cut would leave such a file empty.
+    let extents = succeed(Command::new("filefrag").arg("-v").arg(memory));
+    assert!(extents.contains("1 extent found") && !extents.contains("delalloc"), "{extents}");
 }
 
 #[test]
