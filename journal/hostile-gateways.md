@@ -76,6 +76,7 @@ all get the same. Two claims cannot be checked: that a replica missed a write, a
 ignored, `wait` would let a zone stop while a write has only two copies, and the format would rise past a running gateway. We considered
 counting hints only for disks that are open to the gateway. That fails just after a migration, when an honest gateway still owes
 hints for a disk that it no longer has. So both are believed, and status names who makes them.
+[A later change](remaining-limits.md) bounds the first claim, and the flood of reads above.
 
 ## An operator's large jobs
 

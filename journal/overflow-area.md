@@ -41,7 +41,7 @@ began, as far as more than that is free. A restart forgets what was deleted befo
 ## What remains
 
 - The area is finite, and a node that has used it up waits, or fails to start, as the simulator still allows. Each start takes about two pages until there is room again.
-- A copy-on-write file system needs new blocks for overwrites, so the area does not help there, although a ballast could. We tested tmpfs and ext4 only.
+- A copy-on-write file system needs new blocks for overwrites, so the area does not help there, although a ballast could. We tested tmpfs and ext4, and [later btrfs](remaining-limits.md#copy-on-write).
 - With io_uring, operations on redirected pages, and every sync while there are any, block the data thread. So does copying back, 1 MiB at a time. We did not measure that.
 - `paddock inspect` reads through the table, but `file_offset` still names the page's place in the store's file.
 - A build from before the area ignores the file, and finds its pages damaged or missing. No format number guards against that yet, so make room before going back to such a build.
