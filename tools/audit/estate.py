@@ -50,7 +50,10 @@ class Image:
     def write(self, start, data):
         first, end = start - start % BLOCK, start + len(data)
         whole = self.read(first, start) + data + self.read(end, end + -end % BLOCK)
-        self.blocks.update(((first + at) // BLOCK, whole[at : at + BLOCK]) for at in range(0, len(whole), BLOCK))
+        for at in range(0, len(whole), BLOCK):
+            block = whole[at : at + BLOCK]
+            # Otherwise each large discard would keep megabytes of zeroes for as long as any copy of the image lives.
+            self.blocks[(first + at) // BLOCK] = ZEROES if block == ZEROES else block
 
     def require(self, what, start, data):
         expected = self.read(start, start + len(data))
