@@ -70,3 +70,12 @@ but eight minutes cannot rule out a megabyte or two an hour.
 At `4c35fd8`, with that change, it passed: 197 storms and 9.8 million requests. The gateway's medians were 17.5, 19.8 and 20.1 MiB,
 and the least that it used in each ten minutes was 5.5, 8.3, 8.6, 8.8, 8.9 and 8.9. The nodes have not quite come to rest in an hour:
 from the second third to the last they grew by 0.3 to 3.1 MiB.
+
+## The checker grew
+
+At `b4d1093` a run of 15 minutes failed because the checker's own medians were 220, 247 and 309 MiB. Its number of Python objects stayed level, so we first suspected glibc, which
+keeps spare memory for each of its 57 threads. Giving large buffers straight back lowered the total, but it still rose. The memory in use had risen too, from about 70 to 150 MiB in seven minutes.
+
+The cause was the model of the disks that come and go. It stored a block of zeroes for every discarded block, up to 8 MiB for one discard, and snapshots and clones kept those alive.
+All such blocks now share one object. With the same seed and the same limits the soak then passed, with 1.6 million requests and medians of 149, 154 and 158 MiB, of which about 42 were in use throughout.
+The allocator's setting was not kept.
