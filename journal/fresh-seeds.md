@@ -144,4 +144,3 @@ Reviewers who wrote none of the changes read the checks that were changed after 
 - A run in which a loss is accepted gives up the checks of its VMs and archives, and still counts as passed. That was 126 runs in 4,000.
 - `verifies_with_a_lone_bad_block` excuses more than the one case that it was written for.
 - The simulated operator of commit cb752ca can hide the bug that 7158878 fixed.
-- The last alternative in condition 3 of promise 7 excepts a case that has not been shown to be unavoidable.

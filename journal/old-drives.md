@@ -60,6 +60,21 @@ The simulator excused both, because it asked only whether some voter had not res
 A heartbeat that was queued while its voter was paused does not count as recent. The price is that a blackout which spares a minority of the voters now counts as a blackout.
 The simulator now records which heartbeats its network delivers, and excuses a stale read only if one from just before the write reached a voter that could still tell.
 
+## A verifier that is wiped while the other replica counts as running
+
+The state recorded a verifier's loss only if the other replica's node might be down. But a node counts as running for a lease after it has died, and one that does
+run may lose power before its next mark is logged. The wiped verifier was then rebuilt from the old drive, and confirmed it. Promise 7 excepted that, although the
+drive could not be checked and the third replica was known to have missed writes. Two stories lost an acknowledged write in this way, with no alarm.
+
+| | |
+| --- | --- |
+| Record every such loss until the rebuild ends | Every blackout during the rebuild would need an operator, as it did at first (above). |
+| Forget the loss when the leader next logs the node's mark | That mark may be from before the loss, and an idle drive has no new one. |
+| **Record every such loss, and let the other replica end that by logging its own mark** | Chosen. It proposes `MarkAfterLoss` when it installs the epoch of the loss. The log can then check every write that the two shared. |
+
+It costs one event for each node that shares a slot with the wiped one while a third is away, and nothing on the data path. An operator is needed only if one replica
+is away, a second is wiped, and the power fails everywhere before that event is ordered. That is no ordinary blackout.
+
 ## A superseded drive, while another replica is `Out`
 
 R10 empties a drive that is put back after its replacement has been used, because it may hold a dead writer's write that no sweep saw. It did not if another
@@ -154,7 +169,7 @@ Two were faults of the system.
   satisfied by a merge from the second tenure.
 - **The order of two returns in one entry mattered** (100594728). A verifier returned without its data, just before the node whose drive could not be checked.
   That node still seemed to be running, so the verifier was rebuilt from it, and an acknowledged write vanished with no alarm. In the other order the slot
-  was reported lost. Now it is in both. Across two entries this remains the last case of condition 3 of promise 7.
+  was reported lost. Now it is in both. Across two entries it remained a limit of promise 7, until [it was fixed](#a-verifier-that-is-wiped-while-the-other-replica-counts-as-running).
 
 Three were faults of the simulator's bookkeeping.
 

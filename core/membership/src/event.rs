@@ -169,6 +169,13 @@ pub enum Event {
         return_epoch: Epoch,
         slots: Vec<SlotId>,
     },
+    /// The node's mark covers every write that it has acknowledged under an epoch before `epoch`. So a replica that had
+    /// returned without its data by then need not verify the node's drive after a blackout (R10).
+    MarkAfterLoss {
+        node: NodeId,
+        mark: Mark,
+        epoch: Epoch,
+    },
 }
 
 impl Event {

@@ -79,6 +79,7 @@ impl Event {
             Self::CaughtUp { .. }
             | Self::Rebuilt { .. }
             | Self::RebuiltStamps { .. }
+            | Self::MarkAfterLoss { .. }
             | Self::Filled { .. }
             | Self::Attach { .. }
             | Self::Detach { .. }

@@ -11,6 +11,7 @@
 //!
 //! The exception is a verifier that loses data before it has verified. Rebuilt from the unverified copy, it would
 //! confirm whatever that copy holds. So it is not rebuilt, and the slot is lost until an operator accepts that (R12).
+//! A loss before the blackout counts too, unless the other replica has had its mark logged since, which it does at once.
 
 use paddock_types::{Epoch, Mark, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
@@ -85,6 +86,19 @@ impl State {
     pub fn has_lost_verifier(&self, node: NodeId, slot: SlotId, verifier: NodeId) -> bool {
         self.lost_verifiers.contains(&(slot, verifier, node))
             && self.unverified.contains(&(node, slot, verifier))
+    }
+
+    /// Whether the node must have its mark logged, because it has writes whose only other copy is lost.
+    pub fn needs_mark_of(&self, node: NodeId) -> bool {
+        self.unmarked_losses(node).next().is_some()
+    }
+
+    /// Each slot, with a replica that lost its data there, that would be lost if the node's drive could not be checked.
+    pub(crate) fn unmarked_losses(&self, node: NodeId) -> impl Iterator<Item = (SlotId, NodeId)> {
+        let of_node = self.lost_verifiers.iter().filter(move |&&(.., of)| of == node);
+        of_node
+            .map(|&(slot, by, _)| (slot, by))
+            .filter(move |&(slot, by)| !self.has_lost_verifier(node, slot, by))
     }
 
     /// Whether every verifier of the node's copy is among those that `answers` picks, and still has its writes.

@@ -121,6 +121,15 @@ impl Context {
         !self.jobs_bytes.has_room_for(peer, self.tuning.store_bytes)
     }
 
+    /// The store's mark covers every write that this node will ever have acknowledged under an epoch before this one.
+    pub(crate) fn oldest_open_epoch(&self) -> Epoch {
+        let admitted = self.jobs.iter().filter_map(|(_, submitted)| match &submitted.job {
+            Job::Answer(admitted) => Some(admitted.epoch),
+            _ => None,
+        });
+        admitted.fold(self.view.epoch(), Epoch::min)
+    }
+
     fn owner_of(&self, job: &Job) -> Peer {
         if let Job::Answer(admitted) = job { admitted.to.peer } else { Peer::Node(self.me) }
     }

@@ -1,14 +1,13 @@
 //! Distrust and unverified copies (R10), and the operator's last resort when too little is trusted (R12).
 
-use paddock_types::{Epoch, Losses, NodeId, SlotId};
+use paddock_types::{Epoch, Losses, Mark, NodeId, SlotId};
 
 use super::{Change, Outcome, any, require};
 use crate::safety::two_of;
 use crate::{Holder, Refusal, Step};
 
 impl Change<'_> {
-    /// `is_checked` says whether the voters remembered the node, which they do not after a blackout.
-    pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses, is_checked: bool) {
+    pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
         let holds = |slot: &SlotId| self.state.slots.nodes(*slot).is_some_and(|nodes| nodes.contains(&node));
         let slots: Vec<_> = match lost {
             Losses::None => return,
@@ -21,33 +20,44 @@ impl Change<'_> {
                 // The operator accepted the earlier loss, not this one.
                 self.state.loss_accepted.remove(&slot);
             }
-            self.note_lost_verifier(node, slot, is_checked);
-            self.losses.insert((node, slot));
+            self.note_lost_verifier(node, slot);
         }
     }
 
     /// Records which other copies of the slot the node can no longer verify, because it has lost data.
     ///
-    /// They include those that are not unverified yet, since nodes return from a blackout in any order.
-    fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId, is_checked: bool) {
+    /// They include those that are not unverified yet, since nodes return from a blackout in any order. A node that
+    /// counts as running may be dead already, or may lose power before a mark that covers the shared writes is logged.
+    fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId) {
         let holders = self.state.slots.nodes(slot).expect("the node holds the slot");
         let others = || holders.into_iter().filter(|&other| other != verifier);
         for (node, third) in others().zip(others().rev()) {
             let state = &*self.state;
-            let may_be_down = !is_checked || !state.is_present(node);
-            let will_need_it = may_be_down && state.has_missed_writes_of(third, [node, verifier]);
+            let will_need_it = state.has_missed_writes_of(third, [node, verifier]);
             if will_need_it || state.verifiers(node, slot).any(|it| it == verifier) {
                 self.state.lost_verifiers.insert((slot, verifier, node));
             }
         }
     }
 
-    /// The node's drive has been checked, so it needs no verifier for the writes that it had until now.
-    pub(super) fn waive_verification(&mut self, node: NodeId) {
+    pub(super) fn mark_after_loss(&mut self, node: NodeId, mark: Mark, epoch: Epoch) -> Outcome {
+        let member = self.current(node, mark.boot)?;
+        let is_news = member.is_news(mark);
+        require(is_news || member.mark.covers(mark))?;
+        if is_news {
+            self.mark(node, mark)?;
+        }
+        self.waive_verification(node, epoch);
+        Ok(())
+    }
+
+    /// The node's drive has been checked, or the log can check it, for the writes that it had before `epoch`. So it
+    /// needs no verifier for those that it shared with a replica that had returned without its data by then.
+    pub(super) fn waive_verification(&mut self, node: NodeId, epoch: Epoch) {
         let state = &*self.state;
-        let is_needless = |&(slot, by, of): &_| of == node && !state.has_lost_verifier(node, slot, by);
-        for entry in Vec::from_iter(state.lost_verifiers.iter().copied().filter(is_needless)) {
-            self.state.lost_verifiers.remove(&entry);
+        let needless = state.unmarked_losses(node).filter(|&(_, by)| state.known(by).return_epoch <= epoch);
+        for (slot, by) in Vec::from_iter(needless) {
+            self.state.lost_verifiers.remove(&(slot, by, node));
         }
     }
 
@@ -72,12 +82,6 @@ impl Change<'_> {
                 if state.has_missed_writes_of(third, [node, verifier]) {
                     unverified.push((node, slot, verifier));
                 }
-            }
-        }
-        for &(_, slot, verifier) in &unverified {
-            // The verifier lost its data earlier in this entry, when the node still seemed to be running.
-            if self.losses.contains(&(verifier, slot)) {
-                self.state.lost_verifiers.insert((slot, verifier, node));
             }
         }
         self.state.unverified.extend(unverified);

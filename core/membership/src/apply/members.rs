@@ -32,9 +32,9 @@ impl Change<'_> {
         let is_checked =
             arrival.session == member.session || arrival.is_remembered || member.continuity.has_final_mark;
         // Both look at the member as it was before this return.
-        self.distrust(node, lost, is_checked);
+        self.distrust(node, lost);
         if is_checked {
-            self.waive_verification(node);
+            self.waive_verification(node, self.epoch);
         } else {
             self.require_verification(node);
         }

@@ -15,10 +15,9 @@ mod moves;
 mod names;
 mod ownership;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use paddock_types::{Epoch, NodeId, SlotId, is_plain_name};
+use paddock_types::{Epoch, is_plain_name};
 
 use crate::epoch::Causes;
 use crate::{
@@ -46,7 +45,7 @@ impl State {
         assert_eq!(entry.position, self.position.next(), "entry applied out of order");
         self.position = entry.position;
         let epoch = self.epoch().next();
-        let mut change = Change { state: self, epoch, causes: Causes::default(), losses: BTreeSet::new() };
+        let mut change = Change { state: self, epoch, causes: Causes::default() };
         let outcomes =
             entry.proposals.iter().map(|each| (each.id, change.event(each.id, &each.event))).collect();
         let record = change.causes.in_words().map(|cause| EpochRecord {
@@ -81,12 +80,7 @@ impl State {
 
     fn imagine(&self, change: impl FnOnce(&mut Change<'_>) -> Outcome) -> Result<Self, Refusal> {
         let mut state = self.clone();
-        change(&mut Change {
-            state: &mut state,
-            epoch: self.epoch().next(),
-            causes: Causes::default(),
-            losses: BTreeSet::new(),
-        })?;
+        change(&mut Change { state: &mut state, epoch: self.epoch().next(), causes: Causes::default() })?;
         Ok(state)
     }
 }
@@ -97,8 +91,6 @@ struct Change<'a> {
     /// The epoch that the entry makes, if anything gives it cause to.
     epoch: Epoch,
     causes: Causes,
-    /// The copies that have been reported lost so far in this entry.
-    losses: BTreeSet<(NodeId, SlotId)>,
 }
 
 impl Change<'_> {
@@ -108,6 +100,7 @@ impl Change<'_> {
             Event::Leave { node, return_epoch, cause, mark } => self.leave(node, return_epoch, cause, mark),
             Event::CaughtUp { node, return_epoch } => self.caught_up(node, return_epoch),
             Event::Marks(ref marks) => any(marks, |&(node, mark)| self.mark(node, mark)),
+            Event::MarkAfterLoss { node, mark, epoch } => self.mark_after_loss(node, mark, epoch),
             Event::GraceUsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
             Event::ReservationUsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
             Event::Retire { node } => self.retire(node),

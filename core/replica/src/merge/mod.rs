@@ -101,6 +101,9 @@ impl Merge {
                     self.work.set(cx, Scope::Slot(slot), Aim::Fill);
                 }
             }
+            if cx.view.needs_mark_of(cx.me) {
+                self.notices.soon(cx);
+            }
             self.work.enter_epoch(cx);
             self.review_catch_up(cx);
         }

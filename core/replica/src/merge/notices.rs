@@ -96,6 +96,9 @@ impl Notices {
         {
             events.push(Event::CaughtUp { node, return_epoch });
         }
+        if cx.view.needs_mark_of(node) {
+            events.push(Event::MarkAfterLoss { node, mark: cx.store.mark(), epoch: cx.oldest_open_epoch() });
+        }
         self.due = None;
         self.repeat_at = self.repeat_at.or((!events.is_empty()).then(|| cx.now + cx.tuning.resend));
         events.into_iter().for_each(|event| cx.propose(event));
@@ -105,7 +108,7 @@ impl Notices {
         self.due.into_iter().chain(self.repeat_at).min().unwrap_or(Time::NEVER)
     }
 
-    fn soon(&mut self, cx: &Context) {
+    pub(super) fn soon(&mut self, cx: &Context) {
         self.due.get_or_insert(cx.now + cx.tuning.notice_delay);
     }
 }

@@ -330,6 +330,44 @@ fn a_verifier_that_lost_its_drive_in_the_blackout_verifies_nothing_although_it_r
     cluster.settle();
 }
 
+/// `old` has lost the write that `partner` shared, and `partner` has lost its drive. The read must not end.
+fn is_reported_lost(cluster: &mut Cluster, block: Block) {
+    let guest = cluster.open(cluster.gateway(1), block);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(minutes(1));
+    assert!(!cluster.has_ended(read));
+    assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
+}
+
+#[test]
+fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_verifies_nothing() {
+    let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
+    // The goodbye logs the last mark of `partner`, so its return does not show that there was a blackout.
+    cluster.stop(partner, Ending::Goodbye);
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    cluster.wipe(partner);
+    cluster.everyone().into_iter().filter(|&host| host != old).for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| cluster.takes_requests(partner));
+    assert_eq!(cluster.member(old).state, MemberState::Up);
+
+    cluster.start(old);
+    is_reported_lost(&mut cluster, block);
+}
+
+#[test]
+fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
+    let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
+    cluster.hold(Traffic::Notices, &[old], &[]);
+    cluster.wipe(partner);
+    cluster.start(partner);
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    is_reported_lost(&mut cluster, block);
+}
+
 #[test]
 fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry() {
     // The gap gathers both events, and ends before the leaving process gives up on its goodbye.
