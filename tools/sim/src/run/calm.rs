@@ -232,8 +232,7 @@ impl Run {
     /// That excuses only the requests that touch such a slot.
     fn awaits_only_verification_by(&self, silent: HostId) -> bool {
         let (world, node) = (&self.world, self.world.host(silent).node());
-        let awaits =
-            |slot| world.head().unverified_copies().any(|(_, of, by)| of == slot && Some(by) == node);
+        let awaits = |slot| world.justified_waits().any(|(_, of, by)| of == slot && Some(by) == node);
         let touches = |operation: &Operation| {
             let objects =
                 operation.sectors.clone().map(|it| ObjectIndex::containing(world.guests.sectors.offset(it)));
@@ -558,7 +557,7 @@ fn is_complete(world: &World) -> bool {
 /// lost its data in the blackout or after it (R10).
 fn has_lost_a_verifier(world: &World) -> bool {
     let has_lost_it = |slot| {
-        let mut copies = world.head().unverified_copies();
+        let mut copies = world.justified_waits();
         copies.any(|(node, of, verifier)| {
             let host = world.host_of(verifier);
             let has_lost_data = world.is_hurt(host) && world.may_have_lost_verifier(node, verifier);

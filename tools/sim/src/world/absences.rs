@@ -5,8 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use paddock_membership::{Departure, Event, Member, MemberState, Session, State, View};
-use paddock_types::{NodeId, Time};
+use paddock_group::Beat;
+use paddock_membership::{Departure, Event, Member, MemberState, Session, State};
+use paddock_types::{Epoch, NodeId, Time};
 
 use super::World;
 use crate::host::HostId;
@@ -20,14 +21,18 @@ pub(super) struct Absences {
     stops: BTreeMap<Session, Time>,
     /// For each process of a node, when the network last delivered one of its heartbeats to each voter's process.
     heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
+    /// When each process first had a heartbeat answered by each host.
+    answers: BTreeMap<(Session, HostId), Time>,
+    /// Each node that has left, with the epoch of the return before that.
+    departures: BTreeSet<(NodeId, Epoch)>,
     /// The processes whose departure was logged together with a mark, and until when that mark's author had heard them.
     final_marks: BTreeMap<Session, Time>,
+    /// Those of them that said goodbye, with a mark that the log took.
+    goodbyes: BTreeSet<Session>,
     /// The processes that said, as they returned, that the voters remembered their predecessor.
     remembered: BTreeSet<Session>,
-    /// A node, and another that returned without its data when the first may have needed it as a verifier.
-    lost_verifiers: BTreeSet<(NodeId, NodeId)>,
-    /// A node's last serving process, and another node that returned from a blackout without its data before that one did.
-    losses_while_down: BTreeSet<(Session, NodeId)>,
+    /// When each node last returned without some of its data.
+    returns_with_loss: BTreeMap<NodeId, Time>,
 }
 
 impl World {
@@ -39,9 +44,14 @@ impl World {
         self.absences.stops.insert(self.session_of(host), self.now());
     }
 
-    pub(super) fn note_heartbeat(&mut self, of: Session, to: HostId) {
-        let (voter, now) = (self.session_of(to), self.now());
-        self.absences.heartbeats.entry(of).or_default().insert(voter, now);
+    /// The network delivers a heartbeat, or the answer to one.
+    pub(super) fn note_beat(&mut self, beat: &Beat, from: HostId, to: HostId) {
+        let (receiver, now) = (self.session_of(to), self.now());
+        if let Some(sender) = beat.heartbeat_of() {
+            self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);
+        } else {
+            self.absences.answers.entry((receiver, from)).or_insert(now);
+        }
     }
 
     fn session_of(&self, host: HostId) -> Session {
@@ -75,13 +85,21 @@ impl World {
 
     pub(super) fn note_absence(&mut self, earlier: &State, head: &State, event: &Event) {
         match *event {
-            Event::Leave { node, return_epoch, cause, mark: Some(_) } => {
+            Event::Leave { node, return_epoch, cause, mark } => {
                 let is_current = |it: &&Member| it.return_epoch == return_epoch && it.state.is_present();
                 let Some(member) = earlier.member(node).filter(is_current) else { return };
+                // Of a report and a goodbye in one entry, only the first takes effect.
+                let is_first = self.absences.departures.insert((node, return_epoch));
+                let Some(mark) = mark.filter(|_| is_first) else { return };
                 let heard_until = match cause {
                     Departure::Goodbye => Some(self.now()),
                     Departure::Gone => self.last_heard(member.session, |voter| self.leads(voter)),
                 };
+                let is_taken =
+                    head.member(node).is_some_and(|it| (it.mark, it.return_epoch) == (mark, return_epoch));
+                if cause == Departure::Goodbye && is_taken {
+                    self.absences.goodbyes.insert(member.session);
+                }
                 self.absences.final_marks.extend(heard_until.map(|until| (member.session, until)));
             }
             // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
@@ -116,51 +134,35 @@ impl World {
         was.session != is.session && heard.is_none_or(|heard| time - heard > self.lease() * 13 / 8)
     }
 
-    /// The node has returned without some of its data. After a blackout, or while another node is not `Up`, that
-    /// may leave the other's drive with nobody to verify it.
-    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &View) {
-        let is_remembered =
-            head.member(node).is_some_and(|it| self.absences.remembered.contains(&it.session));
-        for (other, member) in earlier.members() {
-            let is_up = member.state == MemberState::Up && !has_left_first(other, node, earlier, head);
-            let host = self.host(self.host_of(other));
-            let is_serving = host.is_running() && host.sessions.last() == Some(&member.session);
-            // A node becomes `Up` without waiting for a copy whose verifier is `Out`.
-            let was_waiting = earlier.unverified_copies().any(|(of, _, by)| (of, by) == (other, node));
-            if was_waiting || !is_remembered || !is_serving || !is_up {
-                self.absences.lost_verifiers.insert((other, node));
-            }
-            if !is_serving && self.is_forgotten(node, Time::ZERO, earlier, head) {
-                self.absences.losses_while_down.insert((member.session, node));
-            }
+    /// Whether the drive with which the node returns can certainly be checked. It is the same process, or it said goodbye
+    /// with its mark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
+    pub(super) fn is_surely_remembered(&self, node: NodeId, earlier: &State, head: &State) -> bool {
+        let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
+        let Absences { starts, stops, answers, goodbyes, .. } = &self.absences;
+        if was.session == is.session || goodbyes.contains(&was.session) {
+            return true;
         }
+        let Some(&stopped) = stops.get(&was.session) else { return false };
+        let must_remember = |seat: NodeId| {
+            let host = self.host_of(seat);
+            let (voter, beat) = (self.session_of(host), self.lease() / 8);
+            let heard = self.last_heard(was.session, |it| it == voter);
+            let answered = answers.get(&(is.session, host));
+            earlier.member(seat).is_some_and(|it| it.state.is_present() && it.session == voter)
+                && stopped - starts[&voter] > self.lease()
+                && heard.is_some_and(|heard| stopped - heard <= beat)
+                && answered.is_some_and(|&answered| answered - starts[&is.session] <= beat)
+        };
+        let mut others = earlier.seats().filter(|&seat| seat != node).peekable();
+        was.mark.boot == was.return_epoch && others.peek().is_some() && others.all(must_remember)
     }
 
-    /// Whether `partner` returned from a blackout without its data while the node, which returns now, was still down.
-    pub(super) fn has_returned_first_with_loss(
-        &self,
-        partner: NodeId,
-        node: NodeId,
-        earlier: &State,
-    ) -> bool {
-        earlier
-            .member(node)
-            .is_some_and(|it| self.absences.losses_while_down.contains(&(it.session, partner)))
+    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {
+        self.absences.returns_with_loss.insert(node, self.now());
+        self.note_loss_of_verifier(node, earlier, head);
     }
 
-    /// Whether `verifier` has lost data at a time when the node may have needed it to verify its drive.
-    pub(crate) fn may_have_lost_verifier(&self, node: NodeId, verifier: NodeId) -> bool {
-        self.absences.lost_verifiers.contains(&(node, verifier))
+    pub(super) fn has_returned_with_loss_since(&self, node: NodeId, time: Time) -> bool {
+        self.absences.returns_with_loss.get(&node).is_some_and(|&at| at > time)
     }
-}
-
-/// Whether the departure of `other` was ordered just before the return of `node`, between these two states.
-fn has_left_first(other: NodeId, node: NodeId, earlier: &State, head: &View) -> bool {
-    let session = head.member(node).map(|member| member.session);
-    let entries = head.entries_after(earlier.position());
-    let events = entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event);
-    let mut before_return = events
-        .take_while(|event| !matches!(event, Event::Arrive(arrival) if Some(arrival.session) == session));
-    !head.is_present(other)
-        && before_return.any(|event| matches!(*event, Event::Leave { node, .. } if node == other))
 }

@@ -103,7 +103,8 @@ impl World {
     }
 
     fn follow_head(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
-        for entry in head.entries_after(earlier.position()) {
+        let entries = head.entries_after(earlier.position());
+        for entry in &entries {
             for proposal in &entry.proposals {
                 trace!(
                     self,
@@ -124,6 +125,8 @@ impl World {
             self.follow_absences(earlier, head);
             self.note_healed_blocks();
         }
+        let events = entries.iter().flat_map(|entry| &entry.proposals).map(|proposal| &proposal.event);
+        self.follow_verifiers(earlier, head, &Vec::from_iter(events));
         Ok(())
     }
 

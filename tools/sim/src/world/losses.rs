@@ -425,7 +425,7 @@ impl World {
     /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (R10).
     fn verifies_with_a_lone_bad_block(&self, host: HostId) -> bool {
         let (head, node) = (self.head(), self.host(host).node());
-        let verified = head.unverified_copies().filter(|&(.., verifier)| Some(verifier) == node);
+        let verified = self.justified_waits().filter(|&(.., verifier)| Some(verifier) == node);
         let slots: BTreeSet<SlotId> = verified.map(|(_, slot, _)| slot).collect();
         if slots.is_empty() {
             return false;

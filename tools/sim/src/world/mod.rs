@@ -12,6 +12,7 @@ mod losses;
 mod post;
 mod power;
 mod rollbacks;
+mod verifiers;
 mod write_log;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,6 +35,7 @@ use self::erased::Erased;
 use self::losses::Loss;
 pub use self::power::Ending;
 use self::rollbacks::{Ancestry, Exposure};
+use self::verifiers::Verifiers;
 use self::write_log::WriteLog;
 use crate::agenda::Agenda;
 use crate::check::{Fences, Order, Progress, Violation};
@@ -81,6 +83,7 @@ pub(crate) struct World {
     exposures: Vec<Exposure>,
     ancestry: Ancestry,
     absences: Absences,
+    verifiers: Verifiers,
     pub(crate) write_log: WriteLog,
     /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
     seats_forgot_at: Time,
@@ -152,6 +155,7 @@ impl World {
             exposures: Vec::new(),
             ancestry: Ancestry::new(),
             absences: Absences::default(),
+            verifiers: Verifiers::default(),
             write_log: WriteLog::default(),
             seats_forgot_at: Time::ZERO,
             positions: BTreeMap::new(),

@@ -81,10 +81,8 @@ impl World {
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
-        if let (Packet::Beat(beat), Peer::Node(_)) = (&packet, peer)
-            && let Some(session) = beat.heartbeat_of()
-        {
-            self.note_heartbeat(session, to);
+        if let (Packet::Beat(beat), Peer::Node(_)) = (&packet, peer) {
+            self.note_beat(beat, from, to);
         }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),

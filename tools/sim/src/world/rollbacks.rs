@@ -103,20 +103,19 @@ impl World {
                 continue;
             }
             // The cluster must wait for a partner that has the write, whose drive is rotten, or that
-            // lost its data in the same blackout.
-            let is_awaited = |partner: NodeId, stamp: Stamp| {
+            // has lost its data since the write.
+            let is_awaited = |partner: NodeId, stamp: Stamp, sent: Time| {
                 has(partner, stamp)
                     || !drives.contains_key(&partner)
                     || self.awaits_distrust(self.host_of(partner))
-                    || self.has_returned_first_with_loss(partner, node, earlier)
-                        && !head.trusts(partner, object.slot)
+                    || self.has_returned_with_loss_since(partner, sent) && !head.trusts(partner, object.slot)
             };
             let must_wait = |stamp: Stamp, sent: Time| {
                 let pair = Vec::from_iter(slot.old_holders().into_iter().filter(|&holder| holder != node));
                 let mut roles = pair.iter().zip(pair.iter().rev());
                 self.is_forgotten(node, sent, earlier, head)
                     && roles.any(|(&third, &partner)| {
-                        self.was_known_behind(third, sent) && is_awaited(partner, stamp)
+                        self.was_known_behind(third, sent) && is_awaited(partner, stamp, sent)
                     })
             };
             let found = own.get(&key).map(|copy| copy.stamp).unwrap_or_default();

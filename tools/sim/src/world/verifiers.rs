@@ -1,0 +1,92 @@
+//! The simulator's own record of which copies may have to wait for a verifier, and which verifiers are lost (R10).
+//!
+//! The calm allows a stall, or an operator, only for a wait that this record allows. If it asked the state alone,
+//! a cluster that waited needlessly would excuse itself.
+
+use std::collections::BTreeSet;
+
+use paddock_membership::{Event, MemberState, State};
+use paddock_types::{NodeId, SlotId};
+
+use super::World;
+use crate::trace::trace;
+
+#[derive(Debug, Default)]
+pub(super) struct Verifiers {
+    /// A node, a slot and a verifier, for each unverified copy that has a reason to be so.
+    justified: BTreeSet<(NodeId, SlotId, NodeId)>,
+    /// A node, and another that has returned without its data since the first last had a mark logged for that.
+    unmarked: BTreeSet<(NodeId, NodeId)>,
+    /// A node, and another that lost its data when the first needed it as a verifier.
+    lost: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl World {
+    pub(super) fn note_loss_of_verifier(&mut self, verifier: NodeId, earlier: &State, head: &State) {
+        let Verifiers { justified, unmarked, lost } = &mut self.verifiers;
+        lost.extend(justified.iter().filter(|it| it.2 == verifier).map(|&(node, ..)| (node, verifier)));
+        for slot in earlier.slots_of(verifier).chain(head.slots_of(verifier)) {
+            let others = Vec::from_iter(replicas(slot, earlier, head).filter(|&it| it != verifier));
+            for &third in others.iter().filter(|&&third| may_be_behind(third, earlier, head)) {
+                unmarked.extend(others.iter().filter(|&&node| node != third).map(|&node| (node, verifier)));
+            }
+        }
+    }
+
+    /// Call this after the returns between the two states have been judged.
+    pub(super) fn follow_verifiers(&mut self, earlier: &State, head: &State, events: &[&Event]) {
+        let mut justified = BTreeSet::new();
+        for copy @ (node, slot, verifier) in head.unverified_copies() {
+            let lacks_data = |event: &&Event| matches!(event, Event::RebuiltStamps { node: by, slots, .. } if *by == node && slots.contains(&slot));
+            let mut thirds = replicas(slot, earlier, head).filter(|&it| it != node && it != verifier);
+            let is_unchecked = has_returned(node, earlier, head)
+                && thirds.any(|third| may_be_behind(third, earlier, head))
+                && !self.is_surely_remembered(node, earlier, head);
+            if is_unchecked && self.verifiers.unmarked.contains(&(node, verifier)) {
+                self.verifiers.lost.insert((node, verifier));
+            }
+            // A newcomer takes the place of a verifier that leaves the slot.
+            let is_inherited = earlier.slot(slot).is_some_and(|slot| !slot.is_old_holder(verifier))
+                && self.verifiers.justified.iter().any(|it| (it.0, it.1) == (node, slot));
+            if is_unchecked
+                || is_inherited
+                || self.verifiers.justified.contains(&copy)
+                || events.iter().any(lacks_data)
+            {
+                justified.insert(copy);
+            } else if !earlier.verifiers(node, slot).any(|it| it == verifier) {
+                trace!(self, Events, "nothing explains that {node:?} waits for {verifier:?} in {slot:?}");
+            }
+        }
+        self.verifiers.justified = justified;
+        for event in events {
+            let &&Event::MarkAfterLoss { node, mark, epoch } = event else { continue };
+            let is_current = head.member(node).is_some_and(|it| it.return_epoch == mark.boot);
+            let is_covered = |by| head.member(by).is_some_and(|it| it.return_epoch <= epoch);
+            self.verifiers.unmarked.retain(|&(of, by)| !(of == node && is_current && is_covered(by)));
+        }
+    }
+
+    /// The unverified copies that have a reason to be so, each as its node and slot, with a replica that it waits for.
+    pub(crate) fn justified_waits(&self) -> impl Iterator<Item = (NodeId, SlotId, NodeId)> {
+        self.verifiers.justified.iter().copied()
+    }
+
+    /// Whether `verifier` has lost data at a time when the node may have needed it to verify its drive.
+    pub(crate) fn may_have_lost_verifier(&self, node: NodeId, verifier: NodeId) -> bool {
+        self.verifiers.lost.contains(&(node, verifier)) || self.verifiers.unmarked.contains(&(node, verifier))
+    }
+}
+
+fn replicas(slot: SlotId, earlier: &State, head: &State) -> impl Iterator<Item = NodeId> + use<> {
+    earlier.slot(slot).into_iter().chain(head.slot(slot)).flat_map(|slot| slot.old_holders())
+}
+
+fn has_returned(node: NodeId, earlier: &State, head: &State) -> bool {
+    earlier.member(node).map(|it| it.return_epoch) != head.member(node).map(|it| it.return_epoch)
+}
+
+fn may_be_behind(node: NodeId, earlier: &State, head: &State) -> bool {
+    let is_up = |state: &State| state.member(node).is_some_and(|it| it.state == MemberState::Up);
+    !is_up(earlier) || !is_up(head) || has_returned(node, earlier, head)
+}
