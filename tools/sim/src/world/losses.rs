@@ -8,13 +8,15 @@ use std::iter;
 use bytes::Bytes;
 use paddock_membership::{BlockId, Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
-use paddock_types::{BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, Time};
+use paddock_types::{
+    BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time,
+};
 
 use super::rollbacks::{Versions, versions_on};
 use super::{Ending, World};
 use crate::check::Violation;
 use crate::clock::Clock;
-use crate::host::{Host, HostId, Media, Thread};
+use crate::host::{Host, HostId, Media, Thread, locate};
 use crate::totals::Fault;
 use crate::trace::trace;
 
@@ -32,6 +34,8 @@ pub(super) struct Loss {
     made_good: bool,
     /// Whether another copy was lost or given up before that, or cannot be shown not to have been.
     compounded: bool,
+    /// For rot on a verifier: its bad blocks whose stamp no other replica had. Each is lost without a second fault.
+    lone_blocks: BTreeSet<(ObjectId, u16)>,
     /// For rot: the page's offset, and what it held afterwards.
     rotten: Option<(u64, [Bytes; 2])>,
     /// What the node can have held by then: these slots, and writes with a lower tag.
@@ -62,6 +66,15 @@ enum Harm {
 }
 
 impl Loss {
+    /// In whichever layer, because a fold or a flattening carries the damage along.
+    fn is_lone(&self, disk: &Disk, block: u64) -> bool {
+        let (wanted, range) = locate(disk, block);
+        let mut lone = self.lone_blocks.iter();
+        lone.any(|&(object, within)| {
+            (object.slot, object.index, within) == (wanted.slot, wanted.index, range.start)
+        })
+    }
+
     /// Whether this is rot, and its bytes are there.
     fn is_on(&self, device: &MemoryDevice) -> bool {
         self.rotten
@@ -84,7 +97,7 @@ impl World {
         self.open_losses().next().is_some()
     }
 
-    /// Whether rot has met another loss, or a holder that was given up, so that a block may be damaged for good.
+    /// Whether rot has met another loss, a holder that was given up, or a wait for a verifier, so that a block may be damaged for good.
     pub(crate) fn has_lasting_rot(&self) -> bool {
         self.lasting_rot().next().is_some()
     }
@@ -99,12 +112,24 @@ impl World {
 
     /// Whether such rot can have reached what the write `tag` put into a sector.
     pub(crate) fn may_stay_damaged(&self, disk: &Disk, sector: u64, tag: u64) -> bool {
-        let slot = disk.slot_of(ObjectIndex::containing(self.guests.sectors.offset(sector)));
-        self.lasting_rot().any(|loss| loss.slots.contains(&slot) && tag < loss.next_tag)
+        let block = sector / self.guests.sectors.in_a_block();
+        let slot = locate(disk, block).0.slot;
+        self.lasting_rot().any(|loss| {
+            let has_reached = loss.compounded && loss.slots.contains(&slot) || loss.is_lone(disk, block);
+            has_reached && tag < loss.next_tag
+        })
+    }
+
+    /// Whether such rot explains an error on this block of a disk or snapshot, whose writes have no common order of tags.
+    pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
+        let disk = export.split('@').next().and_then(|name| self.head().disk_named(name));
+        self.lasting_rot().any(|loss| loss.compounded || disk.is_none_or(|disk| loss.is_lone(disk, block)))
     }
 
     fn lasting_rot(&self) -> impl Iterator<Item = &Loss> {
-        self.losses.iter().filter(|loss| loss.harm == Harm::Rot && loss.compounded)
+        self.losses
+            .iter()
+            .filter(|loss| loss.harm == Harm::Rot && (loss.compounded || !loss.lone_blocks.is_empty()))
     }
 
     pub(crate) fn has_lost_a_log(&self) -> bool {
@@ -394,6 +419,7 @@ impl World {
             judged,
             made_good,
             compounded,
+            lone_blocks: BTreeSet::new(),
             rotten,
             slots,
             next_tag: self.guests.next_tag,
@@ -417,31 +443,33 @@ impl World {
             else {
                 continue;
             };
-            self.losses[at].compounded = self.verifies_with_a_lone_bad_block(host);
+            let lone = self.lone_bad_blocks_of_verifier(host);
+            self.losses[at].lone_blocks.extend(lone);
         }
     }
 
-    /// Whether an unverified copy waits for this host, which has the only copy of some write in that slot, and a bad one.
+    /// The bad blocks that hold the only copy of a write, in the slots where an unverified copy waits for this host.
     /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (R10).
-    fn verifies_with_a_lone_bad_block(&self, host: HostId) -> bool {
+    fn lone_bad_blocks_of_verifier(&self, host: HostId) -> Vec<(ObjectId, u16)> {
         let (head, node) = (self.head(), self.host(host).node());
         let verified = self.justified_waits().filter(|&(.., verifier)| Some(verifier) == node);
         let slots: BTreeSet<SlotId> = verified.map(|(_, slot, _)| slot).collect();
         if slots.is_empty() {
-            return false;
+            return Vec::new();
         }
         let blocks = self.host(host).media.blocks().into_iter().flatten();
-        let mut bad = blocks.filter(|(object, block)| {
+        let bad = blocks.filter(|(object, block)| {
             slots.contains(&object.slot) && (!block.intact || block.version.content == Content::Damaged)
         });
-        bad.any(|(object, block)| {
+        let lone = bad.filter(|&(object, ref block)| {
             let has_it = |holder: NodeId| {
                 let versions = versions_on(&self.host(self.host_of(holder)).media).unwrap_or_default();
                 versions.get(&(object, block.block)).is_some_and(|copy| copy.stamp >= block.version.stamp)
             };
             let mut holders = head.slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
             holders.all(|holder| Some(holder) == node || !has_it(holder))
-        })
+        });
+        lone.map(|(object, block)| (object, block.block)).collect()
     }
 
     /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.

@@ -241,7 +241,9 @@ impl Archive {
                 world.totals.did(Work::ArchiveReads, 1);
             }
             (Err(IoError::Fenced), ..) => self.close(world, id),
-            (&Err(error @ IoError::Damaged), ..) if !world.has_lasting_rot() => {
+            (&Err(error @ IoError::Damaged), ..)
+                if !world.may_be_damaged(&export, PLACES[place].0 / BLOCK) =>
+            {
                 return Err(Violation::NeedlessError { tag, error });
             }
             _ => {}

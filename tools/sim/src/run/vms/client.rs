@@ -389,7 +389,7 @@ impl Vms {
                     continuity.fail(attempt, self.next_tag + 1);
                 }
                 let lacked_room = writes && slot.is_some_and(|slot| world.was_full(slot, began));
-                return self.failed(world, id, tag, lacked_room, error);
+                return self.failed(world, id, tag, block, lacked_room, error);
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
             (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
@@ -419,6 +419,7 @@ impl Vms {
         world: &mut World,
         id: u64,
         tag: u64,
+        block: u64,
         lacked_room: bool,
         error: IoError,
     ) -> Result<(), Violation> {
@@ -430,7 +431,7 @@ impl Vms {
                 }
             }
             IoError::NoSpace if lacked_room => {}
-            IoError::Damaged if world.has_lasting_rot() => {}
+            IoError::Damaged if world.may_be_damaged(&self.disks[self.clients[&id].disk].name, block) => {}
             _ => return Err(Violation::NeedlessError { tag, error }),
         }
         Ok(())
