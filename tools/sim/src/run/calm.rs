@@ -343,7 +343,6 @@ impl Run {
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
         self.archive.iter_mut().for_each(|archive| archive.keep_disks_free(&mut self.world));
-        self.open_damaged_disks()?;
         let Some(through) = self.take_census()? else { return Ok(false) };
         let world = &mut self.world;
         if awaits_vouching(world) && !self.has_vouched {
@@ -388,36 +387,6 @@ impl Run {
             world.census.as_ref().map(|census| (census.leader, &census.seats))
         );
         Ok(Some(through))
-    }
-
-    /// A dead writer's write that has rotted on its only holder is never copied, and only a sweep may bury it (R8).
-    /// The first load's disks are always open. Any other is opened for that, as the runbook says.
-    fn open_damaged_disks(&mut self) -> Result<(), Violation> {
-        let world = &mut self.world;
-        let hurt = world.all().filter(|&host| world.is_hurt(host));
-        let damaged = Vec::from_iter(hurt.filter_map(|host| world.bad_blocks(host)).flatten());
-        let head = Arc::clone(world.head());
-        let is_undrained = |disk: &Disk| disk.unswept || disk.attachment.is_some();
-        let needs_sweep = |disk: &&Disk| {
-            is_undrained(disk)
-                && head.live_holder(disk).is_none()
-                && damaged.iter().any(|it| it.object.layer == disk.top)
-        };
-        let (mut visits, mut inspectors) = (Vec::new(), Vec::new());
-        for disk in head.disks().filter(needs_sweep) {
-            visits.extend(self.archive.as_mut().and_then(|archive| archive.visit(world, disk)));
-            inspectors.extend(self.vms.as_mut().and_then(|vms| vms.visit(world, disk)));
-        }
-        if !visits.is_empty() || !inspectors.is_empty() {
-            self.advance(self.world.now() + self.world.lease() * VISIT)?;
-        }
-        if let Some(archive) = &mut self.archive {
-            visits.into_iter().for_each(|client| archive.close(&mut self.world, client));
-        }
-        if let Some(vms) = &mut self.vms {
-            inspectors.into_iter().for_each(|client| vms.stop(&mut self.world, client));
-        }
-        Ok(())
     }
 
     fn scrub_rot(&mut self) {

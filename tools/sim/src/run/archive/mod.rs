@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_gateway::{ClientId, Io, IoError, Outcome};
-use paddock_membership::Disk;
 use paddock_types::{BLOCK_BYTES, GatewayId, OBJECT_BYTES, Time};
 
 use self::model::{Contents, ZERO};
@@ -251,19 +250,11 @@ impl Archive {
         Ok(())
     }
 
-    /// Opens one of its disks anywhere, and does nothing with it.
-    pub(super) fn visit(&mut self, world: &mut World, disk: &Disk) -> Option<ClientId> {
-        self.free(world, disk);
-        let host = self.dice.any(world.running().filter(|&host| world.takes_guests(host)))?;
-        disk.name.starts_with('a').then(|| self.open(world, &disk.name, host))
-    }
-
-    fn open(&mut self, world: &mut World, export: &str, host: HostId) -> ClientId {
+    fn open(&mut self, world: &mut World, export: &str, host: HostId) {
         let id = ClientId(self.draw_tag());
         trace!(world, Events, "the archive opens {export} on {}", world.host(host).name);
         self.clients.insert(id, Client { export: export.into(), host, is_open: false, operation: None });
         world.connect(host, id, export, process_identity(id.0));
-        id
     }
 
     fn hang_up(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
@@ -272,7 +263,7 @@ impl Archive {
         ids.into_iter().for_each(|id| self.close(world, id));
     }
 
-    pub(super) fn close(&mut self, world: &mut World, id: ClientId) {
+    fn close(&mut self, world: &mut World, id: ClientId) {
         if self.clients.remove(&id).is_some() {
             world.close_connection(id);
         }

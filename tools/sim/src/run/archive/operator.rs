@@ -79,7 +79,7 @@ impl Archive {
         }
     }
 
-    pub(super) fn free(&mut self, world: &mut World, disk: &Disk) {
+    fn free(&mut self, world: &mut World, disk: &Disk) {
         if disk.access != Access::Anyone {
             world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
         }

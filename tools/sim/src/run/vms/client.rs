@@ -106,7 +106,7 @@ impl Connection {
 }
 
 impl Vms {
-    pub(super) fn start(&mut self, world: &mut World, disk: usize, host: HostId, role: Role) -> u64 {
+    pub(super) fn start(&mut self, world: &mut World, disk: usize, host: HostId, role: Role) {
         let (id, connection) = (self.draw_tag(), Connection::Lost { retry_at: Time::ZERO });
         trace!(world, Events, "vm {id} starts on {}: {role:?}", world.host(host).name);
         self.clients.insert(
@@ -122,11 +122,10 @@ impl Vms {
             },
         );
         self.cues.at(world.now(), Cue::Step(id));
-        id
     }
 
     /// Ends the process. Its unanswered writes may or may not take effect.
-    pub(in crate::run) fn stop(&mut self, world: &mut World, id: u64) {
+    pub(super) fn stop(&mut self, world: &mut World, id: u64) {
         if self.clients.get(&id).is_some_and(|client| client.undelivered.is_some()) {
             self.abandon_connection(world, id);
         }

@@ -194,25 +194,6 @@ impl Vms {
         }
     }
 
-    /// Opens one of its disks on some host and does nothing with it, or else clears the way for that.
-    pub(in crate::run) fn visit(&mut self, world: &mut World, disk: &Disk) -> Option<u64> {
-        let (head, at) = (world.head().clone(), self.disks.iter().position(|it| it.name == disk.name)?);
-        let may_open = |&host: &HostId| {
-            let gateway = world.host(host).gateway();
-            head.obstacle(disk, gateway).is_none()
-                && head.bar(&disk.name, gateway).is_none()
-                && !disk.ownership.is_destination(gateway)
-        };
-        if let Some(host) = self.dice.any(world.running().filter(may_open)) {
-            return Some(self.start(world, at, host, Role::Inspector));
-        }
-        world.command_anywhere(Command::SetAccess { disk: disk.id, access: Access::Anyone });
-        world.command_anywhere(Command::FinishMigration { disk: disk.id });
-        let host = world.host(self.dice.any(world.running())?).gateway();
-        world.command_anywhere(Command::Readmit { host, disk: Some(disk.name.clone()) });
-        None
-    }
-
     /// A host on which a new guest may be started.
     fn free_host(&mut self, world: &World, disk: &Disk, at: usize) -> Option<HostId> {
         let is_taken = |host| {
