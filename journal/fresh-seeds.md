@@ -140,4 +140,3 @@ Of seeds 200,000,000 to 200,299,999, 13 failed. None of them has been diagnosed.
 
 Reviewers who wrote none of the changes read the checks that were changed after a seed had failed. These of their findings are still open.
 
-- A run in which a loss is accepted gives up the checks of its VMs and archives, and still counts as passed. That was 126 runs in 4,000.

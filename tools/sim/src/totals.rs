@@ -10,11 +10,13 @@ use crate::features::Feature;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// All that were run. Each has passed, failed, or been cut short.
+    /// All that were run. Each has passed, failed, been cut short, or been checked only in part.
     pub seeds: u64,
     pub passed: u64,
     /// Runs that met a wrong answer which the limits of promise 7 allow, and so were not checked to their end.
     pub cut_short_seeds: Vec<u64>,
+    /// Runs that failed no check, but gave up those of their VMs or their archive, as after an accepted loss there.
+    pub partly_checked_seeds: Vec<u64>,
     pub failed_seeds: Vec<u64>,
     pub simulated_millis: u64,
     /// How many of the seeds that passed had each feature.
@@ -175,6 +177,8 @@ impl AddAssign for Totals {
         self.passed += other.passed;
         self.cut_short_seeds.extend(other.cut_short_seeds);
         self.cut_short_seeds.sort_unstable();
+        self.partly_checked_seeds.extend(other.partly_checked_seeds);
+        self.partly_checked_seeds.sort_unstable();
         self.simulated_millis += other.simulated_millis;
         self.failed_seeds.extend(other.failed_seeds);
         self.failed_seeds.sort_unstable();
@@ -204,9 +208,10 @@ impl fmt::Display for Totals {
         self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>14}  {}", in_words(fault)))?;
         let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
         let (seeds, passed, cut_short) = (self.seeds, self.passed, self.cut_short_seeds.len());
+        let in_part = self.partly_checked_seeds.len();
         write!(
             f,
-            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {cut_short} cut short, {failed} failed"
+            "{seeds} seeds, {hours:.1} simulated hours: {passed} passed, {in_part} checked in part, {cut_short} cut short, {failed} failed"
         )
     }
 }

@@ -97,8 +97,12 @@ fn every_promise_holds_through_every_kind_of_fault() {
     let totals = run_all(&[], SEEDS);
 
     // A run that is cut short has not passed, and only a rare coincidence may cut one short.
-    assert_eq!(totals.passed + totals.cut_short_seeds.len() as u64, SEEDS);
-    assert!(totals.passed >= SEEDS - SEEDS / 50, "{:?} were cut short", totals.cut_short_seeds);
+    let [cut_short, in_part] =
+        [&totals.cut_short_seeds, &totals.partly_checked_seeds].map(|it| it.len() as u64);
+    assert_eq!(totals.passed + cut_short + in_part, SEEDS);
+    assert!(cut_short <= SEEDS / 50, "{:?} were cut short", totals.cut_short_seeds);
+    // Nor has one that gave up some of its checks when a loss was accepted.
+    assert!(in_part <= SEEDS / 10, "{:?} were checked in part", totals.partly_checked_seeds);
     assert!(totals.work[&Work::UnnoticedRollbacks] > SEEDS / 8);
 
     // A simulator that has quietly stopped doing something would pass for ever.

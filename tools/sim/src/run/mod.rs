@@ -49,6 +49,10 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
         let mut run = Run::new(seed, trace)?;
         let outcome = run.storm().and_then(|()| run.calm());
         match outcome.map_err(|violation| run.world.allow_for_rollbacks(violation)) {
+            Ok(()) if run.has_given_up_checks() => {
+                run.world.totals.partly_checked_seeds.push(seed);
+                run.world.totals.features.clear();
+            }
             Ok(()) => run.world.totals.passed = 1,
             Err(limit @ Violation::LateRollback(_)) => {
                 trace!(run.world, Events, "the run is cut short: {limit}");
@@ -103,6 +107,11 @@ impl Run {
         let archive = features.has(Feature::Snapshots).then(|| Archive::new(dice.fork(), &world, storm));
         let vms = features.has(Feature::Reconnection).then(|| Vms::draw(dice.fork(), &world, storm));
         Ok(Self { world, workload, archive, vms, nemesis, storm, has_vouched: false })
+    }
+
+    fn has_given_up_checks(&self) -> bool {
+        self.archive.as_ref().is_some_and(Archive::has_given_up)
+            || self.vms.as_ref().is_some_and(Vms::has_given_up)
     }
 
     fn storm(&mut self) -> Result<(), Violation> {

@@ -40,7 +40,7 @@ pub(super) struct Archive {
     next_tag: u64,
     gap: Duration,
     due: Time,
-    /// A loss was accepted or entries were missed, after which anything may be read.
+    /// A loss was accepted on one of its disks or entries were missed, after which anything may be read.
     given_up: bool,
     /// The operator has opened every disk to every gateway again.
     are_free: bool,
@@ -117,6 +117,10 @@ impl Archive {
     /// Every place of every disk and snapshot.
     pub(super) fn everything(&self) -> Vec<(String, usize)> {
         self.contents.keys().flat_map(|name| (0..PLACES.len()).map(|place| (name.clone(), place))).collect()
+    }
+
+    pub(super) fn has_given_up(&self) -> bool {
+        self.given_up
     }
 
     pub(super) fn is_busy(&self) -> bool {

@@ -140,7 +140,13 @@ impl Archive {
             &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
                 self.destinations.extend(earlier.disk(disk).map(|disk| (disk.name.clone(), to)));
             }
-            Event::Command(Command::AcceptLoss { .. }) => self.give_up(world),
+            Event::Command(Command::AcceptLoss { slots }) => {
+                let has_lost =
+                    |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
+                if has_lost(earlier) || has_lost(self.follower.state()) {
+                    self.give_up(world);
+                }
+            }
             Event::Command(Command::SetAccess { .. }) => world.totals.did(Work::AccessChanges, 1),
             // Every snapshot is reconciled, which would hide it if no seed ever folded or flattened.
             Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}

@@ -52,7 +52,7 @@ enum Phase {
     Calm,
     /// The storm's clients have stopped. A new guest, on any host, reads each disk through.
     LastGuests,
-    /// A loss was accepted or entries were missed, after which anything may be read.
+    /// A loss was accepted on one of these disks or entries were missed, after which anything may be read.
     GivenUp,
 }
 
@@ -117,6 +117,10 @@ impl Vms {
 
     pub(super) fn due(&self) -> Time {
         self.cues.due()
+    }
+
+    pub(super) fn has_given_up(&self) -> bool {
+        self.phase == Phase::GivenUp
     }
 
     pub(super) fn act(&mut self, world: &mut World) {

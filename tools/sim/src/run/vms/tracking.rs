@@ -32,9 +32,10 @@ impl Vms {
             && let Some(progress) = self.follower.advance(world.head())
         {
             let later = self.follower.state().clone();
-            let accepts_loss = |event: &Event| matches!(event, Event::Command(Command::AcceptLoss { .. }));
             match progress {
-                Progress::Entry { earlier, events } if !events.iter().any(accepts_loss) => {
+                Progress::Entry { earlier, events }
+                    if !self.accepts_own_loss(&events, [&earlier, &later]) =>
+                {
                     for at in 0..self.disks.len() {
                         self.follow_readmissions(world, at, &earlier, &events);
                         if let Some(was) = earlier.disk_named(&self.disks[at].name) {
@@ -50,6 +51,14 @@ impl Vms {
             }
         }
         Ok(())
+    }
+
+    fn accepts_own_loss(&self, events: &[Event], states: [&State; 2]) -> bool {
+        events.iter().any(|event| {
+            let Event::Command(Command::AcceptLoss { slots }) = event else { return false };
+            let mut disks = states.into_iter().flat_map(|state| state.disks_using(slots));
+            disks.any(|disk| self.disks.iter().any(|own| own.name == disk.name))
+        })
     }
 
     /// An admin stops a host's old guests before readmitting it. A command may be ordered late, so that is done here.
