@@ -60,6 +60,9 @@ The simulator excused both, because it asked only whether some voter had not res
 A heartbeat that was queued while its voter was paused does not count as recent. The price is that a blackout which spares a minority of the voters now counts as a blackout.
 The simulator now records which heartbeats its network delivers, and excuses a stale read only if one from just before the write reached a voter that could still tell.
 
+That rule also replaced the two conditions on a voter that heard a node only up to its return. One of them, that the log has no later mark, caused a needless wait: `CaughtUp`
+raises the logged mark before any heartbeat has reported one. The simulator found that as soon as it kept its own record of which copies may be unverified.
+
 ## A verifier that is wiped while the other replica counts as running
 
 The state recorded a verifier's loss only if the other replica's node might be down. But a node counts as running for a lease after it has died, and one that does

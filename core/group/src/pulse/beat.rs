@@ -76,8 +76,8 @@ pub(super) struct Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Memory {
     Nothing,
-    /// It has heard that process report a mark no older than the one in the log, or has heard it up to its return, and
-    /// the log has no later mark. But the voter may have been cut off since, while the process served on.
+    /// It has heard that process report a mark no older than the one in the log, or had heard it when it
+    /// returned. But the voter may have been cut off since, while the process served on.
     Heartbeats,
     /// Moreover it was still hearing that process when it ended. A voter that is behind may name an earlier one.
     UntilEnd(Session),

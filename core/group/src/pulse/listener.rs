@@ -172,16 +172,14 @@ impl Listener {
         self.ended.retain(|peer, _| self.records.contains_key(peer));
     }
 
-    /// Notes the returns since the epoch `before` of the processes that this voter is hearing (R10).
-    pub(super) fn follow_returns(&mut self, now: Time, before: Epoch, state: &State) {
+    /// Notes the returns since the epoch `before` of the processes that this voter has heard (R10).
+    pub(super) fn follow_returns(&mut self, before: Epoch, state: &State) {
         if state.epoch() == before {
             return;
         }
-        let recent = longest_gap(state);
         for (node, member) in state.members().filter(|(_, member)| member.return_epoch > before) {
             if let Some(record) = self.records.get_mut(&Peer::Node(node))
                 && record.session == member.session
-                && now - record.at < recent
             {
                 record.return_heard = Some(member.return_epoch);
             }

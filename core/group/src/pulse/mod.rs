@@ -166,7 +166,7 @@ impl Pulse {
         self.view = Some(view.clone());
         self.listener.follow_seats(now, &view);
         if let Some(before) = &before {
-            self.listener.follow_returns(now, before.epoch(), &view);
+            self.listener.follow_returns(before.epoch(), &view);
         }
         if standing.votes() && !was.votes() {
             self.listener.start_over(now);

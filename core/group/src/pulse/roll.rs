@@ -35,7 +35,7 @@ pub(super) struct Record {
     pub(super) earlier_mark: Option<Mark>,
     /// The highest from a process that had returned. Any other only repeats what it found on a drive that may be old.
     pub(super) serving_mark: Option<Mark>,
-    /// The latest return that was logged while this voter was hearing the process that made it.
+    /// The latest return that was logged after this voter had heard the process that made it.
     pub(super) return_heard: Option<Epoch>,
     pub(super) closed_at: Option<Time>,
     /// The voter was running normally when this heartbeat came. One that was queued during a pause may be of any age.
@@ -60,15 +60,13 @@ impl Record {
         state.member(node).is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.mark))
     }
 
-    /// Whether this voter heard the node up to its latest return, and the log has no mark from after that.
+    /// Whether this voter had heard the node's process when its latest return was logged, and has run ever since.
     ///
     /// A process that dies as it returns reports no mark of the new epoch. If that passed for a blackout, its intact
     /// drive would wait for a verifier, and the slot would be lost with that verifier's drive.
     pub(super) fn has_heard_return(&self, peer: Peer, state: &State) -> bool {
         let Peer::Node(node) = peer else { return false };
-        state.member(node).is_some_and(|member| {
-            self.return_heard == Some(member.return_epoch) && member.mark.boot < member.return_epoch
-        })
+        state.member(node).is_some_and(|member| self.return_heard == Some(member.return_epoch))
     }
 }
 

@@ -195,6 +195,24 @@ fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
 }
 
 #[test]
+fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_voters_run_on() {
+    let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
+    cluster.stop(old, Ending::Kill);
+    let earlier = cluster.member(old).return_epoch;
+    cluster.launch(old);
+    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
+    cluster.wait_until(|cluster| cluster.member(old).state == MemberState::Up);
+    assert_eq!(cluster.member(old).mark.commits, 0);
+    cluster.stop_all(&[old, partner], Ending::Kill);
+    cluster.lose(heartbeats);
+    cluster.run_for(MOMENT);
+
+    start_all_but(&mut cluster, partner);
+    assert_eq!(cluster.read(guest, block), "tuesday");
+}
+
+#[test]
 fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_vouch_for_its_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     let survivor = cluster.nodes_but(&[old, partner, behind])[0];
