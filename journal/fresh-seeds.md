@@ -138,5 +138,15 @@ Of seeds 200,000,000 to 200,299,999, 13 failed. None of them has been diagnosed.
 
 ## Doubts about the checks
 
-Reviewers who wrote none of the changes read the checks that were changed after a seed had failed. These of their findings are still open.
+Reviewers who wrote none of the changes read the checks that were changed after a seed had failed. All six of the findings that were left open are now closed. Two were faults of the system.
 
+| Doubt | Outcome |
+| --- | --- |
+| Any voter could waive the check of a drive, and the simulator took its word. | Stories gave stale reads, and [the rule was replaced](old-drives.md#which-voters-can-vouch-for-a-drive). The simulator judges by the heartbeats that it delivered. |
+| Condition 3 of promise 7 excepted a verifier that returned wiped while the old drive's node counted as running. | Stories lost a write. [That was avoidable](old-drives.md#a-verifier-that-is-wiped-while-the-other-replica-counts-as-running), and the exception is gone. |
+| The simulator took the cluster's word for which copies are unverified. | It keeps its own record, and allows a stall or an operator only for those. A first draft disagreed with the cluster in 40 of 2,514 runs, and a second in 2 of 3,000. One of those two was a needless wait, which is fixed; the other was the record's fault. |
+| A run with an accepted loss gave up its VMs and archive, and passed. | Each load goes on unless the loss is on one of its disks. Runs that give one up are counted apart: 114 of seeds 300,000,000 to 300,002,999. |
+| One bad block on a verifier counted as a second loss. | It excuses an error on that block alone. |
+| The simulated operator opened damaged disks, which hid a missing sweep. | It no longer opens any. |
+
+The record of unverified copies is lenient where messages were lost or voters were new, because the voters may then really be unable to check a drive.
