@@ -10,7 +10,7 @@ those from 200,000,000 at `dff9497`.
 | 100351235 | An inspector lost its connection, and was barred when a new guest on its host wrote. The guest closed, and the disk was released. | It leaves out an inspector that has no connection and is barred by name. |
 | 100507663, 100507730, 100763034, 200205608 | A full replica had stamps without data, the drives with the data were wiped, and the loss was accepted. A read got `EIO`. | When a fault erases a drive, it records the versions of which no other replica has the data. It excuses the error only for such a block, after `accept-loss`, while a replica has that stamp and none has the data, and not for a write of the whole block. |
 | 100726847 | Beside a hung replica, a guest's queue of 2,560 blocks was served in order, in slices of one block, at 13 ms each. That took more than 60 leases. | It allows the time that the seed's bounds need, while the oldest request of every disk sends a new piece in each lease. |
-| 100891948 | One entry had a node's goodbye and then a wiped node's return, and a blackout followed. Promise 7 leaves that to an operator. The simulator took the first node for `Up`, from the state before the entry. | It follows the order of the events within the entry. |
+| 100891948 | One entry had a node's goodbye and then a wiped node's return, and a blackout followed. Promise 7 leaves that to an operator. The simulator took the first node for `Up`, from the state before the entry. | It followed the order of the events within the entry. That order [no longer matters](old-drives.md#a-verifier-that-is-wiped-while-the-other-replica-counts-as-running). |
 | 100356760 | A gateway had seen a rollback, and the last copy was on a destroyed node. The runbook says to restart the gateway. The operator waited for the slot to move first, which a full newcomer prevented. | The operator also acts if another replica of that slot is gone for good. |
 
 We had taken 100889737 for such a seed too, and had written a second trial for a node that begins it without a lease. That would have hidden

@@ -434,6 +434,9 @@ fn a_blackout_before_the_first_commit_of_a_replaced_store_needs_no_operator() {
     cluster.interrupt_formatting(wiped);
     cluster.launch(wiped);
     cluster.wait_until(|cluster| !is_trusted(cluster, wiped, block));
+    // Until the log has the mark of `intact`, nothing could tell its drive from one that has lost "tuesday".
+    cluster.pause(wiped, &[Thread::Data]);
+    cluster.wait_until(|cluster| !cluster.state().needs_mark_of(cluster.id(intact)));
     assert!(!cluster.takes_requests(wiped), "the store must not have recorded its return");
 
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
