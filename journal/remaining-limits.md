@@ -44,7 +44,16 @@ ZFS has no such flag, and we did not test it.
 
 ## A used-up overflow area
 
-A node whose area is used up serves reads, but cannot start before there is room. A start records the node's return on its drive before it answers, and that record is how a later
+We had taken this for a rare case, so we tried it: scattered writes of 4 KiB at depth 128 on ext4, and a program that took all free space in one step. None of three nodes started again.
+Their checkpoints had fallen behind by more than the 16 MiB of a small store's area, and a start must finish them. The same run passed with writes of 1 MiB, and on tmpfs.
+
+| Option | Verdict |
+| --- | --- |
+| Always allocate for the largest backlog. | That is over 100 MiB for every node, also for the hundreds of a test cluster in memory. |
+| Keep the backlog within the area. | A small store would slow its guests, although its file system has room. |
+| **Grow the area with the backlog (chosen).** | The driver allocates as soon as the backlog has grown by 4 MiB, and gives that back after 10 s. In three such runs the area reached 40 to 44 MiB, and every node started. |
+
+The area is still finite, since each start on a full file system takes a few pages of it. A node whose area is used up serves reads, but cannot start before there is room. A start records the node's return on its drive before it answers, and that record is how a later
 start tells this drive from an older copy of it (R10). It must also finish a checkpoint. A read-only start would need a second kind of return, in the state machine too, and we did not build it.
 We have not shown that it is impossible.
 

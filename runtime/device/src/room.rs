@@ -15,17 +15,23 @@ const IDLE_PERIOD: Duration = Duration::from_secs(2);
 const COPY_PERIOD: Duration = Duration::from_millis(10);
 /// A thirty-second of the file system, up to this, is left for the group's log and for other programs.
 const MOST_LEFT_BYTES: u64 = 1 << 30;
+/// The overflow area follows the store's backlog in steps of this size. Its least size covers the remainder.
+const BACKLOG_STEP_BYTES: u64 = 4 << 20;
+/// It shrinks only when the backlog has been smaller for this long, so that it is not resized with every checkpoint.
+const BACKLOG_MEMORY: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Room {
     due: Instant,
+    /// The largest recent backlog, and when it was seen.
+    peak: (u64, Instant),
     alarm: OwnedFd,
 }
 
 impl Room {
     pub(crate) fn new() -> io::Result<Self> {
         let alarm = rustix::time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        Ok(Self { due: Instant::now(), alarm })
+        Ok(Self { due: Instant::now(), peak: (0, Instant::now()), alarm })
     }
 
     /// Becomes readable anew when nobody has looked for a while.
@@ -35,9 +41,11 @@ impl Room {
 
     /// Tends the overflow area and tells the store how much its file may still grow, unless that has just been done.
     pub(crate) fn look(&mut self, file: &StoreFile, store: &mut Store) -> io::Result<()> {
-        let is_due = Instant::now() >= self.due;
+        let now = Instant::now();
+        let is_due = now >= self.due;
+        let has_grown = self.follow_backlog(now, store);
         // A guest that writes fast would use up the overflow area before the next look is due.
-        if !file.take_overflowed() && !is_due {
+        if !file.take_overflowed() && !is_due && !has_grown {
             return Ok(());
         }
         if is_due {
@@ -47,11 +55,22 @@ impl Room {
         }
         // A quota, or space that the file system has set aside, shows only when an allocation fails.
         // Any other failure, such as that of a file system that cannot allocate ahead, only leaves the area smaller.
-        let resized = file.resize_overflow(store.wanted_ballast_bytes());
+        let resized = file.resize_overflow(store.wanted_ballast_bytes() + self.peak.0);
         let is_full = resized.is_err_and(|error| is_no_space(&error)) || file.is_overflowing();
         let free_bytes = if is_full { 0 } else { free_bytes(file) };
         store.set_room(paddock_store::Room { free_bytes, ballast_bytes: file.free_overflow_bytes() });
         Ok(())
+    }
+
+    /// Says whether the area must grow. If the file system filled while the backlog was larger than the area, the
+    /// store could never finish its checkpoint, and the node could not start again.
+    fn follow_backlog(&mut self, now: Instant, store: &Store) -> bool {
+        let bytes = store.unplaced_bytes() / BACKLOG_STEP_BYTES * BACKLOG_STEP_BYTES;
+        let (peak_bytes, seen_at) = self.peak;
+        if bytes >= peak_bytes || now - seen_at > BACKLOG_MEMORY {
+            self.peak = (bytes, now);
+        }
+        bytes > peak_bytes
     }
 
     fn set_alarm(&self, after: Duration) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -31,17 +31,21 @@ impl Mount {
     }
 
     fn ext4() -> Self {
-        Self::formatted_by(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096"]))
+        Self::ext4_of(512 * MIB)
+    }
+
+    fn ext4_of(bytes: u64) -> Self {
+        Self::formatted_by(Command::new("mkfs.ext4").args(["-q", "-F", "-b", "4096"]), bytes)
     }
 
     fn btrfs() -> Self {
-        Self::formatted_by(Command::new("mkfs.btrfs").arg("-q"))
+        Self::formatted_by(Command::new("mkfs.btrfs").arg("-q"), 512 * MIB)
     }
 
     /// Its loop device and its image go when it is unmounted.
-    fn formatted_by(mkfs: &mut Command) -> Self {
+    fn formatted_by(mkfs: &mut Command, bytes: u64) -> Self {
         let (folder, image) = (TempDir::new().unwrap(), NamedTempFile::new_in("/dev/shm").unwrap());
-        image.as_file().set_len(512 * MIB).unwrap();
+        image.as_file().set_len(bytes).unwrap();
         succeed(mkfs.arg(image.path()));
         succeed(Command::new("mount").args(["-o", "loop"]).arg(image.path()).arg(folder.path()));
         Self(folder)
@@ -184,8 +188,43 @@ fn nodes_beside_a_program_that_keeps_filling_btrfs_start_serve_reads_and_remove_
     fill_beside(&mount, &rig, &folders);
 }
 
+#[test]
+fn nodes_start_again_after_their_file_system_has_filled_at_once_under_scattered_writes_as_root() {
+    let mount = Mount::ext4_of(4096 * MIB);
+    let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 4096 * MIB, ..options() });
+    let (nodes, folders) = (rig.nodes(), move_onto(&mount, &rig));
+    rig.run("disk create kept 1G");
+    rig.run("disk create busy 100G");
+    let mut kept = rig.client("kept");
+    kept.write(0, &piece(1)).unwrap();
+    let job = "--name=vm --ioengine=nbd --rw=randwrite --bs=4k --iodepth=128 --norandommap --thread";
+    let uri = format!("--uri={}", rig.process("g1").uri("busy"));
+    let mut fio = Command::new("fio");
+    fio.args(job.split(' ')).arg(uri).stdout(Stdio::null()).stderr(Stdio::null());
+    let load = Started(fio.spawn().unwrap());
+    // The checkpoints have fallen behind by then, so the journals hold much that has no place yet.
+    until("the stores have grown", || folders[0].join("store").metadata().unwrap().blocks() * 512 > 48 * MIB);
+
+    let file = File::create(mount.0.path().join("sudden")).unwrap();
+    // It fails, and keeps all that it could get.
+    rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, 4096 * MIB).unwrap_err();
+    while_filling(&mount.0.path().join("stranger"), || {
+        rig.until_status("the nodes warn", warns);
+        rig.kill(&nodes).unwrap();
+        drop(load);
+        rig.start(&nodes).unwrap();
+        assert!(kept.read(0, 1 << 20).unwrap() == piece(1));
+        rig.run("disk remove busy --yes --force");
+    });
+}
+
 fn start_read_and_remove_while_filling(mount: &Mount) {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
+    fill_beside(mount, &rig, &move_onto(mount, &rig));
+}
+
+/// Returns the nodes' new data folders.
+fn move_onto(mount: &Mount, rig: &Rig) -> Vec<PathBuf> {
     let nodes = rig.nodes();
     rig.stop(&nodes).unwrap();
     let mut folders = Vec::new();
@@ -196,7 +235,7 @@ fn start_read_and_remove_while_filling(mount: &Mount) {
         folders.push(moved);
     }
     rig.start(&nodes).unwrap();
-    fill_beside(mount, &rig, &folders);
+    folders
 }
 
 fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {

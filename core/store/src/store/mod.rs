@@ -134,6 +134,15 @@ impl Store {
         self.space.limits.ballast_bytes(self.stored())
     }
 
+    /// What checkpoints have yet to write. A start must write it too, so the driver keeps as much allocated besides.
+    pub fn unplaced_bytes(&self) -> u64 {
+        if self.space.limits.sparse {
+            (self.backlog_pages() + self.contents.frozen_pages()) * PAGE
+        } else {
+            0
+        }
+    }
+
     /// Frees the room that was promised until `now`, or earlier, and what is kept for writers that have stopped.
     pub fn lapse(&mut self, now: Time) {
         self.promises.lapse(now);
