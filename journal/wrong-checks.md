@@ -31,3 +31,12 @@ We then broke the code in three ways, and ran seeds from 0 until about 20 had fa
 | A migration's destination asks for the disk with no write. | 70 | 21 |
 | A gateway does not list the clients that have yet to reconnect. | 57 | 21 |
 | A catch-up waits for a hung replica. | 254 | 20 |
+
+## A failure that looked the same, and was the gateway's
+
+Two more seeds failed these checks at `54b9de7`. 310262666 was a switch-over like those above, and passes the new check. 310112652 was
+another release beside a barred client, and the new check still failed it, because that client was a guest.
+
+The guest had opened a disk whose hold had expired, so its first write had to bar the clients that were awaited. Its connection broke before that bar was ordered.
+The gateway remembered only *that* it was to bar the awaited clients, and the guest was now one of them. So it was barred by its own write, within its hold.
+In the story, with no other client, its reconnection was never answered. The gateway now remembers *which* clients were awaited at that write.

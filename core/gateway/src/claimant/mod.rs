@@ -27,8 +27,9 @@ pub(crate) struct Claimant {
     awaited: BTreeSet<ClientIdentity>,
     /// Clients whose process is known to have ended.
     exited: BTreeSet<ClientIdentity>,
-    /// A successor has begun to write, so the awaited clients are to be barred. Writes wait until they are.
-    is_replacing: bool,
+    /// The clients that were awaited when a successor began to write. Writes wait until they are barred.
+    /// One that loses its connection later is not among them, or the successor could be barred by its own write.
+    replacing: BTreeSet<ClientIdentity>,
     /// The serial of the latest connection.
     serial: u64,
     /// The export and its version that a list was last proposed for. That list may be ordered at
@@ -72,17 +73,8 @@ impl Claimant {
         if let Some(claim) = cx.view.export_status(&name, cx.me.gateway).and_then(|status| status.claim) {
             awaited.extend(&claim.clients);
         }
-        let (connections, exited, proposals) = Default::default();
-        Self {
-            name,
-            connections,
-            awaited,
-            exited,
-            is_replacing: false,
-            serial: 0,
-            listed_under: None,
-            proposals,
-        }
+        let (connections, exited, replacing, proposals) = Default::default();
+        Self { name, connections, awaited, exited, replacing, serial: 0, listed_under: None, proposals }
     }
 
     pub(crate) fn connect(&mut self, now: Time, serial: u64, id: ClientId, identity: ClientIdentity) {
@@ -104,16 +96,18 @@ impl Claimant {
     pub(crate) fn note_first_write(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.iter().find(|connection| connection.id == id) {
             self.awaited.remove(&connection.identity);
-            self.is_replacing |= connection.is_successor;
+            if connection.is_successor {
+                self.replacing.extend(&self.awaited);
+            }
         }
     }
 
     /// The awaited clients of the claim that a successor's write must not land before they are barred.
     pub(crate) fn to_replace(&self, cx: &Context) -> Vec<ClientIdentity> {
-        let Some(claim) = self.status(cx).and_then(|status| status.claim).filter(|_| self.is_replacing)
-        else {
+        if self.replacing.is_empty() {
             return Vec::new();
-        };
+        }
+        let Some(claim) = self.status(cx).and_then(|status| status.claim) else { return Vec::new() };
         let is_open = |client| {
             self.connections
                 .iter()
@@ -123,7 +117,9 @@ impl Claimant {
             .clients
             .iter()
             .copied()
-            .filter(|&client| self.awaited.contains(&client) && !is_open(client))
+            .filter(|&client| {
+                self.replacing.contains(&client) && self.awaited.contains(&client) && !is_open(client)
+            })
             .collect()
     }
 
@@ -187,7 +183,7 @@ impl Claimant {
         self.awaited.retain(|client| claimed.contains(client) || barred.contains(client));
         self.exited.retain(|client| claimed.contains(client) || barred.contains(client));
         if self.to_replace(cx).is_empty() {
-            self.is_replacing = false;
+            self.replacing.clear();
         }
         fenced
     }

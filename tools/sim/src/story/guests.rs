@@ -1,6 +1,6 @@
 //! What the guests of a story do. They write a word to a block, and read one back; zeroes read as "".
 
-use paddock_gateway::{ClientId, IoError, OpenError};
+use paddock_gateway::{ClientId, Ending, IoError, OpenError};
 use paddock_membership::{ClientIdentity, Command};
 use paddock_types::{Epoch, Generation};
 use paddock_wire::{Answer, Ask, Fence, Refusal, Request, RequestId, Target};
@@ -58,6 +58,11 @@ impl Cluster {
     /// The guest gives its connection up, and its gateway is not told. Requests on it may still arrive.
     pub fn abandon(&mut self, guest: Guest) {
         self.world.abandon_connection(guest.client);
+    }
+
+    /// The guest's connection breaks, and its gateway notices. The guest's process goes on.
+    pub fn break_connection(&mut self, guest: Guest) {
+        self.world.end_connection(guest.client, Ending::Lost);
     }
 
     #[track_caller]

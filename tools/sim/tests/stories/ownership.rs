@@ -255,6 +255,25 @@ fn a_new_guest_on_the_same_host_after_the_hold_bars_the_one_that_has_not_reconne
 }
 
 #[test]
+fn a_new_guest_is_not_barred_by_its_own_first_write_if_its_connection_breaks_meanwhile() {
+    let (mut cluster, old, block) = gateway_down();
+    cluster.launch(old.gateway);
+    cluster.run_for(minutes(3));
+    let new = cluster.open(old.gateway, block);
+    let delay = cluster.hold(Traffic::Events, &[new.gateway], &cluster.everyone());
+    let write = cluster.begin_write(new, block, "tuesday");
+    assert!(cluster.stalls(write), "the old guest is not barred yet");
+    cluster.break_connection(new);
+    cluster.run_for(MOMENT);
+    cluster.release(delay);
+    cluster.run_for(cluster.lease());
+
+    let new = cluster.reconnect(new, "web-1").unwrap();
+    cluster.write(new, block, "tuesday");
+    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+}
+
+#[test]
 fn a_migration_does_not_outlive_a_take_over_that_comes_before_its_destination_has_opened() {
     let (mut cluster, _, block) = monday(Sim::new());
     let to = Some(cluster.gateway_id(cluster.gateway(2)));
