@@ -133,7 +133,13 @@ impl Rollbacks {
                     cx.rollbacks.guest_slots.insert(id);
                 }
                 for other in slot.old_holders().into_iter().filter(|&other| other != node) {
-                    cx.rollbacks.required.insert((id, other), rollback);
+                    // No merge makes up for an earlier rollback once this replica has been filled anew. The report
+                    // must go on naming that one, or an operator would wait for merges that cannot end the stall.
+                    let node = match cx.rollbacks.required.get(&(id, other)) {
+                        Some(earlier) if cx.rollbacks.is_replaced(id, &slot, other) => earlier.node,
+                        _ => node,
+                    };
+                    cx.rollbacks.required.insert((id, other), Rollback { since, node });
                     cx.rollbacks.note_tenure(id, &slot, other);
                 }
             }

@@ -632,6 +632,35 @@ fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_
 }
 
 #[test]
+fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { cluster, guest, block, old, partner, behind, .. } = &mut scene;
+    let (guest, block, old, partner, behind) = (*guest, *block, *old, *partner, *behind);
+    set_intent(cluster, partner, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.start(partner);
+    set_intent(cluster, partner, Intent::Serve);
+    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    cluster.run_for(minutes(1));
+
+    let backup = cluster.back_up(behind);
+    cluster.write_to(&[behind, old], guest, block.plus(1), "later");
+    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
+    cluster.restore(behind, backup);
+    cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
+    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
+    assert!(is_trusted(cluster, behind, block), "only the gateway may know of the second rollback");
+
+    // Merges make up for the second rollback. The read still waits, and only because of the first.
+    let read = cluster.begin_read(guest, block);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+    let status = scene.reports(Code::RollbackSeen).unwrap();
+    assert!(status.contains(&scene.cluster.member(old).name), "{status}");
+    assert!(scene.cluster.is_stranded(guest.gateway));
+}
+
+#[test]
 fn a_gateway_reads_from_a_newcomer_that_took_over_the_last_copy_until_another_replica_has_it() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
