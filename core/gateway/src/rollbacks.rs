@@ -23,8 +23,8 @@ pub(crate) struct Rollbacks {
     seen: BTreeMap<NodeId, Seen>,
     /// The replicas that a read of the slot must hear, because each may have the only copy of a write.
     required: BTreeMap<(SlotId, NodeId), Rollback>,
-    /// The tenure in which each of those had its copy. A node that leaves the slot and is given it again starts empty.
-    tenures: BTreeMap<(SlotId, NodeId), Epoch>,
+    /// An epoch in which each of those had its copy. A node that leaves the slot and is given it again starts empty.
+    held_at: BTreeMap<(SlotId, NodeId), Epoch>,
     /// The slots in which this host's guests may have lost a write. The rest are those of disks that it had adopted.
     guest_slots: BTreeSet<SlotId>,
     ask_at: Time,
@@ -51,6 +51,7 @@ pub(crate) struct Rollback {
 pub(crate) struct Inquiry {
     source: NodeId,
     since: Epoch,
+    held_at: Epoch,
 }
 
 impl Rollbacks {
@@ -99,8 +100,8 @@ impl Rollbacks {
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
             view.slot(slot).is_some() && view.loss_accepted_at(slot).is_none_or(|at| at < rollback.since)
         });
-        let Self { required, tenures, guest_slots, .. } = &mut cx.rollbacks;
-        tenures.retain(|key, _| required.contains_key(key));
+        let Self { required, held_at, guest_slots, .. } = &mut cx.rollbacks;
+        held_at.retain(|key, _| required.contains_key(key));
         guest_slots
             .retain(|&slot| required.range((slot, NodeId(0))..=(slot, NodeId(u32::MAX))).next().is_some());
     }
@@ -140,7 +141,7 @@ impl Rollbacks {
                         _ => node,
                     };
                     cx.rollbacks.required.insert((id, other), Rollback { since, node });
-                    cx.rollbacks.note_tenure(id, &slot, other);
+                    cx.rollbacks.held_at.entry((id, other)).or_insert(cx.view.epoch());
                 }
             }
         }
@@ -152,13 +153,10 @@ impl Rollbacks {
 
     /// Whether a required replica has been given the slot anew, so that its copy says nothing about the lost writes.
     pub(crate) fn is_replaced(&self, id: SlotId, slot: &Slot, node: NodeId) -> bool {
-        self.tenures.get(&(id, node)).zip(slot.tenure(node)).is_some_and(|(&then, now)| then != now)
-    }
-
-    fn note_tenure(&mut self, id: SlotId, slot: &Slot, node: NodeId) {
-        if let Some(tenure) = slot.tenure(node) {
-            self.tenures.entry((id, node)).or_insert(tenure);
-        }
+        self.held_at
+            .get(&(id, node))
+            .zip(slot.tenure(node))
+            .is_some_and(|(&held_at, tenure)| tenure > held_at)
     }
 
     /// One of the nodes whose rollback still constrains reads.
@@ -178,15 +176,17 @@ impl Rollbacks {
         cx.rollbacks.ask_at = cx.now + cx.tuning.resend;
         let mut wanted: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for (&(slot, source), &Rollback { since, .. }) in &cx.rollbacks.required {
+            let inquiry = Inquiry { source, since, held_at: cx.rollbacks.held_at[&(slot, source)] };
             for node in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_holders()) {
                 if node != source && cx.view.is_source(node, slot) {
-                    wanted.entry((node, Inquiry { source, since })).or_default().insert(slot);
+                    wanted.entry((node, inquiry)).or_default().insert(slot);
                 }
             }
         }
         let question = |((node, inquiry), slots): ((NodeId, Inquiry), BTreeSet<SlotId>)| {
             let slots = slots.into_iter().take(SLOTS_PER_QUESTION).collect();
-            (node, inquiry, Ask::MergedFrom { source: inquiry.source, since: inquiry.since, slots })
+            let Inquiry { source, since, held_at } = inquiry;
+            (node, inquiry, Ask::MergedFrom { source, since, slots, held_at })
         };
         wanted.into_iter().map(question).collect()
     }
@@ -195,7 +195,7 @@ impl Rollbacks {
     pub(crate) fn merged(
         cx: &mut Context,
         node: NodeId,
-        Inquiry { source, since }: Inquiry,
+        Inquiry { source, since, .. }: Inquiry,
         slots: &[SlotId],
     ) {
         let (view, rollbacks) = (&cx.view, &mut cx.rollbacks);
@@ -212,7 +212,7 @@ impl Rollbacks {
                 continue;
             }
             rollbacks.required.remove(&(id, source));
-            rollbacks.tenures.remove(&(id, source));
+            rollbacks.held_at.remove(&(id, source));
             rollbacks.has_lifted = true;
             if !slot.is_old_holder(source) {
                 // The source's copy is deleted, so `node` may have the only one. It stopped merging from the source
@@ -220,7 +220,7 @@ impl Rollbacks {
                 let inherited = Rollback { since: view.epoch(), ..rollback };
                 let required = rollbacks.required.entry((id, node)).or_insert(inherited);
                 *required = inherited.max(*required);
-                rollbacks.note_tenure(id, &slot, node);
+                rollbacks.held_at.entry((id, node)).or_insert(view.epoch());
             }
         }
     }

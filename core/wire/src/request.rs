@@ -38,8 +38,9 @@ pub enum Ask {
     /// below it. Only nodes may ask, for a transfer.
     List { layer: LayerId, with_chain: bool, slot: SlotId, from: ObjectIndex },
     /// Which of these slots have you merged from `source`, in a pass that began in the epoch `since` or later?
-    /// For the others this counts as a hint.
-    MergedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId> },
+    /// Only the copy that `source` had in the epoch `held_at` counts, and not one with which it was filled later.
+    /// For the other slots this counts as a hint.
+    MergedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId>, held_at: Epoch },
 }
 
 /// Names the attachment that guest I/O belongs to.

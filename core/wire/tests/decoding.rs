@@ -33,7 +33,12 @@ fn requests() -> impl Iterator<Item = Request> {
             allowance: None,
         },
         Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
-        Ask::MergedFrom { source: NodeId(3), since: Epoch(2), slots: vec![SlotId(70_000)] },
+        Ask::MergedFrom {
+            source: NodeId(3),
+            since: Epoch(2),
+            slots: vec![SlotId(70_000)],
+            held_at: Epoch(4),
+        },
         Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
         Ask::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
         Ask::Merge(Query::Summary {

@@ -158,18 +158,23 @@ impl Merge {
         self.work.repair(cx, slot);
     }
 
-    /// Those of the slots that this node has merged from `source`, beginning in `since` or later. It repairs the rest.
+    /// Those of the slots that this node has merged from the copy that `source` had in the epoch `held_at`, beginning
+    /// in `since` or later. It repairs the rest.
     pub(crate) fn merged_from(
         &mut self,
         cx: &Context,
         source: NodeId,
         since: Epoch,
+        held_at: Epoch,
         slots: &[SlotId],
     ) -> Vec<SlotId> {
         let mut merged = Vec::new();
         for &slot in slots {
             if self.work.has_merged(cx, slot, source, since) {
-                merged.push(slot);
+                // Another merge would not help if the source has been filled anew.
+                if self.work.was_source_filled_by(slot, source, held_at) {
+                    merged.push(slot);
+                }
             } else if cx.view.is_source(source, slot)
                 && cx.view.slot(slot).is_some_and(|slot| slot.is_old_holder(source))
             {

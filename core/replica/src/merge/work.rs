@@ -38,8 +38,16 @@ pub(super) struct Work {
     /// Replies from sources that are ahead of this node. Their stamps may be of generations it has not installed (R4).
     early: Vec<(Asked, Reply)>,
     ended: VecDeque<Ended>,
-    /// For each slot and source, when the latest complete pass over the whole slot began.
-    completed: BTreeMap<(SlotId, NodeId), (Epoch, Time)>,
+    /// For each slot and source, the latest complete pass over the whole slot.
+    completed: BTreeMap<(SlotId, NodeId), Completed>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Completed {
+    began: Epoch,
+    began_at: Time,
+    /// The source's tenure of the slot when the pass ended. `None` if it had left the slot by then.
+    source_tenure: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,10 +107,17 @@ impl Work {
     }
 
     pub(super) fn has_merged(&self, cx: &Context, slot: SlotId, source: NodeId, since: Epoch) -> bool {
-        let (Some(&(began, _)), Some(tenure)) = (self.completed.get(&(slot, source)), cx.tenure(slot)) else {
+        let (Some(pass), Some(tenure)) = (self.completed.get(&(slot, source)), cx.tenure(slot)) else {
             return false;
         };
-        began >= since.max(tenure)
+        pass.began >= since.max(tenure)
+    }
+
+    /// Whether the latest complete pass read the copy that the source had in the epoch `held_at`. A source that left
+    /// the slot and was filled anew has lost every write of which it had the last copy (R10).
+    pub(super) fn was_source_filled_by(&self, slot: SlotId, source: NodeId, held_at: Epoch) -> bool {
+        let tenure = self.completed.get(&(slot, source)).and_then(|pass| pass.source_tenure);
+        tenure.is_some_and(|tenure| tenure <= held_at)
     }
 
     /// Since when this node has merged every one of its slots from both other holders. It goes through all of them.
@@ -110,11 +125,11 @@ impl Work {
         let mut since = cx.now;
         for slot in cx.view.slots_of(cx.me) {
             for source in cx.view.slot(slot)?.old_holders().into_iter().filter(|&node| node != cx.me) {
-                let &(epoch, at) = self.completed.get(&(slot, source))?;
-                if epoch < cx.tenure(slot)? {
+                let pass = self.completed.get(&(slot, source))?;
+                if pass.began < cx.tenure(slot)? {
                     return None;
                 }
-                since = since.min(at);
+                since = since.min(pass.began_at);
             }
         }
         Some(since)
@@ -230,7 +245,9 @@ impl Work {
             goal.repair_after |= matches!(goal.aim, Aim::Patrol(_));
         }
         if let (Ok(()), Scope::Slot(slot)) = (result, pass.scope) {
-            self.completed.insert((slot, pass.source), (pass.began, pass.began_at));
+            let source_tenure = cx.view.slot(slot).and_then(|slot| slot.tenure(pass.source));
+            let completed = Completed { began: pass.began, began_at: pass.began_at, source_tenure };
+            self.completed.insert((slot, pass.source), completed);
         }
         match result {
             Ok(()) => goal.merged.push(pass.source),

@@ -46,8 +46,8 @@ pub(super) fn admit(
             reply(cx, to, request.epoch, cx.done());
             return Ok(());
         }
-        &Ask::MergedFrom { source, since, ref slots } => {
-            let merged = merge.merged_from(cx, source, since, slots);
+        &Ask::MergedFrom { source, since, ref slots, held_at } => {
+            let merged = merge.merged_from(cx, source, since, held_at, slots);
             reply(cx, to, request.epoch, Answer::Merged(merged));
             return Ok(());
         }

@@ -660,6 +660,38 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     assert!(scene.cluster.is_stranded(guest.gateway));
 }
 
+/// The replica with the last copy leaves the slot, is filled anew, and leaves again after the others have merged from it.
+fn refill_and_drain_again(is_gateway_cut_off: bool) {
+    let mut scene = Scene::with_a_lost_message();
+    scene.black_out(&scene.cluster.nodes());
+    let Scene { mut cluster, guest, block, partner, .. } = scene;
+    set_intent(&mut cluster, partner, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    let read = cluster.begin_read(guest, block);
+    assert!(cluster.stalls(read));
+    let cut_off = if is_gateway_cut_off { vec![guest.gateway] } else { Vec::new() };
+    let cut = cluster.hold(Traffic::Everything, &cluster.everyone(), &cut_off);
+
+    cluster.start(partner);
+    set_intent(&mut cluster, partner, Intent::Serve);
+    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    cluster.run_for(minutes(1));
+    set_intent(&mut cluster, partner, Intent::Drain);
+    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.lose(cut);
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
+}
+
+#[test]
+fn a_gateway_is_not_satisfied_by_a_merge_from_a_refilled_replica_that_has_left_again() {
+    refill_and_drain_again(false);
+}
+
+#[test]
+fn a_gateway_need_not_see_a_replica_being_refilled_to_discount_a_merge_from_it() {
+    refill_and_drain_again(true);
+}
+
 #[test]
 fn a_gateway_reads_from_a_newcomer_that_took_over_the_last_copy_until_another_replica_has_it() {
     let mut scene = Scene::with_a_lost_message();
