@@ -43,3 +43,26 @@ the same restart, and passed. Two stories failed before the fix.
 
 A store that keeps its id and has lost stamps to rot still reports that at each start until it has committed a return. A blackout just then, while the third replica
 is behind, still needs `accept-loss`. No seed has shown that, and we have not changed it.
+
+## Three later seeds
+
+These failed at `54b9de7`. We applied each cure to that commit alone, so that the seed repeated its events up to the failure, and saw it pass from there.
+
+| Seed | Cause | Cure |
+| --- | --- | --- |
+| 311321399 | After a rollback, a gateway needed a replica that had been destroyed. The stores were full, so that replica kept the slot, and the simulated operator waited for a move. | Already made in `4cdab1e`: the operator restarts the gateway, as the runbook says. |
+| 311486553 | A full replica had two blocks' stamps without their data. The other drives were wiped and the loss was accepted, so `EIO` was the true answer. | Already made in `270077e`: the check knows that cause. |
+| 310060029 | A bug in the gateway's report, described below. | The gateway goes on naming the first rollback. |
+
+**A second rollback hid the first** (310060029). After a rollback of n3, a gateway needed n1, which left the slot and was later filled anew. The gateway rightly
+waited for an operator. Then n4 was rolled back, and the record of that replaced the first. `ROLLBACK_SEEN` now named n4, whose slots had all their replicas,
+so the operator had no reason to restart the gateway. We could have taught the simulated operator to ignore the name, but a real one has only that name to go by.
+
+**A refilled replica that left again ended the wait.** No seed showed this. We suspected it while reading the same code, and a story returned a stale read. The gateway ignored a merge
+from a refilled replica only while its view showed that replica in the slot. After a second move it took the same merge for one from the original copy.
+
+| Option | Verdict |
+| --- | --- |
+| The gateway remembers that it saw the replica refilled. | Not built. A gateway that is cut off may never install such a view. A second story covers that. |
+| The question names the source's tenure of each slot. | Not built. Tenures differ from slot to slot, and one question covers up to 4,096 slots. |
+| **The question names an epoch in which the source had the copy.** | Chosen. The replica that merged records the source's tenure, and compares the two. Reads and writes carry nothing new. |
