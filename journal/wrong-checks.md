@@ -40,3 +40,6 @@ another release beside a barred client, and the new check still failed it, becau
 The guest had opened a disk whose hold had expired, so its first write had to bar the clients that were awaited. Its connection broke before that bar was ordered.
 The gateway remembered only *that* it was to bar the awaited clients, and the guest was now one of them. So it was barred by its own write, within its hold.
 In the story, with no other client, its reconnection was never answered. The gateway now remembers *which* clients were awaited at that write.
+
+That wait had a sibling, which no seed showed. If the guest *closed* instead, and the list with the bar was then made void, the next list had no clients. A list with
+no clients releases the disk, and so waits for the guest's write, which waited for that list. The guest now stays listed until the bar is ordered.

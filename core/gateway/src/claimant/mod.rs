@@ -223,6 +223,11 @@ impl Claimant {
         let has_connections = !clients.is_empty();
         clients.extend(claimed.iter().filter(|client| self.awaited.contains(client)));
         let replaced = self.to_replace(cx);
+        if clients.iter().all(|client| replaced.contains(client)) && !replaced.is_empty() {
+            // A release waits for the successor's write, which waits for this list. So a successor that has closed
+            // stays listed until the bar is ordered.
+            clients.extend(claimed);
+        }
         clients.retain(|client| !replaced.contains(client));
         let is_current = match claim {
             Some(claim) if has_connections => {

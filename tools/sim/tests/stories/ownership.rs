@@ -1,7 +1,7 @@
 //! A disk belongs to a host: guests that reconnect, holds, bars and migrations.
 
 use paddock_gateway::{IoError, OpenError};
-use paddock_membership::{Command, Ownership};
+use paddock_membership::{Access, Command, Ownership};
 use paddock_sim::story::{Block, Cluster, Ending, Guest, Sim, Traffic};
 
 use crate::{MOMENT, minutes, monday};
@@ -271,6 +271,26 @@ fn a_new_guest_is_not_barred_by_its_own_first_write_if_its_connection_breaks_mea
     let new = cluster.reconnect(new, "web-1").unwrap();
     cluster.write(new, block, "tuesday");
     assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+}
+
+#[test]
+fn a_disk_is_released_if_a_new_guest_closes_while_its_first_write_waits_for_the_bar() {
+    let (mut cluster, old, block) = gateway_down();
+    cluster.launch(old.gateway);
+    cluster.run_for(minutes(3));
+    let new = cluster.open(old.gateway, block);
+    let cut = cluster.hold(Traffic::Events, &[new.gateway], &cluster.everyone());
+    let write = cluster.begin_write(new, block, "tuesday");
+    assert!(cluster.stalls(write), "the old guest is not barred yet");
+    cluster.close(new);
+    // Any change of the disk's ownership makes the list that is on its way void.
+    order(&mut cluster, Command::SetAccess { disk: block.disk, access: Access::Anyone });
+    cluster.lose(cut);
+
+    cluster.wait_until(|cluster| cluster.has_ended(write) && cluster.disk(block).ownership.owner().is_none());
+    assert!(matches!(cluster.reconnect(old, "web-1"), Err(OpenError::ClientBarred { .. })));
+    let next = cluster.open(cluster.gateway(2), block);
+    cluster.write(next, block, "wednesday");
 }
 
 #[test]
