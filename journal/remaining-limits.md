@@ -34,6 +34,9 @@ A write had waited 433 ms behind one gateway's reads of 1 MiB. There were two ca
 began no commit while any read was waiting to be handed out. Now each gateway has 2 MiB of reads at the drive, and commits go first. A read counts as at least 16 KiB, so that
 small reads fill at most half of the ring. A test of the store, with a drive that serves in order of arrival, requires that another gateway waits for fewer than 8 of 96 such reads.
 
+We did not repeat the hostile flood with real processes. Honest reads of 1 MiB at depth 16, on three nodes in memory, gave 549 to 2,212 MiB/s with the bound and 1,095 to 2,150 without,
+in eleven runs of each at a load average of 40 to 70. That is too noisy to show a cost, and a quiet machine with a real drive should check the 2 MiB.
+
 Writes still share commits in order of arrival. Reordering them would touch the rule that old writes land first (R7), and is left to the next design of the store.
 
 ## Copy-on-write
