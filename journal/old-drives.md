@@ -110,6 +110,10 @@ That voter remembered the node, so the cluster did not wait, as condition 4 of p
 process was the one that returned, and here another had run in between. It now also allows for it when its own network delivered a delayed heartbeat of the serving
 process to a voter that was running when the returning process started. The voter's word alone is still not enough.
 
+Seed 310054760 at commit 54b9de7 met another such heartbeat, so we changed the system instead. A voter now remembers a process only after three of its heartbeats have come in order,
+over at least one interval, or if it had heard the process when its return was logged. That is no proof: three delayed heartbeats could still do it. An echo of the voter's answer would be one, but
+it changes the layout of every heartbeat.
+
 ### A discard that relied on a stale read
 
 In seed 100187376 at commit e98529f two replicas acknowledged a write over a discarded block, and one of them was rolled back unnoticed. A guest on another host

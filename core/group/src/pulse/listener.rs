@@ -17,6 +17,9 @@ use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
 const REMEMBERED_SESSIONS: usize = 16;
+/// Fewer may be delayed ones of a process that died before this voter started. They may be of any age, so they do not
+/// let the voter vouch for a drive (R10).
+const HEARTBEATS_OF_A_LIVE_PROCESS: u32 = 3;
 
 /// Enough for a gateway to start and to stop.
 const GATEWAY_NEWS_BURST: u32 = 4;
@@ -71,8 +74,13 @@ impl Listener {
         let closed_at =
             last.and_then(|last| last.closed_at).filter(|&at| !restarted && now - at < beat_gap(state) / 2);
         let earlier_mark = last.and_then(|last| last.earlier_mark.max(last.mark().filter(|_| restarted)));
+        let same = last.filter(|_| !restarted);
+        let first_heard = same.map_or(now, |last| last.first_heard);
+        let heartbeats = same.map_or(1, |last| last.heartbeats.saturating_add(u32::from(sent > last.sent)));
+        let is_alive = heartbeats >= HEARTBEATS_OF_A_LIVE_PROCESS && now - first_heard >= beat_gap(state);
         let mut serving_mark = last.and_then(|last| last.serving_mark);
         if let Peer::Node(node) = from
+            && is_alive
             && state.member(node).is_some_and(|member| member.session == session)
         {
             serving_mark = serving_mark.max(report.store.map(|store| store.mark));
@@ -90,6 +98,8 @@ impl Listener {
             sent,
             standing,
             report,
+            first_heard,
+            heartbeats,
             furthest,
             earlier_mark,
             serving_mark,

@@ -29,6 +29,9 @@ pub(super) struct Record {
     pub(super) sent: Time,
     pub(super) standing: Standing,
     pub(super) report: Report,
+    /// When this voter first heard the session, and how many of its heartbeats have come in order.
+    pub(super) first_heard: Time,
+    pub(super) heartbeats: u32,
     /// The most that any heartbeat of this session has shown.
     pub(super) furthest: Progress,
     /// The highest from earlier sessions.

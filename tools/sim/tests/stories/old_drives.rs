@@ -278,6 +278,27 @@ fn a_voter_does_not_take_a_heartbeat_that_was_queued_during_its_pause_for_a_rece
 }
 
 #[test]
+fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
+    let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
+    cluster.run_for(cluster.lease() * 2);
+    let voter = cluster.seats().into_iter().find(|seat| ![old, partner, behind].contains(seat)).unwrap();
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[voter]);
+    cluster.run_for(cluster.lease() / 2);
+    let backup = cluster.back_up(old);
+    cluster.write(guest, block, "wednesday");
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.restore(old, backup);
+
+    let others = cluster.nodes_but(&[old, partner]);
+    others.iter().for_each(|&node| cluster.launch(node));
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    cluster.run_for(cluster.lease() / 4);
+    cluster.release(heartbeats);
+    cluster.run_for(MOMENT);
+    waits_for_wednesday(&mut cluster, block, partner);
+}
+
+#[test]
 fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_final() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
