@@ -23,7 +23,7 @@ pub(super) struct Absences {
     heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
     /// When each process first had a heartbeat answered by each host.
     answers: BTreeMap<(Session, HostId), Time>,
-    /// Each node that has left, with the epoch of the return before that.
+    /// Each node that has left or returned again, with the epoch of the return before that.
     departures: BTreeSet<(NodeId, Epoch)>,
     /// The processes whose departure was logged together with a mark, and until when that mark's author had heard them.
     final_marks: BTreeMap<Session, Time>,
@@ -84,7 +84,22 @@ impl World {
     }
 
     pub(super) fn note_absence(&mut self, earlier: &State, head: &State, event: &Event) {
+        if let Event::Arrive(arrival) = event {
+            let node = NodeId::of(&arrival.name);
+            let has_ended = |&epoch: &Epoch| head.member(node).is_some_and(|it| it.return_epoch != epoch);
+            self.absences.departures.extend(arrival.follows.filter(has_ended).map(|epoch| (node, epoch)));
+        }
         match *event {
+            // The node may leave or return again in the same entry, so that no state shows it `Up`.
+            Event::CaughtUp { node, return_epoch } => {
+                let is_current = earlier.member(node).is_some_and(|it| it.return_epoch == return_epoch);
+                if is_current
+                    && !self.absences.departures.contains(&(node, return_epoch))
+                    && earlier.is_present(node)
+                {
+                    self.absences.behind_since.remove(&node);
+                }
+            }
             Event::Leave { node, return_epoch, cause, mark } => {
                 let is_current = |it: &&Member| it.return_epoch == return_epoch && it.state.is_present();
                 let Some(member) = earlier.member(node).filter(is_current) else { return };
