@@ -77,6 +77,7 @@ drive could not be checked and the third replica was known to have missed writes
 
 It costs one event for each node that shares a slot with the wiped one while a third is away, and nothing on the data path. An operator is needed only if one replica
 is away, a second is wiped, and the power fails everywhere before that event is ordered. That is no ordinary blackout.
+The simulator's operator accepted 226 losses in 4,000 runs before this change, and 258 in 4,000 other runs after it. Once delayed heartbeats no longer counted (below), it was 353 in 5,000.
 
 ## A superseded drive, while another replica is `Out`
 
