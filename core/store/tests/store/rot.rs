@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use paddock_store::{Action, Device, MemoryDevice, Op, OpError, OpenError, Outcome, Store};
-use paddock_types::{Content, Epoch, Losses, Version};
+use paddock_types::{Content, Epoch, Losses, StoreId, Version};
 
 use crate::bench::{Bench, version, write};
 use crate::for_each_seed;
@@ -65,9 +65,11 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
         } else {
             count_damaged(&mut bench, &expected);
         }
-        let losses = bench.store.lost();
+        let (losses, id) = (bench.store.lost(), bench.store.mark().store);
+        // Each start is offered another id, so a store that started again once more would show it.
+        bench.settings.fresh_id = StoreId(id.0 + 2);
         bench.lose_power();
-        assert_eq!(bench.store.mark().store != id, has_started_again);
+        assert_eq!(bench.store.mark().store, id);
         assert!(SLOTS.iter().all(|&slot| !losses.contains(slot) || bench.store.lost().contains(slot)));
 
         // Once the losses are owned up to, whatever is left must be sound in itself.
