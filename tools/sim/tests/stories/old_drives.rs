@@ -1003,11 +1003,12 @@ fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt
     catches_up_only_when_it_has_room(&mut cluster, partner, block);
 }
 
-#[test]
-fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_under_older_data() {
+/// An unverified drive has lost "tuesday" in 100 blocks, and has no room to merge them. Nor has the replica that missed them.
+/// Returns the block before those, and the first of them in which "wednesday" was refused.
+fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
     // Replicas that give no warning let a write reach the one that has room, and fail on the others.
     let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.plenty_bytes = 0));
-    let [old, _, behind] = cluster.holders(first);
+    let [old, partner, behind] = cluster.holders(first);
     let blocks = Vec::from_iter((1..=100).map(|number| first.plus(number)));
     cluster.run_for(cluster.lease() * 2);
     cluster.stop(behind, Ending::Goodbye);
@@ -1016,6 +1017,9 @@ fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_un
     blocks.iter().for_each(|&block| cluster.write(guest, block, "tuesday"));
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
+    if let Some(number) = rotten {
+        cluster.rot_block_unnoticed(partner, first.plus(number));
+    }
     let merges = cluster.hold_all(Traffic::Merges);
     for host in cluster.everyone() {
         if [old, behind].contains(&host) {
@@ -1033,12 +1037,26 @@ fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_un
     };
     let refused = blocks.into_iter().find(is_refused).unwrap();
     cluster.release(merges);
+    (cluster, guest, [first, refused])
+}
+
+#[test]
+fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_under_older_data() {
+    let (mut cluster, guest, [first, refused]) = fill_an_unverified_drive(None);
+    let [old, ..] = cluster.holders(first);
 
     // The two full replicas have nothing beneath the failed write, so the read must wait for room to keep it.
     let read = cluster.begin_read(guest, refused);
     assert!(cluster.stalls(read));
     cluster.set_capacity(old, 64 << 20);
     assert_eq!(cluster.finish(read), Ok("wednesday"));
+}
+
+#[test]
+fn a_damaged_last_copy_is_not_buried_under_the_older_data_of_an_unverified_drive() {
+    let (mut cluster, guest, [first, _]) = fill_an_unverified_drive(Some(99));
+    let read = cluster.begin_read(guest, first.plus(99));
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 }
 
 #[test]
