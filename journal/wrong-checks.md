@@ -43,3 +43,9 @@ In the story, with no other client, its reconnection was never answered. The gat
 
 That wait had a sibling, which no seed showed. If the guest *closed* instead, and the list with the bar was then made void, the next list had no clients. A list with
 no clients releases the disk, and so waits for the guest's write, which waited for that list. The guest now stays listed until the bar is ordered.
+
+## Zeroes that two writes explain
+
+In seed 400198361 at commit 10b6bd8 both replicas that a read heard said that the block had never been written. That was a stale read within the limit of
+promise 7. But a zeroing of the same sector had failed before, so the checker blamed that write for reappearing, and looked for a rollback of the wrong write.
+It now names both explanations. The run still fails unless a rollback took one of the two.

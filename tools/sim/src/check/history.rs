@@ -48,6 +48,11 @@ pub enum Anomaly {
     WentBack { read: Value, since: u64 },
     #[error("promise 6: write {0} appeared after a read had found that it never happened")]
     Reappeared(u64),
+    /// Zeroes are not unique, so the same answer can be older data or a write that was found never to have happened.
+    #[error(
+        "promise 2 or 6: a read returned zeroes, either from before write {since} or from the void write {void}"
+    )]
+    StaleOrReappeared { since: u64, void: u64 },
     #[error("promise 6: a read missed write {0}, which was over before it began and has taken effect")]
     Missed(u64),
     #[error("promise 2: write {0} was acknowledged after a later generation had passed over it")]
@@ -154,9 +159,16 @@ impl History {
         &mut self.writes[place.expect("a write begins before it ends")]
     }
 
+    fn had_before(&self, floor: Rank, value: Value) -> bool {
+        self.writes.iter().any(|write| write.rank < floor && write.value == value && !write.void)
+    }
+
     fn explain(&self, floor: Rank, read: Value) -> Anomaly {
         match self.writes.iter().rfind(|write| write.value == read) {
             None => Anomaly::Garbage,
+            Some(write) if write.rank >= floor && self.had_before(floor, read) => {
+                Anomaly::StaleOrReappeared { since: floor.tag, void: write.rank.tag }
+            }
             Some(write) if write.rank >= floor => Anomaly::Reappeared(write.rank.tag),
             Some(_) if floor <= self.acknowledged => Anomaly::Stale { read, since: floor.tag },
             Some(_) => Anomaly::WentBack { read, since: floor.tag },
@@ -221,6 +233,15 @@ mod tests {
         assert_eq!(read(&mut history, rank(2, 3), Value::Tagged(1)), Ok(()));
         assert_eq!(read(&mut history, rank(2, 4), Value::Tagged(2)), Err(Anomaly::Reappeared(2)));
         assert_eq!(history.acknowledge(rank(1, 2)), Err(Anomaly::Lost(2)));
+    }
+
+    #[test]
+    fn zeroes_after_a_failed_zeroing_may_be_stale_as_well_as_that_zeroing() {
+        let mut history = one_done_one_open();
+        history.begin_write(rank(1, 3), Value::Zero);
+        assert_eq!(read(&mut history, rank(2, 4), Value::Tagged(1)), Ok(()));
+        let verdict = read(&mut history, rank(2, 5), Value::Zero);
+        assert_eq!(verdict, Err(Anomaly::StaleOrReappeared { since: 1, void: 3 }));
     }
 
     #[test]

@@ -11,6 +11,7 @@ use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId
 
 use super::World;
 use crate::check::{Anomaly, Discontinuity, Violation};
+use crate::guest::Value;
 use crate::host::{HostId, Media, locate};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -267,6 +268,10 @@ impl World {
     fn may_cause(&self, anomaly: Anomaly, id: DiskId, block: u64, request: u64) -> bool {
         let (write, read) = match anomaly {
             Anomaly::Garbage => return false,
+            Anomaly::StaleOrReappeared { since, void } => {
+                return self.may_cause(Anomaly::Stale { read: Value::Zero, since }, id, block, request)
+                    || self.may_cause(Anomaly::Reappeared(void), id, block, request);
+            }
             Anomaly::Stale { since, .. } | Anomaly::WentBack { since, .. } => (since, Some(request)),
             // The wrong answer was an earlier read's, and only the repair has shown it.
             Anomaly::Reappeared(write) | Anomaly::Missed(write) | Anomaly::Lost(write) => (write, None),
