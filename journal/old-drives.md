@@ -134,6 +134,13 @@ verifier alone and failed with `ENOSPC`. A read then heard all three replicas an
 acknowledged write that the verifier had held. We had already stopped the burial of a *damaged* stamp in that state, and had missed this sibling. Now nothing is buried while
 a replica is unverified or a gateway has evidence of a rollback, which is also simpler. The price is that such a read waits for room.
 
+### Four errors that the simulator explained an epoch too late
+
+Seeds 400126440, 400220132, 400257518 and 400297223 at commit 10b6bd8 ended with an `EIO` that no fault explained. We suspected the new rule that buries nothing while a rollback is suspected,
+and were wrong. In each, a write that one replica had alone rotted there, and that replica then became a verifier. That [costs the block](#what-80000-fresh-seeds-found), and the check allows the error for that block alone.
+But the simulator looked for such blocks before it had updated its own record of who waits for a verifier, so it saw a wait only in the next epoch. By then the merge had copied the damaged stamp, and the write no longer
+looked like a lone one. It now also looks when a wait begins. What is excused has not changed, and with that change alone all four seeds pass.
+
 ### More returns than the state lists
 
 The state lists a node's last four returns. A gateway that slept through five took the first for sound. It now takes it for a rollback, and so reads from both other replicas until they have merged.

@@ -438,6 +438,12 @@ impl World {
         let mut hurt: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
         hurt.extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
         self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);
+        self.note_lone_blocks();
+    }
+
+    /// Call this as soon as a wait for a verifier begins. The merge that ends the wait copies the damaged stamp,
+    /// and after that nothing shows that one replica had it alone.
+    pub(super) fn note_lone_blocks(&mut self) {
         for at in 0..self.losses.len() {
             let Loss { host, harm: Harm::Rot, made_good: false, compounded: false, .. } = self.losses[at]
             else {

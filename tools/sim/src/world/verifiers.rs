@@ -58,7 +58,11 @@ impl World {
                 trace!(self, Events, "nothing explains that {node:?} waits for {verifier:?} in {slot:?}");
             }
         }
+        let has_new_waits = !justified.is_subset(&self.verifiers.justified);
         self.verifiers.justified = justified;
+        if has_new_waits {
+            self.note_lone_blocks();
+        }
         for event in events {
             let &&Event::MarkAfterLoss { node, mark, epoch } = event else { continue };
             let is_current = head.member(node).is_some_and(|it| it.return_epoch == mark.boot);

@@ -110,6 +110,36 @@ fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_no
     assert_eq!(cluster.read(guest, block), "wednesday");
 }
 
+/// The replicas are in the same state as in the story above, so they must give the same answer.
+#[test]
+fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [unverified, verifier, behind] = cluster.holders(block);
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.hold(Traffic::Io, &[guest.gateway], &[unverified]);
+    // Rot in the very last commit may pass for a torn write.
+    for block in [block, block.plus(2)] {
+        cluster.begin_write(guest, block, "wednesday");
+        cluster.wait_for_copy(verifier, block, "wednesday");
+    }
+    cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
+    cluster.rot_block_unnoticed(verifier, block);
+    let others = cluster.nodes_but(&[unverified, behind]);
+    others.iter().for_each(|&node| cluster.launch(node));
+    cluster.launch(cluster.gateway(2));
+    cluster.run_for(cluster.lease() * 4);
+    // No other epoch comes between this return and the merge that copies the damaged stamp.
+    cluster.start(unverified);
+    cluster.wait_until(|cluster| cluster.member(unverified).state == MemberState::Up);
+    cluster.start(behind);
+
+    let guest = cluster.take_over(cluster.gateway(2), block);
+    let read = cluster.begin_read(guest, block);
+    assert_eq!(cluster.finish(read), Err(IoError::Damaged));
+    assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
+}
+
 /// The drive of `old` loses "tuesday" without the cluster noticing, and the last copy rots.
 fn lose_one_copy_and_damage_the_other(scene: &mut Scene) {
     let Scene { cluster, guest, block, old, partner, behind, backup } = scene;
