@@ -80,3 +80,25 @@ So the requirement could never be met, and the node reported `ROLLBACK_SEEN` alt
 
 A caretaker now forgets its evidence when it gives the disk back. To forget it for every closed disk would be simpler, but a guest that reconnects would then get the stale read
 that its gateway had held back.
+
+## A gateway overloaded the two replicas that were left (fixed)
+
+Three seeds at `10b6bd8`. No request waited for the hung replica itself.
+
+- **A backlog that fed itself** (400013240 and 400281172). Several hundred one-block reads were under way, and the drives were slow. The gateway sent each read again
+  while it was still in the replica's queue, faster than the replica could serve them. A replica answers a ping ahead of its queue, and the gateway took that answer
+  to mean that all earlier requests were lost. It ignored the answers to those, and sent them all again. In the first seed, after 30 s, the replicas were answering requests that were
+  over 5,000 ids old.
+- **One dropped request opened the window** (400127750). The gateway took a sound replica for silent, because a request that the storm had dropped was still unanswered. A ping mended that 52 ms later.
+  But with the paused node that made two silent replicas, so the write counted as stalled, and all its 128 slices started at once.
+
+| Option | Verdict |
+| --- | --- |
+| Wait longer before sending again | Not built. It only moves the length of the queue at which this begins, and delays every request that really was lost. |
+| Pace the pieces that have stalled when their replica returns | Not built. Many disks together can make the same backlog with no stall. |
+| **Send nothing again while the replica is giving slow answers to requests of about that age or older** | Chosen. A lost request is sent again once the queue has passed it, or the slow answers have stopped. |
+| **Count the answer to a request that was taken for lost** | Chosen too, so that an operation ends even behind a queue that is longer than the gateway's patience. The gateway remembers 16,384 such requests. The round still checks the epoch, and that it asked the question. |
+| **Call an operation stalled only once the replica has also failed a ping** | Chosen too. |
+
+A prompt answer costs one more comparison. In a story with 500 reads, one hung replica and slow drives, a replica served 1,721 reads without these rules.
+A scratch build switched the rules on only when the storm ended. All three seeds still failed with the switch off, and passed with it on.

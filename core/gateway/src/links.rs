@@ -22,12 +22,17 @@ const AVOID_FACTOR: u32 = 4;
 /// For so many times as long, it is not given reads that were planned for another.
 const DOUBT_FACTOR: u32 = 64;
 const HINTS_PER_REQUEST: usize = 4096;
+/// How many lost requests are remembered, in case they were only late.
+const LOST_REQUESTS: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub(crate) struct Links {
     links: BTreeMap<NodeId, Link>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
     sent: Numbered<Sent>,
+    /// Requests that no longer count against a window. Their answers still count, or a replica whose queue is
+    /// longer than the gateway's patience would never complete an operation.
+    lost: BTreeMap<RequestId, Lost>,
     next_id: RequestId,
     /// Every request before this one is known to be overdue.
     prompt_from: RequestId,
@@ -50,6 +55,9 @@ struct Link {
     asked_at: Time,
     /// It is unreachable or not serving, and gets only pings.
     down: bool,
+    /// It has not served the last ping. One dropped request can make a link `down`, but only until the next ping.
+    fails_pings: bool,
+    backlog: Option<Backlog>,
     /// A request is overdue and nothing was answered since.
     stuck: bool,
     avoid_until: Time,
@@ -74,6 +82,39 @@ struct Sent {
     epoch: Epoch,
     bytes: usize,
     errand: Errand,
+}
+
+#[derive(Debug)]
+struct Lost {
+    node: NodeId,
+    at: Time,
+    operation: Option<OperationId>,
+}
+
+/// What a replica's latest slow answer says of its queue.
+#[derive(Clone, Copy, Debug)]
+struct Backlog {
+    /// When the request that it answered was sent.
+    reached: Time,
+    /// Without another slow answer by then, the queue is taken to be empty.
+    until: Time,
+}
+
+impl Link {
+    /// Notes an answer to a request that was sent at `sent_at`.
+    fn hear(&mut self, cx: &Context, sent_at: Time, reply: &Reply) {
+        self.heard_at = cx.now;
+        if cx.now - sent_at >= cx.tuning.resend / 2 && !reply.answer.is_refusal() {
+            self.backlog = Some(Backlog { reached: sent_at, until: cx.now + cx.tuning.resend });
+        }
+    }
+
+    /// Until when a request that was sent at `sent_at` is taken to be in the replica's queue. Replicas answer a
+    /// little out of order, so the queue has passed a request only once a much later one is answered.
+    fn queued_until(&self, cx: &Context, sent_at: Time) -> Option<Time> {
+        let Backlog { reached, until } = self.backlog?;
+        (cx.now < until && reached <= sent_at + cx.tuning.resend).then_some(until)
+    }
 }
 
 /// Why a request was sent, which decides what its failure means.
@@ -153,7 +194,9 @@ impl Links {
 
     /// Accounts for a reply, and names the operation that it is for.
     pub(crate) fn receive(&mut self, cx: &mut Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
-        self.sent.get(reply.id.0).filter(|sent| sent.node == node)?;
+        if self.sent.get(reply.id.0).is_none_or(|sent| sent.node != node) {
+            return self.receive_late(cx, node, reply);
+        }
         let sent = self.take(reply.id)?;
         let link = self.links.entry(node).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
@@ -165,8 +208,10 @@ impl Links {
             link.doubt_until = link.doubt_until.max(cx.now + (took * DOUBT_FACTOR).min(cx.tuning.avoid_max));
             link.calm_at = link.calm_at.max(for_at_most(cx.tuning.hint_calm));
         }
-        (link.heard_at, link.stuck) = (cx.now, false);
+        link.hear(cx, sent.at, reply);
+        link.stuck = false;
         link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
+        link.fails_pings = link.down;
         match reply.answer {
             Answer::Done => link.plenty_under = Some(reply.epoch),
             Answer::DoneButCramped | Answer::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
@@ -192,8 +237,26 @@ impl Links {
         None
     }
 
+    fn receive_late(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
+        self.lost.get(&reply.id).filter(|lost| lost.node == node)?;
+        let Lost { at, operation, .. } = self.lost.remove(&reply.id)?;
+        self.links.entry(node).or_default().hear(cx, at, reply);
+        // A refusal would only put off the request that has been sent in this one's place.
+        operation.filter(|_| !reply.answer.is_refusal())
+    }
+
+    /// Until when the request is taken to be in its replica's queue. To send it again would lengthen that queue.
+    pub(crate) fn queued_until(&self, cx: &Context, id: RequestId) -> Option<Time> {
+        let (node, at) = match self.sent.get(id.0) {
+            Some(sent) => (sent.node, sent.at),
+            None => self.lost.get(&id).map(|lost| (lost.node, lost.at))?,
+        };
+        self.links.get(&node)?.queued_until(cx, at)
+    }
+
     pub(crate) fn disconnect(&mut self, cx: &Context, node: NodeId) {
         let Some(link) = self.links.get_mut(&node) else { return };
+        link.backlog = None;
         // A link that was closed for being idle says nothing about its node.
         if link.unanswered_bytes > 0 {
             link.down = true;
@@ -216,6 +279,7 @@ impl Links {
                 link.waiting.clear();
             } else if mem::replace(&mut link.return_epoch, return_epoch) != return_epoch {
                 (link.down, link.stuck, link.heard_at) = (false, false, *now);
+                (link.fails_pings, link.backlog) = (false, None);
             }
         }
     }
@@ -238,6 +302,11 @@ impl Links {
     /// Whether `node` is worth waiting for: it is present, and has not been silent for long.
     pub(crate) fn may_answer(&self, cx: &Context, node: NodeId) -> bool {
         cx.view.is_present(node) && self.links.get(&node).is_none_or(|link| !link.down)
+    }
+
+    /// Whether `node` is absent, or silent even to pings.
+    pub(crate) fn has_failed(&self, cx: &Context, node: NodeId) -> bool {
+        !cx.view.is_present(node) || self.links.get(&node).is_some_and(|link| link.down && link.fails_pings)
     }
 
     pub(crate) fn has_plenty(&self, node: NodeId) -> bool {
@@ -283,7 +352,9 @@ impl Links {
             self.sent.iter_from(self.prompt_from.0).take_while(|(_, sent)| sent.at + hedge <= cx.now)
         {
             self.prompt_from = RequestId(id + 1);
-            self.links.entry(sent.node).or_default().stuck = true;
+            let link = self.links.entry(sent.node).or_default();
+            link.stuck = true;
+            link.fails_pings |= matches!(sent.errand, Errand::Ping);
             if let Errand::Operation(operation) = sent.errand {
                 self.woken.push_back(operation);
             }
@@ -377,8 +448,9 @@ impl Links {
 
     fn lose_before(&mut self, cx: &Context, node: NodeId, end: RequestId) {
         let earlier = self.sent.iter().take_while(|&(id, _)| id < end.0);
-        let lost: Vec<_> =
-            earlier.filter(|(_, sent)| sent.node == node).map(|(id, _)| RequestId(id)).collect();
+        let own = earlier.filter(|(_, sent)| sent.node == node).map(|(id, _)| RequestId(id));
+        // A replica answers a ping ahead of its queue.
+        let lost: Vec<_> = own.filter(|&id| self.queued_until(cx, id).is_none()).collect();
         for id in lost {
             self.lose(cx, id);
         }
@@ -386,8 +458,19 @@ impl Links {
 
     fn lose(&mut self, cx: &Context, id: RequestId) {
         if let Some(sent) = self.take(id) {
+            let link = self.links.entry(sent.node).or_default();
             // The window may have opened with no reply to say so.
-            self.woken.extend(mem::take(&mut self.links.entry(sent.node).or_default().waiting));
+            self.woken.extend(mem::take(&mut link.waiting));
+            let lost = |operation| Lost { node: sent.node, at: sent.at, operation };
+            match sent.errand {
+                Errand::Operation(operation) => _ = self.lost.insert(id, lost(Some(operation))),
+                Errand::Straggler(_) => _ = self.lost.insert(id, lost(None)),
+                Errand::Ping => link.fails_pings |= link.down,
+                Errand::Hints(_) | Errand::Inquiry(_) => {}
+            }
+            if self.lost.len() > LOST_REQUESTS {
+                self.lost.pop_first();
+            }
             self.fail(cx, sent);
         }
     }

@@ -196,7 +196,7 @@ impl Reading {
     /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.
     pub(crate) fn is_stalled(&self, cx: &Context, links: &Links) -> bool {
         let (round, id) = (&self.round, self.round.slot_id());
-        let is_missing = |node| !self.tally.has_heard(node) && !links.may_answer(cx, node);
+        let is_missing = |node| !self.tally.has_heard(node) && links.has_failed(cx, node);
         let has_lost_its_copy = |node| {
             round.slot.all_holders().all(|holder| holder != node)
                 || cx.rollbacks.is_replaced(id, &round.slot, node)

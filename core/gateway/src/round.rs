@@ -70,7 +70,8 @@ impl Round {
         self.slot_id
     }
 
-    /// Asks `node`, unless it is absent, has answered, or was asked too recently. Says whether it did.
+    /// Asks `node`, unless it is absent, has answered, or was asked too recently, or has yet to reach the request.
+    /// Says whether it did.
     pub(crate) fn ask(
         &mut self,
         cx: &mut Context,
@@ -87,6 +88,12 @@ impl Round {
             CallState::Answered => false,
         };
         if !due || !cx.view.is_present(node) {
+            return false;
+        }
+        if let CallState::Asked { request, again_at } = &mut call.state
+            && let Some(until) = links.queued_until(cx, *request)
+        {
+            *again_at = until;
             return false;
         }
         let Some(request) = links.send(cx, node, operation, ask()) else {
@@ -189,7 +196,7 @@ impl Round {
         counts: impl Fn(NodeId) -> bool,
     ) -> bool {
         self.slot
-            .is_write_quorum(|node| self.has_answered(node) || links.may_answer(cx, node) && counts(node))
+            .is_write_quorum(|node| self.has_answered(node) || !links.has_failed(cx, node) && counts(node))
     }
 
     /// Whether an answer from `node` is on its way, and not yet late.

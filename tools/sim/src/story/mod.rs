@@ -97,6 +97,12 @@ impl Sim {
         Self(Setup { tiny_stores: true, ..self.0 })
     }
 
+    /// Each read, write or sync of a drive takes up to this long.
+    #[must_use]
+    pub fn drive_delay(self, disk_delay: Duration) -> Self {
+        Self(Setup { disk_delay, ..self.0 })
+    }
+
     /// An audit recovers the holders' stores, which is too slow for every write of a long story.
     #[must_use]
     pub fn auditing_one_write_in(self, audit_gap: u32) -> Self {

@@ -1,5 +1,6 @@
 //! Directed tests of rules R1 to R14. Each stages an interleaving that seeded runs meet only rarely.
 
+mod backlogs;
 mod damage;
 mod filling;
 mod flooding;

@@ -1,0 +1,57 @@
+//! A gateway does not overload a slow replica, which would make I/O wait for a hung one (promise 4).
+
+use std::time::Duration;
+
+use paddock_gateway::Tuning;
+use paddock_sim::story::{Ending, Sim, Thread, Traffic};
+
+use crate::monday;
+
+#[test]
+fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
+    const READS: u64 = 500;
+    let sim = Sim::new().tiny_stores().drive_delay(Duration::from_millis(20));
+    let (mut cluster, guest, block) = monday(sim.tune(|it| it.gateway.resend = Duration::from_millis(50)));
+    let write = cluster.begin_long_write(guest, block, READS, "tuesday");
+    assert_eq!(cluster.finish(write), Ok(""));
+    cluster.settle();
+    let [hung, slow, _] = cluster.holders(block);
+    cluster.pause(hung, &[Thread::Data]);
+
+    let before = cluster.counters(slow).reads;
+    let reads = Vec::from_iter((0..READS).map(|number| cluster.begin_read(guest, block.plus(number))));
+    reads.into_iter().for_each(|read| assert_eq!(cluster.finish(read), Ok("tuesday")));
+    cluster.run_for(cluster.lease() * 4);
+    // A read may ask for the version first and the data later.
+    let served = cluster.counters(slow).reads - before;
+    assert!(served <= 2 * READS, "the replica has served {served} reads");
+}
+
+#[test]
+fn an_answer_counts_although_the_gateway_has_taken_its_request_for_lost() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let answers = cluster.hold(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+    let read = cluster.begin_read(guest, block);
+    cluster.run_for(Tuning::default().forget * 2);
+
+    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    cluster.release(answers);
+    assert!(!cluster.stalls(read));
+    assert_eq!(cluster.finish(read), Ok("monday"));
+}
+
+#[test]
+fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_disk() {
+    let sim = Sim::new().tune(|it| (it.gateway.fairness.window, it.gateway.fairness.spare) = (2, 1));
+    let (mut cluster, guest, block) = monday(sim);
+    let [away, sound, _] = cluster.holders(block);
+    cluster.write_to(&[away, sound], guest, block, "tuesday");
+    cluster.stop(away, Ending::Goodbye);
+    cluster.run_for(Tuning::default().silence * 2);
+
+    let writes = (1..=100).map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
+    let writes = Vec::from_iter(writes);
+    assert_eq!(cluster.finish(writes[10]), Ok(""));
+    assert_eq!(cluster.copy_on(sound, block.plus(50)), Some(""));
+    writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+}
