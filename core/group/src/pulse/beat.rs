@@ -20,6 +20,14 @@ impl Beat {
         }
     }
 
+    /// When a heartbeat was sent, by its sender's clock.
+    pub fn heartbeat_sent(&self) -> Option<Time> {
+        match &self.0 {
+            Body::Heartbeat(heartbeat) => Some(heartbeat.sent),
+            Body::Answer(_) => None,
+        }
+    }
+
     pub fn encode(&self, frame: &mut Vec<u8>) {
         codec::encode(&self.0, frame);
     }

@@ -282,6 +282,11 @@ impl Cluster {
         self.world.may_have_lost_verifier(self.id(node), self.id(verifier))
     }
 
+    /// Whether the simulator's own record allows the node's copy of the block to wait for a verifier.
+    pub fn may_await_verifier(&self, node: HostId, block: Block) -> bool {
+        self.world.justified_waits().any(|(of, slot, _)| (of, slot) == (self.id(node), self.slot_id(block)))
+    }
+
     pub fn vouch(&mut self, through: HostId) {
         self.world.hand(through, Input::Control(ToControl::Vouch));
     }

@@ -21,6 +21,8 @@ pub(super) struct Absences {
     stops: BTreeMap<Session, Time>,
     /// For each process of a node, when the network last delivered one of its heartbeats to each voter's process.
     heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
+    /// The heartbeats that came in order, from a process of a node to a voter's process.
+    series: BTreeMap<(Session, Session), Series>,
     /// When each process first had a heartbeat answered by each host.
     answers: BTreeMap<(Session, HostId), Time>,
     /// Each node that has left or returned again, with the epoch of the return before that.
@@ -35,6 +37,16 @@ pub(super) struct Absences {
     returns_with_loss: BTreeMap<NodeId, Time>,
 }
 
+#[derive(Debug)]
+struct Series {
+    count: u32,
+    /// When the network delivered the first, and the latest.
+    first: Time,
+    latest: Time,
+    /// When the latest was sent, by the sender's clock.
+    sent: Time,
+}
+
 impl World {
     pub(super) fn note_start(&mut self, session: Session) {
         self.absences.starts.insert(session, self.now());
@@ -47,8 +59,13 @@ impl World {
     /// The network delivers a heartbeat, or the answer to one.
     pub(super) fn note_beat(&mut self, beat: &Beat, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
-        if let Some(sender) = beat.heartbeat_of() {
+        if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
             self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);
+            let new = Series { count: 1, first: now, latest: now, sent };
+            let series = self.absences.series.entry((sender, receiver)).or_insert(new);
+            if sent > series.sent {
+                *series = Series { count: series.count + 1, first: series.first, latest: now, sent };
+            }
         } else {
             self.absences.answers.entry((receiver, from)).or_insert(now);
         }
@@ -151,9 +168,10 @@ impl World {
 
     /// Whether the drive with which the node returns can certainly be checked. It is the same process, or it said goodbye
     /// with its mark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
+    /// Each must have had three of its heartbeats over an interval, since fewer may have outlived a blackout (R10).
     pub(super) fn is_surely_remembered(&self, node: NodeId, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
-        let Absences { starts, stops, answers, goodbyes, .. } = &self.absences;
+        let Absences { starts, stops, series, answers, goodbyes, .. } = &self.absences;
         if was.session == is.session || goodbyes.contains(&was.session) {
             return true;
         }
@@ -162,10 +180,12 @@ impl World {
             let host = self.host_of(seat);
             let (voter, beat) = (self.session_of(host), self.lease() / 8);
             let heard = self.last_heard(was.session, |it| it == voter);
+            let series = series.get(&(was.session, voter));
             let answered = answers.get(&(is.session, host));
             earlier.member(seat).is_some_and(|it| it.state.is_present() && it.session == voter)
                 && stopped - starts[&voter] > self.lease()
                 && heard.is_some_and(|heard| stopped - heard <= beat)
+                && series.is_some_and(|it| it.count >= 3 && it.latest - it.first >= beat)
                 && answered.is_some_and(|&answered| answered - starts[&is.session] <= beat)
         };
         let mut others = earlier.seats().filter(|&seat| seat != node).peekable();

@@ -329,6 +329,30 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
 }
 
 #[test]
+fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartbeats() {
+    for (beats, waits) in [(1, true), (4, false)] {
+        let (mut cluster, _, block) = monday(Sim::new());
+        let (leader, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
+        let [node, behind] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
+        let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &[behind]);
+        cluster.hold(Traffic::Notices, &[behind], &[]);
+        cluster.stop(behind, Ending::Goodbye);
+        cluster.start(behind);
+        cluster.run_for(cluster.lease() * 2);
+        cluster.lose(heartbeats);
+        cluster.run_for(beat * beats);
+        // It is down for so long that no single voter can vouch for its drive, but is not reported gone.
+        cluster.stop(node, Ending::PowerLoss);
+        cluster.run_for(beat * 5);
+        cluster.hold(Traffic::Notices, &[node], &[]);
+        cluster.start(node);
+
+        assert_eq!(!cluster.state().is_verified(cluster.id(node), cluster.slot_id(block)), waits);
+        assert_eq!(cluster.may_await_verifier(node, block), waits);
+    }
+}
+
+#[test]
 fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_final() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
