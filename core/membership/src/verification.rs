@@ -16,7 +16,7 @@
 use paddock_types::{Epoch, Mark, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::State;
+use crate::{Member, State};
 
 /// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback, and assumes so.
 const REMEMBERED_RETURNS: usize = 4;
@@ -32,11 +32,32 @@ pub struct Continuity {
     pub(crate) marked_before: Epoch,
     /// Its departure logged the last mark that was heard from the node, so the log alone can check its drive.
     pub(crate) has_final_mark: bool,
+    /// The latest mark that the node had logged itself. No heartbeat need have carried that one.
+    pub(crate) own_mark: Option<OwnMark>,
     /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive. A return after which
     /// the cluster trusted none of its copies is left out, since those are rebuilt whatever a gateway has seen.
     returns: Vec<(Epoch, Mark)>,
     /// The epoch of the latest return that has been dropped from that list.
     last_forgotten_return: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OwnMark {
+    pub(crate) mark: Mark,
+    /// The node's [`Member::heartbeat_mark`] at that time.
+    pub(crate) replaced: Mark,
+}
+
+impl Member {
+    /// The mark in the log, leaving out those that the node had logged itself. A voter that has heard all its
+    /// heartbeats has heard this one. If a voter had to have heard the later one, a node that restarted before its
+    /// next heartbeat would look as if it came from a blackout, and its intact copy would wait for a verifier.
+    pub fn heartbeat_mark(&self) -> Mark {
+        match self.continuity.own_mark {
+            Some(own) if own.mark == self.mark => own.replaced,
+            _ => self.mark,
+        }
+    }
 }
 
 impl Continuity {

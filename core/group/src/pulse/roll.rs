@@ -57,10 +57,12 @@ impl Record {
         self.is_prompt && self.closed_at.unwrap_or(now) - self.at < gap
     }
 
-    /// Whether this voter has heard the node serve since the log last recorded its mark.
+    /// Whether this voter has heard the node serve since the log last took its mark from a heartbeat.
     pub(super) fn remembers(&self, peer: Peer, state: &State) -> bool {
         let (Peer::Node(node), Some(mark)) = (peer, self.serving_mark) else { return false };
-        state.member(node).is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.mark))
+        state
+            .member(node)
+            .is_some_and(|member| mark.boot == member.return_epoch && mark.covers(member.heartbeat_mark()))
     }
 
     /// Whether this voter had heard the node's process when its latest return was logged, and has run ever since.

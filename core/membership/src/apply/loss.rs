@@ -4,6 +4,7 @@ use paddock_types::{Epoch, Losses, Mark, NodeId, SlotId};
 
 use super::{Change, Outcome, any, require};
 use crate::safety::two_of;
+use crate::verification::OwnMark;
 use crate::{Holder, Refusal, Step};
 
 impl Change<'_> {
@@ -45,7 +46,9 @@ impl Change<'_> {
         let is_news = member.is_news(mark);
         require(is_news || member.mark.covers(mark))?;
         if is_news {
+            let own_mark = OwnMark { mark, replaced: member.heartbeat_mark() };
             self.mark(node, mark)?;
+            self.state.members.update(node, |member| member.continuity.own_mark = Some(own_mark));
         }
         self.waive_verification(node, epoch);
         Ok(())

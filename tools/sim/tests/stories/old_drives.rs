@@ -353,6 +353,42 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
 }
 
 #[test]
+fn a_node_that_restarts_just_after_it_had_its_own_mark_logged_needs_no_verifier() {
+    let (mut cluster, guest, block) = monday(seven_nodes());
+    let [node, wiped, behind] = cluster.holders(block);
+    // Voters that have restarted since the node joined know it only by its heartbeats.
+    for voter in cluster.nodes_but(&[node]) {
+        cluster.stop(voter, Ending::Goodbye);
+        cluster.start(voter);
+        cluster.settle();
+    }
+    cluster.run_for(cluster.lease());
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.write(guest, block, "tuesday");
+    cluster.wipe(wiped);
+    let notice = cluster.hold(Traffic::Notices, &[node], &[]);
+    cluster.start(wiped);
+    cluster.wait_until(|cluster| cluster.is_holding(notice));
+    cluster.lose(notice);
+
+    // The mark that the node proposes next is of a write that no heartbeat has reported.
+    let notice = cluster.hold(Traffic::Notices, &[node], &[]);
+    cluster.run_for(MOMENT);
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &cluster.everyone());
+    cluster.write(guest, block, "wednesday");
+    cluster.lose(notice);
+    cluster.wait_until(|cluster| !cluster.state().needs_mark_of(cluster.id(node)));
+    cluster.stop(node, Ending::PowerLoss);
+    cluster.lose(heartbeats);
+    cluster.start(node);
+
+    assert!(cluster.state().is_verified(cluster.id(node), cluster.slot_id(block)));
+    cluster.start(behind);
+    cluster.settle();
+    assert_eq!(cluster.read(guest, block), "wednesday");
+}
+
+#[test]
 fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_final() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
