@@ -77,7 +77,7 @@ impl Control {
             restart: Restart::new(me, &config, order.mark(), last.whole, ledger.state(), now),
             witness: Witness::new(me, config.session, config.tuning.pledge, now),
             chair: Chair::new(me, config.tuning),
-            recall: Recall::new(),
+            recall: Recall::new(&config),
             barrier: None,
         });
         Ok(Self {

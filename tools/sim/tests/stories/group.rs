@@ -1,11 +1,11 @@
 //! One order of events, leases, and restarted seats (R1 to R3).
 
 use paddock_group::SeatState;
-use paddock_membership::{Command, MemberState};
+use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
 
-use crate::{MOMENT, minutes, monday, seven_nodes};
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 #[test]
 fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
@@ -24,6 +24,26 @@ fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
     assert_eq!(epochs(sleeper).last(), epochs(other).last());
     assert_eq!(cluster.control(sleeper).unwrap().view().unwrap().disks().count(), 21);
     assert_eq!(cluster.copy_on(sleeper, block), Some("tuesday"));
+}
+
+#[test]
+fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() {
+    let mut cluster = Sim::new().start();
+    let (first, late) = (cluster.nodes(), cluster.add_node());
+    let partition = cluster.hold(Traffic::Everything, &[late], &first);
+    let calls = cluster.hold(Traffic::Everything, &first, &[late]);
+    // A node's contacts are the nodes that exist when it starts.
+    cluster.launch(late);
+    let successors = [(); 3].map(|()| cluster.add_node());
+    let early_calls = cluster.hold(Traffic::Everything, &successors, &[late]);
+    successors.into_iter().for_each(|node| cluster.start(node));
+    for &node in &first {
+        set_intent(&mut cluster, node, Intent::Remove);
+        cluster.wait_until(|cluster| cluster.control(node).is_none());
+    }
+    [partition, calls, early_calls].into_iter().for_each(|hold| cluster.lose(hold));
+
+    cluster.wait_until(|cluster| cluster.takes_requests(late));
 }
 
 #[test]
