@@ -66,3 +66,29 @@ from a refilled replica only while its view showed that replica in the slot. Aft
 | The gateway remembers that it saw the replica refilled. | Not built. A gateway that is cut off may never install such a view. A second story covers that. |
 | The question names the source's tenure of each slot. | Not built. Tenures differ from slot to slot, and one question covers up to 4,096 slots. |
 | **The question names an epoch in which the source had the copy.** | Chosen. The replica that merged records the source's tenure, and compares the two. Reads and writes carry nothing new. |
+
+## Disks that were never swept, and a node that never joined
+
+These failed at `10b6bd8`. In the first four a slot was lost, because a copy waited for a verifier that had lost its data, and the simulated operator did not accept
+the loss. We first suspected that the sweep could no longer bury a lone write, or that nobody opened the disk. Neither played a part.
+
+| Seeds | Cause | Cure |
+| --- | --- | --- |
+| 400013270, 400128554, 400169516 | A voter had had only one or two heartbeats of a node that then restarted, so it rightly did not vouch for the drive. The simulator still expected one heartbeat to suffice. | The simulator counts three, as [the voters do](old-drives.md). Its operator then accepts the loss. |
+| 400011546 | The node had its own mark logged, and was killed 28 ms later. That mark was newer than its last heartbeat, so both voters took their memory of it for outdated. | Voters compare their memory with the last logged mark that was not the node's own proposal. |
+| 400090170 | Two nodes were cut off until the only member among their contacts had been removed. The other members knew their addresses, but nobody called them. | The leader calls one of its contacts that is not a member every 2 s. |
+| 400260588 | A long read took 67 s, because the gateway sent its pieces again faster than the replicas served them. The copies were still being merged when the time ran out. | It is the same bug as in other seeds' endless reads, and is fixed with them. |
+
+**The first three were the check's fault.** A voter that was cut off from a node, and then gets one heartbeat, cannot tell that from a heartbeat that outlived a blackout. Trusting it had given
+stale reads. An echo of the voter's answer would not help either, since a first heartbeat has no answer to echo. The price is that such a restart needs `accept-loss`
+if one other replica is behind and the third has lost its data.
+
+With the corrected check alone, 400011546 still failed. With its own cure it repeated its events up to that node's arrival, which then said that the node was remembered, and passed.
+
+| Option for 400011546 | Verdict |
+| --- | --- |
+| Voters no longer compare their memory with the logged mark. | Not built. That comparison also rejects delayed heartbeats that are older than the log. |
+| A voter that once remembered a process does so for good. | Not built. A restarted voter may judge delayed heartbeats by a log that it has yet to catch up on. |
+| **The state keeps the mark that the node's own proposal replaced.** | Chosen. Voters judge as they did before nodes proposed marks. The drive is still checked against the newer mark. |
+
+A node that no member lists, and whose own contacts are all gone, still needs an operator to give it another contact.
