@@ -113,7 +113,7 @@ process to a voter that was running when the returning process started. The vote
 
 Seed 310054760 at commit 54b9de7 met another such heartbeat, so we changed the system instead. A voter now remembers a process only after three of its heartbeats have come in order,
 over at least one interval, or if it had heard the process when its return was logged. That is no proof: three delayed heartbeats could still do it. An echo of the voter's answer would be one, but
-it changes the layout of every heartbeat.
+it changes the layout of every heartbeat. From another voter, [one heartbeat can be proof](stalls-after-faults.md#seven-reads-that-never-ended).
 
 ### A discard that relied on a stale read
 

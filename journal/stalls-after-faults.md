@@ -92,3 +92,23 @@ With the corrected check alone, 400011546 still failed. With its own cure it rep
 | **The state keeps the mark that the node's own proposal replaced.** | Chosen. Voters judge as they did before nodes proposed marks. The drive is still checked against the newer mark. |
 
 A node that no member lists, and whose own contacts are all gone, still needs an operator to give it another contact.
+
+## Seven reads that never ended
+
+These failed at `10b6bd8`. We suspected the new rules on burial and on lost verifiers. Neither was the cause.
+
+**Five were a backlog of resent reads** (400042002, 400089748, 400094704, 400157105, 400279189). Answers took up to 62 s, and came after the gateway had taken their requests
+for lost. [The trials with a hung replica](hung-replica-trials.md) met the same fault, and describe the fix. A scratch build switched that fix on only when the faults stopped.
+All five seeds failed as before with the switch off, and passed with it on.
+
+**In two, a slot was lost needlessly** (400019878, 400030659). A voter was restarted just after another had begun to hear it: that one had returned with a blank drive in the first seed, and had just become a voter
+in the second. It had handled two heartbeats or one, and [it takes three](old-drives.md) to vouch for a drive. So the intact copy was unverified. Its verifier had been wiped, or was wiped next,
+and the slot needed `accept-loss`. The simulated operator refused, because it saw no reason for the wait.
+
+| Option | Verdict |
+| --- | --- |
+| Let the simulator allow the wait when fewer than three heartbeats were delivered. | Done for other seeds, but not enough. The second seed then passed by accepting the loss. The first still failed, because a node that has no state yet drops the heartbeats that it is delivered. |
+| Put the sender's epoch in every heartbeat. | Not built. It would cover nodes that are not voters too, but changes the layout. Such a node has every voter to ask, so one new voter does not decide. |
+| **Count a voter's heartbeat at once if its log already holds the listener's return.** | Chosen. That heartbeat was sent after the listener started, which is what three heartbeats only suggest. It already names the end of its sender's log. |
+
+Each seed then repeated its events up to the arrival, which was now remembered, and passed with no operator. One story fails without the rule, and another if the rule accepts an earlier entry.

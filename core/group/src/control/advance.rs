@@ -179,7 +179,11 @@ impl Control {
         };
         let current = (self.position(), standing);
         if !self.ledger.is_blank() && self.noticed.replace(current) != Some(current) {
-            self.outbox.push(Output::Pulse(Notice { view: self.ledger.view().clone(), standing }));
+            self.outbox.push(Output::Pulse(Notice {
+                view: self.ledger.view().clone(),
+                installed: self.ledger.tip(),
+                standing,
+            }));
         }
     }
 

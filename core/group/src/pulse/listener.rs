@@ -11,14 +11,16 @@ use paddock_types::{Epoch, NodeId, Peer, RateLimit, RateLimiter, Time};
 
 use super::beat::{Answer, Heartbeat, Memory, Progress, Stay};
 use super::grantors::Grantors;
+use super::recent::RecentEntries;
 use super::roll::{Record, Roll};
 use super::{BEATS_A_LEASE, beat_gap, spared_beats, with_margin};
+use crate::order::Tip;
 
 /// Processes that never joined are forgotten after this many leases.
 const FORGET_AFTER: u32 = 8;
 const REMEMBERED_SESSIONS: usize = 16;
 /// Fewer may be delayed ones of a process that died before this voter started. They may be of any age, so they do not
-/// let the voter vouch for a drive (R10).
+/// let the voter vouch for a drive (R10), unless one shows that it is recent.
 const HEARTBEATS_OF_A_LIVE_PROCESS: u32 = 3;
 
 /// Enough for a gateway to start and to stop.
@@ -38,6 +40,7 @@ pub(super) struct Listener {
     gateway_news: RateLimiter,
     /// When this voter last began to listen, as after a pause.
     listening_since: Time,
+    recent_entries: RecentEntries,
 }
 
 impl Listener {
@@ -77,7 +80,9 @@ impl Listener {
         let same = last.filter(|_| !restarted);
         let first_heard = same.map_or(now, |last| last.first_heard);
         let heartbeats = same.map_or(1, |last| last.heartbeats.saturating_add(u32::from(sent > last.sent)));
-        let is_alive = heartbeats >= HEARTBEATS_OF_A_LIVE_PROCESS && now - first_heard >= beat_gap(state);
+        let is_recent = standing.mark.is_some_and(|mark| self.recent_entries.contains(mark.tip));
+        let is_alive =
+            is_recent || heartbeats >= HEARTBEATS_OF_A_LIVE_PROCESS && now - first_heard >= beat_gap(state);
         let mut serving_mark = last.and_then(|last| last.serving_mark);
         if let Peer::Node(node) = from
             && is_alive
@@ -194,6 +199,10 @@ impl Listener {
                 record.return_heard = Some(member.return_epoch);
             }
         }
+    }
+
+    pub(super) fn follow_log(&mut self, installed: Tip, has_returned: bool) {
+        self.recent_entries.install(installed, has_returned);
     }
 
     pub(super) fn follow_seats(&mut self, now: Time, state: &State) {

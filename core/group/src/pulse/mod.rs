@@ -5,6 +5,7 @@ mod beat;
 mod grantors;
 mod lease;
 mod listener;
+mod recent;
 mod roll;
 mod suspicions;
 
@@ -24,6 +25,7 @@ use self::listener::Listener;
 pub(crate) use self::roll::Roll;
 use self::suspicions::Suspicions;
 use crate::Config;
+use crate::order::Tip;
 
 const BEATS_A_LEASE: u32 = 8;
 /// A seat hears everybody. For every so many running processes, those without a seat leave out one more beat
@@ -90,6 +92,8 @@ pub enum PulseOutput {
 #[derive(Clone, Debug)]
 pub struct Notice {
     pub(crate) view: Arc<View>,
+    /// The last entry of that view.
+    pub(crate) installed: Tip,
     pub(crate) standing: Standing,
 }
 
@@ -160,10 +164,13 @@ impl Pulse {
         }
     }
 
-    pub fn notice(&mut self, now: Time, Notice { view, standing }: Notice) {
+    pub fn notice(&mut self, now: Time, Notice { view, installed, standing }: Notice) {
         let before = self.wake(now);
         let was = std::mem::replace(&mut self.standing, standing);
         self.view = Some(view.clone());
+        let has_returned =
+            matches!(self.me, Peer::Node(me) if view.member(me).is_some_and(|it| it.session == self.session));
+        self.listener.follow_log(installed, has_returned);
         self.listener.follow_seats(now, &view);
         if let Some(before) = &before {
             self.listener.follow_returns(before.epoch(), &view);

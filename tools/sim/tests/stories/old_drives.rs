@@ -328,6 +328,53 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
     waits_for_wednesday(&mut cluster, block, partner);
 }
 
+/// One voter restarts, and gets just one heartbeat of another before that one dies. The third had stopped hearing it.
+/// Returns whether the drive with which that voter comes back counts as checked.
+fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
+    let (mut cluster, _, block) = monday(Sim::new().nodes(4).grace(minutes(10)));
+    let (holders, leader, beat) = (cluster.holders(block), cluster.leader().unwrap(), cluster.lease() / 8);
+    let behind = holders.into_iter().min_by_key(|it| (cluster.seats().contains(it), *it == leader)).unwrap();
+    cluster.stop(behind, Ending::Goodbye);
+    cluster.run_for(cluster.lease() * 2);
+    let (voters, leader) = (cluster.seats(), cluster.leader().unwrap());
+    let old = voters.iter().copied().find(|it| holders.contains(it) && *it != leader).unwrap();
+    let restarted = voters.iter().copied().find(|it| ![old, leader].contains(it)).unwrap();
+
+    cluster.hold_all(Traffic::Merges);
+    let to_leader = cluster.hold(Traffic::Heartbeats, &[old], &[leader]);
+    let to_restarted = cluster.hold(Traffic::Heartbeats, &[old], &[restarted]);
+    cluster.run_for(beat);
+    if is_delayed_past_the_restart {
+        cluster.pause(old, &[Thread::Pulse]);
+    }
+    cluster.stop(restarted, Ending::Kill);
+    cluster.start(restarted);
+    cluster.run_for(beat * 2);
+    if is_delayed_past_the_restart {
+        cluster.release(to_restarted);
+    } else {
+        cluster.lose(to_restarted);
+    }
+    cluster.run_for(beat);
+
+    let earlier = cluster.member(old).return_epoch;
+    cluster.stop(old, Ending::Kill);
+    cluster.lose(to_leader);
+    cluster.launch(old);
+    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    cluster.state().is_verified(cluster.id(old), cluster.slot_id(block))
+}
+
+#[test]
+fn one_heartbeat_that_follows_a_voters_return_lets_it_vouch_for_a_drive() {
+    assert!(is_checked_after_one_heartbeat(false));
+}
+
+#[test]
+fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_vouch_for_a_drive() {
+    assert!(!is_checked_after_one_heartbeat(true));
+}
+
 #[test]
 fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartbeats() {
     for (beats, waits) in [(1, true), (4, false)] {
