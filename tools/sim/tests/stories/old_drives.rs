@@ -377,19 +377,22 @@ fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_vouch_fo
 
 #[test]
 fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartbeats() {
-    for (beats, waits) in [(1, true), (4, false)] {
+    // One heartbeat is enough if its sender's log holds the voter's return, and too few if that log lags.
+    for (beats, lags, waits) in [(1, true, true), (4, true, false), (1, false, false), (4, false, false)] {
         let (mut cluster, _, block) = monday(Sim::new());
         let (leader, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [node, behind] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
         let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &[behind]);
         cluster.hold(Traffic::Notices, &[behind], &[]);
         cluster.stop(behind, Ending::Goodbye);
+        let events = lags.then(|| cluster.hold(Traffic::Events, &[leader, behind], &[node]));
         cluster.start(behind);
         cluster.run_for(cluster.lease() * 2);
         cluster.lose(heartbeats);
         cluster.run_for(beat * beats);
         // It is down for so long that no single voter can vouch for its drive, but is not reported gone.
         cluster.stop(node, Ending::PowerLoss);
+        events.into_iter().for_each(|events| cluster.lose(events));
         cluster.run_for(beat * 5);
         cluster.hold(Traffic::Notices, &[node], &[]);
         cluster.start(node);
