@@ -28,6 +28,14 @@ impl Beat {
         }
     }
 
+    /// The term and position at which its sender's log ended, if this is a voter's heartbeat.
+    pub fn heartbeat_log_end(&self) -> Option<(u64, Position)> {
+        match &self.0 {
+            Body::Heartbeat(heartbeat) => heartbeat.standing.mark.map(|it| (it.tip.term, it.tip.position)),
+            Body::Answer(_) => None,
+        }
+    }
+
     pub fn encode(&self, frame: &mut Vec<u8>) {
         codec::encode(&self.0, frame);
     }

@@ -4,10 +4,11 @@
 //! because a cluster that failed to wait would then excuse its own stale reads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use paddock_group::Beat;
-use paddock_membership::{Departure, Event, Member, MemberState, Session, State};
-use paddock_types::{Epoch, NodeId, Time};
+use paddock_membership::{Departure, Event, Member, MemberState, Session, State, View};
+use paddock_types::{Epoch, NodeId, Position, Time};
 
 use super::World;
 use crate::host::HostId;
@@ -23,6 +24,8 @@ pub(super) struct Absences {
     heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
     /// The heartbeats that came in order, from a process of a node to a voter's process.
     series: BTreeMap<(Session, Session), Series>,
+    /// The first position that each process installed which held its own return, and the latest term that it installed.
+    installed_returns: BTreeMap<Session, (Position, u64)>,
     /// When each process first had a heartbeat answered by each host.
     answers: BTreeMap<(Session, HostId), Time>,
     /// Each node that has left or returned again, with the epoch of the return before that.
@@ -45,6 +48,14 @@ struct Series {
     latest: Time,
     /// When the latest was sent, by the sender's clock.
     sent: Time,
+    /// One of them came from a log that held the voter's return, so it cannot have outlived a blackout.
+    follows_return: bool,
+}
+
+impl Series {
+    fn shows_a_live_process(&self, beat: Duration) -> bool {
+        self.follows_return || self.count >= 3 && self.latest - self.first >= beat
+    }
 }
 
 impl World {
@@ -56,16 +67,31 @@ impl World {
         self.absences.stops.insert(self.session_of(host), self.now());
     }
 
+    pub(super) fn note_install(&mut self, host: HostId, view: &View) {
+        let (session, position) = (self.session_of(host), view.position());
+        let member = self.host(host).node().and_then(|node| view.member(node));
+        if member.is_some_and(|it| it.session == session) {
+            // A view that came from a snapshot may have no entries, and no log ends in term 0.
+            let last = view.entries_after(Position(position.0.saturating_sub(1))).pop();
+            let (_, term) = self.absences.installed_returns.entry(session).or_insert((position, 0));
+            *term = last.map_or(0, |entry| entry.term);
+        }
+    }
+
     /// The network delivers a heartbeat, or the answer to one.
     pub(super) fn note_beat(&mut self, beat: &Beat, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
         if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
             self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);
-            let new = Series { count: 1, first: now, latest: now, sent };
+            let new = Series { count: 1, first: now, latest: now, sent, follows_return: false };
             let series = self.absences.series.entry((sender, receiver)).or_insert(new);
             if sent > series.sent {
-                *series = Series { count: series.count + 1, first: series.first, latest: now, sent };
+                *series = Series { count: series.count + 1, latest: now, sent, ..*series };
             }
+            let logs = beat.heartbeat_log_end().zip(self.absences.installed_returns.get(&receiver));
+            series.follows_return |= sent == series.sent
+                && logs
+                    .is_some_and(|((term, end), &(returned, its_term))| term == its_term && end >= returned);
         } else {
             self.absences.answers.entry((receiver, from)).or_insert(now);
         }
@@ -168,7 +194,7 @@ impl World {
 
     /// Whether the drive with which the node returns can certainly be checked. It is the same process, or it said goodbye
     /// with its mark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
-    /// Each must have had three of its heartbeats over an interval, since fewer may have outlived a blackout (R10).
+    /// Each must have had three of its heartbeats over an interval, or one that followed its own return (R10).
     pub(super) fn is_surely_remembered(&self, node: NodeId, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
         let Absences { starts, stops, series, answers, goodbyes, .. } = &self.absences;
@@ -185,7 +211,7 @@ impl World {
             earlier.member(seat).is_some_and(|it| it.state.is_present() && it.session == voter)
                 && stopped - starts[&voter] > self.lease()
                 && heard.is_some_and(|heard| stopped - heard <= beat)
-                && series.is_some_and(|it| it.count >= 3 && it.latest - it.first >= beat)
+                && series.is_some_and(|it| it.shows_a_live_process(beat))
                 && answered.is_some_and(|&answered| answered - starts[&is.session] <= beat)
         };
         let mut others = earlier.seats().filter(|&seat| seat != node).peekable();

@@ -95,6 +95,7 @@ impl World {
             self.follow_head(&earlier, view)?;
             self.sightings.push_back(Sighting::NewHead(earlier));
         }
+        self.note_install(host, view);
         if self.host(host).node().is_some() {
             self.hand(host, Input::Data(ToData::Install(Arc::clone(view))));
         }

@@ -397,8 +397,9 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
         cluster.hold(Traffic::Notices, &[node], &[]);
         cluster.start(node);
 
-        assert_eq!(!cluster.state().is_verified(cluster.id(node), cluster.slot_id(block)), waits);
+        // The simulator's verdict comes first, so that a needless wait shows whether it would be excused.
         assert_eq!(cluster.may_await_verifier(node, block), waits);
+        assert_eq!(!cluster.state().is_verified(cluster.id(node), cluster.slot_id(block)), waits);
     }
 }
 
