@@ -150,3 +150,16 @@ Reviewers who wrote none of the changes read the checks that were changed after 
 | The simulated operator opened damaged disks, which hid a missing sweep. | It no longer opens any. |
 
 The record of unverified copies is lenient where messages were lost or voters were new, because the voters may then really be unable to check a drive.
+
+## The million at c862b4e
+
+Of seeds 500,000,000 to 500,999,999, none gave a wrong answer, and 8 failed.
+
+| Failure | Seeds |
+| --- | --- |
+| `EIO` that no fault explains | 500137326 |
+| I/O waited for a paused node. | 500310970, 500368710, 500441837, 500474632, 500548359, 500678976 |
+| A read had not ended after the faults stopped. | 500628063 |
+
+What brought the count down from 47 was to run a sample after each batch of fixes. The sample at 10b6bd8 showed that two of those fixes had
+new faults of their own: a queue for reads had begun a storm of resends, and a stricter rule for heartbeats lost slots needlessly.

@@ -202,13 +202,13 @@ impl World {
             return true;
         }
         let Some(&stopped) = stops.get(&was.session) else { return false };
-        let must_remember = |seat: NodeId| {
-            let host = self.host_of(seat);
+        let must_remember = |listener: NodeId| {
+            let host = self.host_of(listener);
             let (voter, beat) = (self.session_of(host), self.lease() / 8);
             let heard = self.last_heard(was.session, |it| it == voter);
             let series = series.get(&(was.session, voter));
             let answered = answers.get(&(is.session, host));
-            earlier.member(seat).is_some_and(|it| it.state.is_present() && it.session == voter)
+            earlier.member(listener).is_some_and(|it| it.state.is_present() && it.session == voter)
                 && stopped - starts[&voter] > self.lease()
                 && heard.is_some_and(|heard| stopped - heard <= beat)
                 && series.is_some_and(|it| it.shows_a_live_process(beat))
