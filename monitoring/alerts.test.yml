@@ -11,8 +11,8 @@ tests:
       - { series: 'up{job="paddock",instance="b"}', values: '1 0x4 1x10' }
       - { series: 'paddock_cluster_grace_left_seconds{instance="a"}', values: 'NaN 600-60x4 NaN NaN NaN' }
       - { series: 'paddock_cluster_slots{condition="degraded",instance="a"}', values: '0 900x6 0x10' }
-      - { series: 'paddock_cluster_seats{instance="a"}', values: '7x16' }
-      - { series: 'paddock_cluster_seats_voting{instance="a"}', values: '7 5x5 7x10' }
+      - { series: 'paddock_cluster_voters{instance="a"}', values: '7x16' }
+      - { series: 'paddock_cluster_voters_voting{instance="a"}', values: '7 5x5 7x10' }
     promql_expr_test:
       - eval_time: 3m
         expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
@@ -117,8 +117,8 @@ tests:
       - { series: 'paddock_cluster_quorum{instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="MAINTENANCE",instance="a"}', values: '1x120 0x180' }
       - { series: 'paddock_cluster_slots{condition="degraded",instance="a"}', values: '900x300' }
-      - { series: 'paddock_cluster_seats{instance="a"}', values: '3x300' }
-      - { series: 'paddock_cluster_seats_voting{instance="a"}', values: '2x300' }
+      - { series: 'paddock_cluster_voters{instance="a"}', values: '3x300' }
+      - { series: 'paddock_cluster_voters_voting{instance="a"}', values: '2x300' }
       - { series: 'paddock_cluster_exception{code="RECOVERY_PAUSED",instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="TOO_FEW_ZONES",instance="a"}', values: '0x200 1x100' }
     promql_expr_test:
@@ -129,7 +129,7 @@ tests:
         expr: *firing
         exp_samples:
           - { labels: '{alertname="PaddockLongDegraded"}', value: 1 }
-          - { labels: '{alertname="PaddockSeatSilent"}', value: 1 }
+          - { labels: '{alertname="PaddockVoterSilent"}', value: 1 }
           - { labels: '{alertname="PaddockRecoveryPaused"}', value: 1 }
           - { labels: '{alertname="PaddockTooFewZones"}', value: 1 }
 

@@ -95,15 +95,15 @@ groups:
           summary: "Some data has lacked a copy for an hour."
           runbook: operating.md#writes_missed
 
-      - alert: PaddockSeatSilent
+      - alert: PaddockVoterSilent
         expr: >
-          max(paddock_cluster_seats - paddock_cluster_seats_voting) > 0
+          max(paddock_cluster_voters - paddock_cluster_voters_voting) > 0
           unless max(paddock_cluster_exception{code="MAINTENANCE"}) == 1
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "A seat has not voted for half an hour, so the quorum has less slack."
-          runbook: operating.md#seats_healing
+          summary: "A voter has not voted for half an hour, so the quorum has less slack."
+          runbook: operating.md#voters_healing
 
       - alert: PaddockNearFull
         expr: max(paddock_cluster_exception{code="NEAR_FULL"}) == 1

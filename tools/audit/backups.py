@@ -52,7 +52,7 @@ def backups_in_a_random_mix(t):
 
 @scenario("--gateways 2 --nodes 12 --zones 4")
 def snapshots_are_removed_under_their_readers(t):
-    """The readers' gateway limps, so it hears late of each fold. Only what was removed may fail, and nothing may lie."""
+    """The readers' gateway limps, so it hears late of each coalesce. Only what was removed may fail, and nothing may lie."""
     size, removed, readers = 64 * BLOCK, set(), []
 
     def read(name, expected):
@@ -88,7 +88,7 @@ def snapshots_are_removed_under_their_readers(t):
                 removed.add(name)
                 t.run("disk", "remove", name, "--yes")
                 time.sleep(random.uniform(0, 1))
-            until("the folds end", lambda: not t.ask("disk", "info", disk)["folding"])
+            until("the coalesces end", lambda: not t.ask("disk", "info", disk)["coalescing"])
         readers.clear()
 
 

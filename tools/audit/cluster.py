@@ -128,9 +128,9 @@ class Cluster:
     def members(self):
         return [node["name"] for node in self.ask("node", "list") if node["state"] != "out"]
 
-    def seats(self):
+    def voters(self):
         """The leader first."""
-        return [seat["node"] for seat in sorted(self.ask("status")["seats"], key=lambda s: s["seat"] != "leading")]
+        return [voter["node"] for voter in sorted(self.ask("status")["voters"], key=lambda s: s["voter"] != "leading")]
 
     def await_count(self, state, count):
         def holds():
@@ -144,8 +144,8 @@ class Cluster:
         lines = opener.open(self[name]["metrics"], timeout=30).read().decode().splitlines()
         return float(next(line for line in lines if line.startswith(key + " ")).split()[-1])
 
-    def merged(self, reason, names):
-        return sum(self.metric(name, f'paddock_merge_received_bytes_total{{reason="{reason}"}}') for name in names)
+    def resynced(self, reason, names):
+        return sum(self.metric(name, f'paddock_resync_received_bytes_total{{reason="{reason}"}}') for name in names)
 
     def settle(self):
         """Waits until the cluster is whole, and holds the nodes' epochs against all seen so far (promise 3)."""

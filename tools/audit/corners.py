@@ -44,17 +44,17 @@ def either_of_two_dead_nodes_is_enough(t):
 
 @scenario("--nodes 15 --zones 5 --lease 2s")
 def old_folder_at_a_cold_start(t):
-    """The copy is from before a restart that has only just ended, and the one holder with the write comes last."""
+    """The copy is from before a restart that has only just ended, and the one replica with the write comes last."""
     t.allowed_errors.add("hangup")
     for index in (1, 2, 3):
-        absent, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["holders"], 3)
+        absent, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
         with t.down("stop", [forgetful]):
             t.copy_folder(forgetful)
             t.await_count("away", 1)
         t.await_count("up", len(t.nodes()))
         t.signal(signal.SIGKILL, [absent])
         with probe(t) as client:
-            require(client.ask("write", quiet_cell(index), 1) == 0, "two holders refused a write")
+            require(client.ask("write", quiet_cell(index), 1) == 0, "two replicas refused a write")
         t.crash(t.everybody())
         t.put_back(forgetful)
         t.dev("start", *t.everybody(but=[last]))
@@ -70,12 +70,12 @@ def old_folder_at_a_cold_start(t):
 
 
 def late_rollback(gateway_survives):
-    """One holder is rebooting, the power fails, a second holder's store comes back a moment old, and the third stays off."""
+    """One replica is rebooting, the power fails, a second replica's store comes back a moment old, and the third stays off."""
 
     def run(t):
         t.allowed_errors.add("hangup")
         for index in (1, 2, 3):
-            away, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["holders"], 3)
+            away, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
             t.dev("stop", away)
             t.serves(6)
             store, copy = Path(t[forgetful]["data"]) / "store", t.dir / "store.old"
@@ -83,7 +83,7 @@ def late_rollback(gateway_survives):
                 t.signal(signal.SIGSTOP, [forgetful])
                 subprocess.run(["cp", "--sparse=always", store, copy], check=True)
                 t.signal(signal.SIGCONT, [forgetful])
-                require(client.ask("write", quiet_cell(index), 1) == 0, "two holders refused a write")
+                require(client.ask("write", quiet_cell(index), 1) == 0, "two replicas refused a write")
                 victims = t.everybody(but=[away] + ["g1"] * gateway_survives)
                 t.signal(signal.SIGSTOP, victims)
                 t.crash(victims)
@@ -112,27 +112,27 @@ def ordinary_blackouts_need_no_operator(t):
     """No store is old. Either a node was rebooting and all return, or all were there and one does not return."""
     t.allowed_errors.add("hangup")
     for was_rebooting in (True, False, True, False):
-        holder = random.choice(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"])
+        replica = random.choice(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["replicas"])
         if was_rebooting:
-            t.dev("stop", holder)
+            t.dev("stop", replica)
             t.serves(3)
         t.signal(signal.SIGSTOP, t.everybody())
         t.crash(t.everybody())
-        t.dev("start", *t.everybody(but=[] if was_rebooting else [holder]))
+        t.dev("start", *t.everybody(but=[] if was_rebooting else [replica]))
         t.serves(1)
         t.read_everything()
-        t.dev("start", holder)
+        t.dev("start", replica)
         t.settle()
 
 
 @scenario("--nodes 3")
-def lost_blocks_outlast_a_fold(t):
+def lost_blocks_outlast_a_coalesce(t):
     """One is lost under the snapshot, and one over it. Neither may turn into zeroes, or into what it was before."""
     t.allowed_errors.add(nbd.EIO)
     under, over = lost = quiet_cell(1), quiet_cell(2)
     with probe(t) as client:
         errors = [client.ask("write", cell, 2) for cell in lost]
-        t.run("disk", "snapshot", "hot-1", "folded")
+        t.run("disk", "snapshot", "hot-1", "coalesced")
         errors.append(client.ask("write", over, 1))
     require(not any(errors), f"writes gave {errors}")
     t.unload()
@@ -144,9 +144,9 @@ def lost_blocks_outlast_a_fold(t):
     t.dev("up", "--detach")
     t.load("g1")
     with zone_absent(t, "kill"):
-        t.run("disk", "remove", "hot-1@folded", "--yes")
+        t.run("disk", "remove", "hot-1@coalesced", "--yes")
         t.serves(2)
-    until("the snapshot is folded away", lambda: "folded a layer" in t.run("epochs", "--node", "n1"))
+    until("the snapshot is coalesced away", lambda: "coalesced a layer" in t.run("epochs", "--node", "n1"))
     t.settle()
     with probe(t) as client:
         for cell in lost:

@@ -75,53 +75,53 @@ def commands_race_for_a_few_names(t):
     until("only the guests' disks have slots", lambda: t.ask("status")["slots"]["in_use"] <= 48)
 
 
-def mark(t, disk, offset, byte):
+def watermark(t, disk, offset, byte):
     with closing(nbd.Connection(t["g1"]["socket"], disk)) as guest:
         require(guest.request(nbd.WRITE, offset, 512, bytes([byte]) * 512)[0] == 0, f"{disk} refused a write")
 
 
-def require_marks(t, name, marks):
+def require_watermarks(t, name, watermarks):
     with closing(nbd.Connection(t["g1"]["socket"], name)) as guest:
         guest.link.settimeout(60)
-        for offset, byte in marks.items():
+        for offset, byte in watermarks.items():
             require(guest.request(nbd.READ, offset, 512) == (0, bytes([byte]) * 512), f"{name} is wrong at {offset}")
 
 
 @scenario()
 def most_snapshots_and_deepest_clones(t):
-    """Each step marks a sector of its own, so every block is put together from several layers."""
+    """Each step watermarks a sector of its own, so every block is put together from several layers."""
     t.run("disk", "create", "long", "8M")
-    marks = {}
+    watermarks = {}
     for number in range(256):
-        marks[512 * number] = 1 + number % 255
-        mark(t, "long", 512 * number, marks[512 * number])
+        watermarks[512 * number] = 1 + number % 255
+        watermark(t, "long", 512 * number, watermarks[512 * number])
         t.run("disk", "snapshot", "long", f"s{number}")
     require(t.attempt("disk", "snapshot", "long", "more").returncode, "a disk has 257 snapshots")
     clones, origin = [], "long@s255"
     while len(clones) < 80 and t.attempt("disk", "clone", origin, f"deep{len(clones)}").returncode == 0:
         clones.append(f"deep{len(clones)}")
-        marks[512 * len(marks)] = len(clones)
-        mark(t, clones[-1], max(marks), len(clones))
+        watermarks[512 * len(watermarks)] = len(clones)
+        watermark(t, clones[-1], max(watermarks), len(clones))
         t.run("disk", "snapshot", clones[-1], "s")
         origin = f"{clones[-1]}@s"
     t.say(len(clones), "clones deep")
     with zone_absent(t, "kill"):
-        require_marks(t, clones[-1], marks)
+        require_watermarks(t, clones[-1], watermarks)
         for number in random.sample(range(255), 255):
             t.run("disk", "remove", f"long@s{number}", "--yes")
-        require_marks(t, clones[-1], marks)
+        require_watermarks(t, clones[-1], watermarks)
     t.run("disk", "flatten", clones[-1])
     for disk in reversed(["long", *clones[:-1]]):
         until(f"{disk} is removed", lambda: remove_all_of(t, [disk]))
-    require_marks(t, clones[-1], marks)
+    require_watermarks(t, clones[-1], watermarks)
 
 
 @scenario()
 def largest_disk(t):
     t.run("disk", "create", "vast", "64T")
-    marks = {offset: 1 + number for number, offset in enumerate((0, TIB - 512, TIB, 16 * TIB, 64 * TIB - 512))}
-    for offset, byte in marks.items():
-        mark(t, "vast", offset, byte)
+    watermarks = {offset: 1 + number for number, offset in enumerate((0, TIB - 512, TIB, 16 * TIB, 64 * TIB - 512))}
+    for offset, byte in watermarks.items():
+        watermark(t, "vast", offset, byte)
     t.run("disk", "snapshot", "vast", "s")
     t.run("disk", "clone", "vast@s", "vaster")
     with t.down("kill", ["g1"]):
@@ -129,14 +129,14 @@ def largest_disk(t):
     t.allowed_errors.add("hangup")
     t.serves()
     with zone_absent(t, "kill"):
-        require_marks(t, "vaster", marks)
+        require_watermarks(t, "vaster", watermarks)
     t.settle()
     t.run("disk", "flatten", "vaster", "--no-wait")
     until("the clone is flat", lambda: not t.ask("disk", "info", "vaster")["clone_of"], 180)
-    mark(t, "vast", TIB, 0xFF)
+    watermark(t, "vast", TIB, 0xFF)
     t.run("disk", "roll-back", "vast@s", "--yes")
     t.dev("add", "--nodes", 1)
     t.settle()
     for disk in ("vast", "vaster"):
-        require_marks(t, disk, marks)
+        require_watermarks(t, disk, watermarks)
     until("both are removed", lambda: remove_all_of(t, ["vast", "vaster"]))

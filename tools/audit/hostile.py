@@ -107,7 +107,7 @@ def keep_a_secret(t):
 
 @scenario("--nodes 3 --gateways 2")
 def hostile_gateway(t):
-    """With g2's credential, while the disks of g1 are written, folded and opened. In the end it is revoked."""
+    """With g2's credential, while the disks of g1 are written, coalesced and opened. In the end it is revoked."""
     keep_a_secret(t)
     for disk in DISKS:
         t.run("disk", "attach", disk, "--to", "g1")

@@ -36,8 +36,8 @@ def interface_fields(t):
     require(len({t[name]["address"] for name in t.everybody()}) == 9, "addresses are shared")
     require(has(t.ask("disk", "create", "big", "50G"), "name size")["size"] == 50 << 30, "50G is not 50 GiB")
     for offset in (0, (50 << 30) - 1, "12M"):
-        holders = has(t.ask("disk", "locate", "big", offset), "epoch slot holders")["holders"]
-        require(len({t[name]["zone"] for name in holders}) == 3, f"{holders} are not in three zones")
+        replicas = has(t.ask("disk", "locate", "big", offset), "epoch slot replicas")["replicas"]
+        require(len({t[name]["zone"] for name in replicas}) == 3, f"{replicas} are not in three zones")
     require(t.attempt("disk", "locate", "big", "50G").returncode != 0, "a byte past the end was located")
     require(t.attempt("disk", "create", "big", "1G").returncode == 6, "a disk was created twice")
     status = has(t.ask("status"), "epoch health nodes slots")
@@ -89,16 +89,16 @@ def interface_snapshots(t):
 @scenario("--nodes 9")
 def interface_wait_and_maintenance(t):
     for verb in ("kill", "pause", "stop"):
-        with t.down(verb, [t.seats()[-1]]):
+        with t.down(verb, [t.voters()[-1]]):
             require(t.attempt("wait", "--timeout", "3s").returncode != 0, f"wait passed just after a {verb}")
         t.settle()
     waves = has(t.ask("maintenance", "plan"), "waves")["waves"]
     require(sorted(sum(waves, [])) == sorted(t.nodes()), f"{waves} is not every node once")
-    holders = t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"]
-    refused = t.attempt("maintenance", "begin", *holders[:2])
-    require(refused.returncode != 0 and refused.stderr, "two holders of a slot were reserved")
-    with t.down("kill", holders[:1]):
-        require(t.attempt("maintenance", "begin", holders[1]).returncode != 0, "reserved beside a killed holder")
+    replicas = t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["replicas"]
+    refused = t.attempt("maintenance", "begin", *replicas[:2])
+    require(refused.returncode != 0 and refused.stderr, "two replicas of a slot were reserved")
+    with t.down("kill", replicas[:1]):
+        require(t.attempt("maintenance", "begin", replicas[1]).returncode != 0, "reserved beside a killed replica")
     for wave, following in zip(waves, waves[1:] + waves):
         t.settle()
         t.run("maintenance", "begin", *wave)

@@ -1,4 +1,4 @@
-"""What an operator does when too much is gone: `vouch`, replacing lost seats and `accept-loss`. And whole devices."""
+"""What an operator does when too much is gone: `vouch`, replacing lost voters and `accept-loss`. And whole devices."""
 
 import json
 import os
@@ -40,7 +40,7 @@ def accept_loss(t, gateway_is_down=False):
     """The guests wait until then. They must not go on as if nothing had happened, so they are failed.
 
     That holds even where the last copy has everything. The cluster cannot know that, since any write may have been
-    acknowledged by the two lost holders alone, and a guest that went on would then read old data with no error.
+    acknowledged by the two lost replicas alone, and a guest that went on would then read old data with no error.
     """
     until("status says that data is lost", lambda: says(t, "DATA_LOST"))
     require(t.attempt("wait", "--timeout", "3s").returncode, "a cluster with a stalled slot passed for whole")
@@ -60,12 +60,12 @@ def accept_loss(t, gateway_is_down=False):
 
 @scenario("--nodes 15 --zones 5 --lease 2s")
 def accepting_a_loss_keeps_the_last_copy(t):
-    """Two holders are wiped while nothing is written, so the third has everything, and the record must show that."""
+    """Two replicas are wiped while nothing is written, so the third has everything, and the record must show that."""
     for index, fault in enumerate(("wipe", "remove"), 1):
         t.unload()
         time.sleep(3)
         t.settle()
-        lost = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["holders"], 2)
+        lost = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 2)
         t.dev("kill", *lost)
         if fault == "wipe":
             t.dev("wipe", *lost)
@@ -84,7 +84,7 @@ def loss_is_accepted_while_the_gateway_is_down(t):
     t.unload()
     time.sleep(3)
     t.settle()
-    lost = random.sample(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"], 2)
+    lost = random.sample(t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["replicas"], 2)
     t.dev("kill", *lost)
     t.dev("wipe", *lost)
     t.dev("start", *lost)
@@ -93,7 +93,7 @@ def loss_is_accepted_while_the_gateway_is_down(t):
 
 
 @scenario("--nodes 3 --lease 2s")
-def two_seats_of_three_are_replaced(t):
+def two_voters_of_three_are_replaced(t):
     """As the runbook for NO_QUORUM says. Nothing is written meanwhile, so the last node has everything."""
     for last in t.nodes():
         t.unload()

@@ -101,7 +101,7 @@ def cloned_gateway(t):
 
 @scenario("--lease 2s")
 def cloned_node(t):
-    for name in (t.seats()[0], random.choice(t.nodes())):
+    for name in (t.voters()[0], random.choice(t.nodes())):
         with twin_of(t, name):
             t.serves(5)
             with t.down("kill", t.nodes(next(zone for zone in ("z1", "z2") if zone != t[name]["zone"]))):

@@ -80,7 +80,7 @@ def file_systems_fill_up(t):
         give_own_file_system(t, name)
     strangers = {name: Path(t[name]["data"]) / "stranger" for name in t.nodes()}
     # Another program takes the last byte under one node, which may stop. The guests must not notice.
-    for name in (t.seats()[0], t.seats()[-1]):
+    for name in (t.voters()[0], t.voters()[-1]):
         for _ in range(8):
             fill(strangers[name])
             t.serves(0.3)
@@ -228,7 +228,7 @@ def drains_and_changes_of_mind(t):
     t.settle()
     t.locate_everything()
     zones = {node["name"]: node["zone"] for node in t.ask("node", "list")}
-    require(all(len({zones[name] for name in names}) == 3 for names in t.holders.values()), "copies share a zone")
+    require(all(len({zones[name] for name in names}) == 3 for names in t.replicas.values()), "copies share a zone")
     for name in ("n1", "n4", "n7"):
         t.run("node", "zone", name, t[name]["zone"])
     # What a drained node had is no longer needed: it and a whole other zone can be gone at once.
@@ -262,4 +262,4 @@ def roll_reboots_every_node(t):
     with t.prompt():
         t.run("maintenance", "roll", "--exec", reboot, "--timeout", "90s")
     require(all(t[name]["pid"] != pid for name, pid in pids.items()), "a node was not rebooted")
-    require(t.merged("move", t.nodes()) == 0, "a roll caused bulk recovery")
+    require(t.resynced("move", t.nodes()) == 0, "a roll caused bulk recovery")

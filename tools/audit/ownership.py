@@ -99,7 +99,7 @@ def a_restart_of_everything_lifts_no_bar(t):
         t.crash(t.everybody(but=["g1"]))
         t.dev("start", *t.everybody(but=["g1"]))
         t.settle()
-        for name in t.seats()[:2]:
+        for name in t.voters()[:2]:
             with t.down("wipe", [name]):
                 pass
             t.settle()
@@ -200,7 +200,7 @@ def the_hold_lasts_as_long_as_it_is_set(t):
     t.allowed_errors |= {"hangup", nbd.EIO}
     old, new = "g1", "g2"
     for word, loses_leader in (("kill", False), ("pause", True), ("stop", True)):
-        former, leader, since = t.guests, t.seats()[0], time.monotonic()
+        former, leader, since = t.guests, t.voters()[0], time.monotonic()
         with absent(t, word, old):
             t.load(new)
             if loses_leader:

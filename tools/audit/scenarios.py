@@ -49,7 +49,7 @@ def each_zone(absence):
                 with absence(t, t.nodes(zone)):
                     t.serves(7)
                 t.settle()
-        require(t.merged("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
+        require(t.resynced("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
 
     return run
 
@@ -70,11 +70,11 @@ def catch_up_copies_what_was_missed(t):
             missed += 4096 * (client.ask("write", cell, 1) == 0)
     t.settle()
     client.close()
-    copied, repaired = (t.merged(reason, t.nodes("z2")) for reason in ("catch_up", "repair"))
+    copied, repaired = (t.resynced(reason, t.nodes("z2")) for reason in ("catch_up", "repair"))
     figures = f"missed {missed} bytes, caught up on {copied}, repaired {repaired}"
     t.say(figures)
     require(missed <= copied < 1.5 * missed and repaired == 0, figures)
-    require(t.merged("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
+    require(t.resynced("move", t.nodes()) == 0, "a zone that was back within its grace caused bulk recovery")
     t.load("g1")
 
 
@@ -91,7 +91,7 @@ def returned_node_is_the_only_other_copy(t):
 
 @scenario("--nodes 9 --lease 2s")
 def cut_off_node_stops_before_it_is_reported_gone(t):
-    for name in (t.seats()[0], next(name for name in t.nodes() if name not in t.seats())):
+    for name in (t.voters()[0], next(name for name in t.nodes() if name not in t.voters())):
         served = lambda: sum(t.metric(name, f"paddock_replica_{kind}_total") for kind in ("reads", "writes"))
         others = [other for other in t.nodes() if other != name]
         epoch = t.metric(name, "paddock_epoch")
@@ -120,10 +120,10 @@ def write_to_every_object(t):
     return threads
 
 
-def two_holders_absent(t):
+def two_replicas_absent(t):
     t.locate_everything()
     for word in ("kill", "pause", "cut", "stop"):
-        names = random.sample(sorted(t.holders["hot-1", 0]), 2)
+        names = random.sample(sorted(t.replicas["hot-1", 0]), 2)
         writers = write_to_every_object(t)
         with ABSENCES[word](t, names), t.stalled(names):
             for writer in writers:
@@ -134,16 +134,16 @@ def two_holders_absent(t):
         t.serves()
 
 
-scenario("--nodes 9 --lease 2s", "two_holders_of_nine_absent")(two_holders_absent)
-scenario("--nodes 3 --lease 2s", "two_holders_of_three_absent")(two_holders_absent)
+scenario("--nodes 9 --lease 2s", "two_replicas_of_nine_absent")(two_replicas_absent)
+scenario("--nodes 3 --lease 2s", "two_replicas_of_three_absent")(two_replicas_absent)
 
 
 def wipes(t):
-    for name in ("n1", t.seats()[0], t.nodes()[-1]):
+    for name in ("n1", t.voters()[0], t.nodes()[-1]):
         with t.down("wipe", [name]):
             t.serves(random.choice((0, 2)))
         t.settle()
-        require(t.merged("repair", [name]) > 0, "refilling a wiped store was not counted as repair")
+        require(t.resynced("repair", [name]) > 0, "refilling a wiped store was not counted as repair")
     with t.down("wipe", t.nodes("z1")):
         pass
     t.settle()
@@ -156,7 +156,7 @@ scenario("--nodes 3 --lease 1s", "wipes_of_three")(wipes)
 
 
 def old_folders(t):
-    for name in ("n1", t.seats()[0], t.nodes()[-1]):
+    for name in ("n1", t.voters()[0], t.nodes()[-1]):
         t.back_up(name)
         t.serves(2)
         with t.down("kill", [name]):
@@ -195,10 +195,10 @@ def forgetful_node_is_no_second_copy(t):
 
 
 @scenario("--nodes 15 --zones 5 --lease 2s")
-def forgetful_holder_while_the_seats_go_on(t):
-    """Here the holders are too few to stop the ordering of events."""
+def forgetful_replica_while_the_voters_go_on(t):
+    """Here the replicas are too few to stop the ordering of events."""
     for forget in ("wipe", "old folder"):
-        forget_what_only_two_have(t, forget, *t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["holders"], "kill")
+        forget_what_only_two_have(t, forget, *t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["replicas"], "kill")
 
 
 @scenario()
@@ -242,11 +242,11 @@ def damaged_copies_are_never_data(t):
 @scenario("--lease 1s --grace 5s")
 def grace_runs_out(t):
     for word in ("kill", "pause", "cut"):
-        name = t.seats()[0]
+        name = t.voters()[0]
         with ABSENCES[word](t, [name]):
             t.await_count("out", 1)
             t.settle()
-            require(t.merged("move", t.members()) > 0, "recovery was not counted as moves")
+            require(t.resynced("move", t.members()) > 0, "recovery was not counted as moves")
         t.await_count("out", 0)
         t.settle()
     with t.down("kill", t.nodes("z3")):
@@ -298,8 +298,8 @@ scenario("--nodes 3 --lease 1s --grace 5s", "whole_cluster_of_three")(whole_clus
 
 
 @scenario("--lease 2s")
-def gateway_dies_with_writes_on_one_holder(t):
-    """Promise 6: whichever holders are asked afterwards, the answer stays the same."""
+def gateway_dies_with_writes_on_one_replica(t):
+    """Promise 6: whichever replicas are asked afterwards, the answer stays the same."""
     t.allowed_errors.add("hangup")
     for lucky in ZONES * 2:
         with t.cut(["g1"], t.nodes(*(zone for zone in ZONES if zone != lucky))):

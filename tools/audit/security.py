@@ -124,7 +124,7 @@ def tokens_allow_only_what_they_say(t):
 
 
 @scenario("--gateways 2 --lease 2s --hold 3s")
-def revoked_holders_stay_out(t):
+def revoked_subjects_stay_out(t):
     t.allowed_errors |= {"hangup", nbd.EIO}
     alice = t.dir / "alice.pem"
     t.run("credential", "issue", "admin", "alice", alice, "--authority", t.dir / "authority.pem")
@@ -151,7 +151,7 @@ def revoked_holders_stay_out(t):
     t.serves(1)
     t.dev("kill", "g1")
 
-    t.run("credential", "revoke", "node", t.seats()[0], "--yes")
+    t.run("credential", "revoke", "node", t.voters()[0], "--yes")
     t.await_count("away", 1)
     t.serves(2)
     outcast = next(node["name"] for node in t.ask("node", "list") if node["state"] == "away")

@@ -106,7 +106,7 @@ class Soak:
         time.sleep(max(0.5, self.seconds / SAMPLES))
 
     def snapshot_a_busy_disk(self):
-        """The guests' reads show whether taking and folding them changes anything."""
+        """The guests' reads show whether taking and coalescing them changes anything."""
         disk = random.choice(DISKS + EXPOSED_DISKS)
         self.totals["snapshots"] += self.t.attempt("disk", "snapshot", disk, next(self.snapshots)).returncode == 0
         with suppress(Exception):

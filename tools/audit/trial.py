@@ -103,14 +103,14 @@ class Trial(Cluster):
 
     @contextmanager
     def stalled(self, absent):
-        """Promise 4: no write is acknowledged to an object with two holders among `absent`."""
+        """Promise 4: no write is acknowledged to an object with two replicas among `absent`."""
         since = now()
         yield
         self.stalled_spans.append((since, now(), absent))
 
     def locate_everything(self):
         offsets = range(0, DISK_BYTES, OBJECT_BYTES)
-        self.holders = {(d, o): set(self.ask("disk", "locate", d, o)["holders"]) for d in DISKS for o in offsets}
+        self.replicas = {(d, o): set(self.ask("disk", "locate", d, o)["replicas"]) for d in DISKS for o in offsets}
 
     def end(self):
         """Kills everything under load, counts copies, and reads it all back without each zone in turn."""
@@ -155,7 +155,7 @@ class Trial(Cluster):
         unreadable = [r for r in history.requests if r.kind == "read" and r.error == nbd.ENOSPC]
         require(not unreadable, f"{len(unreadable)} reads failed for lack of space: {unreadable[:2]}")
         longest = max((history.longest_seconds(*span) for span in self.prompt_spans), default=None)
-        require(longest is None or longest < 2.5, f"a request waited {longest} s, though two holders were there")
+        require(longest is None or longest < 2.5, f"a request waited {longest} s, though two replicas were there")
         for span in self.stalled_spans:
             self._check_stall(history, *span)
         for name in self.everybody():
@@ -165,9 +165,9 @@ class Trial(Cluster):
     def _check_stall(self, history, since, until, absent):
         def is_stalled(write):
             ends = (cell * shape_of(write.disk).cell_bytes for cell in (write.first, write.first + write.cells - 1))
-            return any(len(self.holders[write.disk, end - end % OBJECT_BYTES] & set(absent)) >= 2 for end in ends)
+            return any(len(self.replicas[write.disk, end - end % OBJECT_BYTES] & set(absent)) >= 2 for end in ends)
 
         writes = [r for r in history.requests if r.kind != "read" and since < r.began < until and is_stalled(r)]
         require(writes, "the scenario sent no write that should have stalled")
         early = [write for write in writes if write.error == 0 and write.ended < until]
-        require(not early, f"acknowledged with two holders absent: {early[:3]}")
+        require(not early, f"acknowledged with two replicas absent: {early[:3]}")

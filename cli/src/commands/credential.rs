@@ -64,7 +64,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         token: TokenSource,
     },
-    /// Shut out a holder: refuse its credentials and tokens, and cut its connections
+    /// Shut out a subject: refuse its credentials and tokens, and cut its connections
     Revoke {
         /// node, gateway or admin
         #[arg(value_parser = parse_role)]
@@ -76,7 +76,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         consent: Consent,
     },
-    /// List the holders that have revoked credentials
+    /// List the replicas that have revoked credentials
     Revoked,
     /// Make a credential from the authority's file, without asking the cluster
     Issue {

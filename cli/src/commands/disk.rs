@@ -132,11 +132,14 @@ impl Command {
             }
             Self::Locate { name, offset } => {
                 let at = client.locate(&name, offset)?;
-                let moving =
-                    at.newcomer.as_ref().map(|node| format!(", and is moving to {node}")).unwrap_or_default();
+                let moving = at
+                    .incoming_replica
+                    .as_ref()
+                    .map(|node| format!(", and is moving to {node}"))
+                    .unwrap_or_default();
                 context.show(
                     &at,
-                    format!("in epoch {}, slot {} is on {}{moving}", at.epoch, at.slot, list(&at.holders)),
+                    format!("in epoch {}, slot {} is on {}{moving}", at.epoch, at.slot, list(&at.replicas)),
                 );
             }
             Self::Grow { name, size: bytes } => {

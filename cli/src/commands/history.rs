@@ -128,8 +128,8 @@ pub(super) fn take_snapshot(client: &Client, name: &SnapshotName) -> Outcome {
     let is_pending = |disk: &Disk| disk.pending_snapshot.as_ref() == Some(&name.snapshot);
     let disk = client.snapshot(&name.disk, &name.snapshot)?;
     if is_pending(&disk) {
-        let cause = if disk.unswept {
-            "its last writer stopped without draining, so every holder must first be heard"
+        let cause = if disk.unclean {
+            "its last writer stopped without draining, so every replica must first be heard"
         } else {
             "its gateway has to finish the writes in flight"
         };

@@ -117,12 +117,12 @@ impl StoppedNode {
     }
 
     fn summary(&self) -> Summary {
-        let mark = self.store.mark();
+        let watermark = self.store.watermark();
         Summary {
             node: self.name.clone(),
-            store_id: format!("{:016x}", mark.store.0),
-            boot_epoch: mark.boot.0,
-            commits: mark.commits,
+            store_id: format!("{:016x}", watermark.store.0),
+            boot_epoch: watermark.boot.0,
+            commits: watermark.commits,
             slots: self.store.slots().count(),
             objects: self.store.objects().count(),
             data_bytes: self.store.data_bytes(),

@@ -67,7 +67,7 @@ pub(crate) enum Command {
     /// Run a whole cluster on this machine, and break it at will
     #[command(subcommand)]
     Dev(dev::Command),
-    /// Last resort: let restarted seats vote without proof that their disks are current
+    /// Last resort: let restarted voters vote without proof that their disks are current
     Vouch(rescue::Vouch),
     /// Last resort: give up on data that has too few copies left
     AcceptLoss(rescue::AcceptLoss),

@@ -1,4 +1,4 @@
-use paddock_api::types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Seat};
+use paddock_api::types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Voter};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 
@@ -80,7 +80,7 @@ impl Command {
             Self::Run(run) => run.run(context),
             Self::List => {
                 let nodes = context.client()?.nodes()?;
-                let header = ["NAME", "ZONE", "STATE", "WEIGHT", "SLOTS", "USED", "SEAT", "ADDRESS"];
+                let header = ["NAME", "ZONE", "STATE", "WEIGHT", "SLOTS", "USED", "VOTER", "ADDRESS"];
                 context.show(&nodes, table(header, nodes.iter().map(row)));
                 Ok(())
             }
@@ -163,11 +163,11 @@ impl Change {
 
 fn row(node: &Node) -> [String; 8] {
     let used = node.used_bytes.zip(node.capacity_bytes);
-    let seat = node.seat.map_or("-", |seat| match seat {
-        Seat::Leading => "leading",
-        Seat::Voting => "voting",
-        Seat::Waiting => "waiting",
-        Seat::Silent => "silent",
+    let voter = node.voter.map_or("-", |voter| match voter {
+        Voter::Leading => "leading",
+        Voter::Voting => "voting",
+        Voter::Waiting => "waiting",
+        Voter::Silent => "silent",
     });
     [
         node.name.clone(),
@@ -176,7 +176,7 @@ fn row(node: &Node) -> [String; 8] {
         node.weight.to_string(),
         node.slots.to_string(),
         used.map_or("-".to_owned(), |(used, capacity)| format!("{} of {}", size(used), size(capacity))),
-        seat.to_owned(),
+        voter.to_owned(),
         node.address.clone(),
     ]
 }

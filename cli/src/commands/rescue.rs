@@ -1,6 +1,6 @@
 //! The two last resorts. Each says exactly what is at risk, and acts only when confirmed.
 
-use paddock_api::types::{Kind, Problem, Seat};
+use paddock_api::types::{Kind, Problem, Voter};
 use serde_json::json;
 
 use crate::context::{Consent, Context, Outcome};
@@ -8,7 +8,7 @@ use crate::words::{count, list};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-After a cold start with too many seats missing, the rest cannot prove that their disks were not put
+After a cold start with too many voters missing, the rest cannot prove that their disks were not put
 back from an older copy, so they wait. Starting the missing nodes is always the better cure.
 
 Example:
@@ -36,10 +36,11 @@ impl Vouch {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
         let status = client.status()?;
-        let waiting = status.seats.into_iter().filter(|holder| holder.seat == Seat::Waiting);
-        let waiting: Vec<String> = waiting.map(|holder| holder.node).collect();
+        let waiting = status.voters.into_iter().filter(|status| status.voter == Voter::Waiting);
+        let waiting: Vec<String> = waiting.map(|replica| replica.node).collect();
         if status.quorum || waiting.is_empty() {
-            let cause = if status.quorum { "the cluster has a quorum" } else { "no running seat is waiting" };
+            let cause =
+                if status.quorum { "the cluster has a quorum" } else { "no running voter is waiting" };
             let problem = Problem::new(Kind::Failed, "nothing_to_vouch_for", "there is nothing to vouch for");
             return Err(problem.because(cause).next("paddock status"));
         }

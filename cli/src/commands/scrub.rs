@@ -78,7 +78,7 @@ impl Args {
         match passes.iter().map(|pass| pass.unrepaired_blocks).sum::<u64>() {
             0 => Ok(()),
             left => Err(Problem::new(Kind::Failed, "blocks_lost", format!("not repaired: {left}"))
-                .because("no other holder has a good copy")
+                .because("no other replica has a good copy")
                 .next("paddock status, which says where they are")),
         }
     }

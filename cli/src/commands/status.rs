@@ -68,7 +68,7 @@ impl Epochs {
 }
 
 fn in_words(status: &Status) -> String {
-    let Status { epoch, verdict, nodes, slots, seats, disks, .. } = status;
+    let Status { epoch, verdict, nodes, slots, voters, disks, .. } = status;
     let verdict = match status.health {
         Health::Ok => style(verdict).green(),
         Health::Warning | Health::Degraded => style(verdict).yellow(),
@@ -77,20 +77,20 @@ fn in_words(status: &Status) -> String {
     let other_nodes = unusual([(nodes.catching_up, "catching up"), (nodes.away, "away"), (nodes.out, "out")]);
     let other_slots =
         unusual([(slots.stalled, "stalled"), (slots.degraded, "degraded"), (slots.moving, "moving")]);
-    let voting = seats.iter().filter(|holder| holder.seat.votes()).count();
+    let voting = voters.iter().filter(|status| status.voter.votes()).count();
     let mut text = format!(
         "{}
 
 epoch  {epoch}
 nodes  {} up{other_nodes}
-seats  {voting} of {} voting
+voters  {voting} of {} voting
 disks  {disks}, in {} slots{other_slots}
 space  {} of {} used, counting every copy
 load   {} operations a second; copying {} a second, {} of it to catch up
 ",
         verdict.bold(),
         nodes.up,
-        seats.len(),
+        voters.len(),
         slots.in_use,
         size(status.used_bytes),
         size(status.capacity_bytes),

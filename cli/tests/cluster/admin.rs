@@ -67,12 +67,12 @@ fn wait_does_not_pass_on_what_a_node_said_before_it_died() {
     rig.resume(&["n9"]).unwrap();
     rig.settle();
 
-    let return_epoch = || rig.admin().nodes().unwrap()[8].return_epoch;
-    let before = return_epoch();
+    let rejoin_epoch = || rig.admin().nodes().unwrap()[8].rejoin_epoch;
+    let before = rejoin_epoch();
     rig.kill(&["n9"]).unwrap();
     rig.start(&["n9"]).unwrap();
     rig.settle();
-    assert!(return_epoch() > before);
+    assert!(rejoin_epoch() > before);
 }
 
 #[test]

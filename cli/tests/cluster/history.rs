@@ -85,7 +85,7 @@ fn a_snapshot_of_a_disk_in_use_is_one_moment_even_while_a_zone_is_dead() {
 }
 
 #[test]
-fn a_snapshot_after_a_gateway_died_waits_for_every_holder_and_says_so() {
+fn a_snapshot_after_a_gateway_died_waits_for_every_replica_and_says_so() {
     let rig = Rig::new();
     rig.run("disk create vm 64M");
     let data = noise(16 * MIB);
@@ -99,7 +99,7 @@ fn a_snapshot_after_a_gateway_died_waits_for_every_holder_and_says_so() {
         let snapshot = scope.spawn(|| rig.attempt("disk snapshot vm s"));
         until("a node has adopted the disk", || {
             let disk: Disk = rig.json("disk info vm");
-            disk.pending_snapshot.is_some() && disk.unswept
+            disk.pending_snapshot.is_some() && disk.unclean
         });
         rig.start(&rig.zone("z3")).unwrap();
         assert!(snapshot.join().unwrap().status.success());
@@ -124,7 +124,7 @@ fn deleting_snapshots_under_load_returns_their_space_and_changes_no_byte() {
     rig.kill(&rig.zone("z1")).unwrap();
     rig.run("disk remove vm-1@a --yes");
     rig.run("disk remove vm-1@c --yes");
-    until("both are folded away", || !rig.json::<Disk>("disk info vm-1").folding);
+    until("both are coalesced away", || !rig.json::<Disk>("disk info vm-1").coalescing);
     rig.start(&rig.zone("z1")).unwrap();
     rig.settle();
     rig.kill(&rig.zone("z2")).unwrap();
@@ -132,7 +132,7 @@ fn deleting_snapshots_under_load_returns_their_space_and_changes_no_byte() {
     rig.start(&rig.zone("z2")).unwrap();
     load.stop().assert_clean();
 
-    // With no client left, a node has to do the last fold.
+    // With no client left, a node has to do the last coalesce.
     rig.run("disk remove vm-1@b --yes");
     rig.settle();
     until("the space has returned", || rig.total(&rig.nodes(), USED_BYTES) <= used);
@@ -210,7 +210,7 @@ fn an_image_keeps_its_holes_and_a_diff_carries_only_what_changed() {
     client.zero(4 * MIB, 4096).unwrap();
     rig.run("disk snapshot vm tuesday");
     rig.run("disk remove vm@noon --yes");
-    until("noon is folded away", || !rig.json::<Disk>("disk info vm").folding);
+    until("noon is coalesced away", || !rig.json::<Disk>("disk info vm").coalescing);
     rig.run(&format!("disk export vm@tuesday {} --since monday", path("diff")));
     let diff = fs::read(path("diff")).unwrap();
     assert!(diff.len() < 8192 + 256, "the diff has {} bytes", diff.len());
@@ -312,7 +312,7 @@ fn a_migrating_disk_is_read_on_both_sides_and_moves_with_the_first_write() {
     assert!(matches!(source.write(0, b"old"), Err(Error::Failed(Errno::IO))));
     assert_eq!(destination.read(0, 3).unwrap(), b"tip");
     let disk: Disk = rig.json("disk info vm");
-    assert_eq!((disk.attached_to.as_deref(), disk.migrating_to, disk.unswept), (Some("g2"), None, false));
+    assert_eq!((disk.attached_to.as_deref(), disk.migrating_to, disk.unclean), (Some("g2"), None, false));
 }
 
 #[test]
@@ -349,7 +349,7 @@ fn a_guest_that_has_not_moved_yet_keeps_its_disk_while_its_gateway_restarts_or_h
 }
 
 #[test]
-fn a_nearly_empty_clone_of_the_largest_disk_is_flattened_and_its_origin_folded() {
+fn a_nearly_empty_clone_of_the_largest_disk_is_flattened_and_its_origin_coalesced() {
     const LAST: u64 = (64 << 40) - 4096;
     let rig = Rig::new();
     rig.run("disk create image 64T");
@@ -363,7 +363,7 @@ fn a_nearly_empty_clone_of_the_largest_disk_is_flattened_and_its_origin_folded()
     rig.run("disk flatten vm --no-wait");
     until("the clone is flat", || !rig.json::<Disk>("disk info vm").flattening);
     rig.run("disk remove image@old --yes");
-    until("the layer is folded", || !rig.json::<Disk>("disk info image").folding);
+    until("the layer is coalesced", || !rig.json::<Disk>("disk info image").coalescing);
 
     for name in ["vm", "image@clean"] {
         let mut client = rig.client(name);

@@ -32,7 +32,7 @@ type Action = fn(&Cluster, &[String]) -> Result<(), Error>;
 fn a_zone_goes_away_and_returns(leave: Action, come_back: Action) {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);
-    let placement = holders_of_every_object(&rig);
+    let placement = replicas_of_every_object(&rig);
     let load = disks.start(&steady()).unwrap();
 
     // One after the other, so that the second absence rests on what the first zone caught up on.
@@ -50,23 +50,23 @@ fn a_zone_goes_away_and_returns(leave: Action, come_back: Action) {
 
     load.stop().assert_clean();
     disks.read_back().unwrap().assert_clean();
-    assert_eq!(holders_of_every_object(&rig), placement);
+    assert_eq!(replicas_of_every_object(&rig), placement);
 }
 
 #[test]
 fn a_node_away_past_grace_is_replaced_and_then_another_can_be_lost() {
     let rig = Rig::with(&Options { grace: Duration::from_secs(5), ..rig::options() });
     let mut disks = rig.filled_disks(DISKS);
-    let before = rig.holders("vm-1", 0);
+    let before = rig.replicas("vm-1", 0);
     let load = disks.start(&steady()).unwrap();
     keeps_writing(&load);
 
     rig.kill(&before[..1]).unwrap();
     rig.until_status("the node is Out", |status| status.nodes.out == 1);
     rig.settle();
-    assert!(holders_of_every_object(&rig).iter().all(|holders| !holders.contains(&before[0])));
+    assert!(replicas_of_every_object(&rig).iter().all(|replicas| !replicas.contains(&before[0])));
 
-    // The first block now has one original holder left, so its quorum needs the new copy.
+    // The first block now has one original replica left, so its quorum needs the new copy.
     rig.kill(&before[1..2]).unwrap();
     keeps_writing(&load);
     load.stop().assert_clean();
@@ -80,7 +80,7 @@ fn six_nodes_that_join_at_once_agree_on_the_epochs_and_take_their_share() {
     let load = disks.start(&steady()).unwrap();
     keeps_writing(&load);
 
-    let newcomers = rig.add(6).unwrap();
+    let incoming_replicas = rig.add(6).unwrap();
     rig.until_status("all are members", |status| status.nodes.up == 15);
     rig.settle();
     keeps_writing(&load);
@@ -98,33 +98,33 @@ fn six_nodes_that_join_at_once_agree_on_the_epochs_and_take_their_share() {
         assert!(!record.is_empty() && first.ends_with(&record), "{record:?}\nis not the end of\n{first:?}");
     }
 
-    assert!(newcomers.iter().all(|node| rig.metric(node, MOVED_BYTES) > 0));
-    // Their fair share is 6 in 15. It is reached once the former holders have deleted theirs.
-    until("the newcomers hold their share", || {
-        let percent = 100 * rig.total(&newcomers, USED_BYTES) / rig.total(&rig.nodes(), USED_BYTES);
+    assert!(incoming_replicas.iter().all(|node| rig.metric(node, MOVED_BYTES) > 0));
+    // Their fair share is 6 in 15. It is reached once the former replicas have deleted theirs.
+    until("the incoming replicas hold their share", || {
+        let percent = 100 * rig.total(&incoming_replicas, USED_BYTES) / rig.total(&rig.nodes(), USED_BYTES);
         (32..=48).contains(&percent)
     });
 }
 
 #[test]
-fn a_write_waits_while_two_holders_are_down_and_completes_when_one_returns() {
+fn a_write_waits_while_two_replicas_are_down_and_completes_when_one_returns() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);
     rig.run("disk create probe 4M");
     let mut probe = rig.client("probe");
     probe.write(0, &[1; 4096]).unwrap();
-    let holders = rig.holders("probe", 0);
+    let replicas = rig.replicas("probe", 0);
     let load = disks.start(&steady()).unwrap();
     keeps_writing(&load);
 
-    rig.kill(&holders[..2]).unwrap();
+    rig.kill(&replicas[..2]).unwrap();
     // Long enough for the cluster to notice, and to be tempted to go on without them.
     probe.patience = 3 * rig::options().lease;
     assert!(matches!(probe.write(0, &[2; 4096]), Err(nbd::Error::Late(_))));
     let status = rig.status();
     assert!(status.nodes.away == 2 && status.slots.stalled > 0, "{status:?}");
 
-    rig.start(&holders[..1]).unwrap();
+    rig.start(&replicas[..1]).unwrap();
     probe.patience = rig::PATIENCE;
     probe.wait().unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), [2; 4096]);
@@ -185,8 +185,8 @@ fn fio_verifies_its_writes_while_a_zone_is_killed_and_returns() {
     succeed(&mut fio("--verify_only"));
 }
 
-fn holders_of_every_object(rig: &Rig) -> Vec<BTreeSet<String>> {
+fn replicas_of_every_object(rig: &Rig) -> Vec<BTreeSet<String>> {
     let objects =
         (1..=DISKS).flat_map(|disk| (0..16).map(move |object| (format!("vm-{disk}"), object << 22)));
-    objects.map(|(disk, offset)| rig.holders(&disk, offset).into_iter().collect()).collect()
+    objects.map(|(disk, offset)| rig.replicas(&disk, offset).into_iter().collect()).collect()
 }

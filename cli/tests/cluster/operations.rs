@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use paddock_api::types::{NodeState, Seat, Status};
+use paddock_api::types::{NodeState, Status, Voter};
 use paddock_dev::Options;
 use serde_json::Value;
 
@@ -63,12 +63,12 @@ fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
 }
 
 #[test]
-fn a_reserved_node_hands_its_seat_over_before_it_may_stop() {
+fn a_reserved_node_hands_its_voter_over_before_it_may_stop() {
     let rig = Rig::new();
-    let seats = || rig.status().seats;
-    let leader = seats().into_iter().find(|holder| holder.seat == Seat::Leading).unwrap().node;
+    let voters = || rig.status().voters;
+    let leader = voters().into_iter().find(|status| status.voter == Voter::Leading).unwrap().node;
     rig.run(&format!("maintenance begin {leader}"));
-    assert!(seats().iter().all(|holder| holder.node != leader), "{:?}", seats());
+    assert!(voters().iter().all(|status| status.node != leader), "{:?}", voters());
 }
 
 #[test]
@@ -120,9 +120,9 @@ fn data_follows_a_change_of_weight_or_zone() {
     rig.settle();
     let nodes = rig.admin().nodes().unwrap();
     for object in 0..16 {
-        let holders = rig.holders("vm-1", object << 22);
+        let replicas = rig.replicas("vm-1", object << 22);
         let mut zones: Vec<_> =
-            nodes.iter().filter(|node| holders.contains(&node.name)).map(|node| &node.zone).collect();
+            nodes.iter().filter(|node| replicas.contains(&node.name)).map(|node| &node.zone).collect();
         zones.sort();
         assert_eq!(zones, ["z1", "z2", "z3"]);
     }
@@ -175,14 +175,15 @@ fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
 }
 
 #[test]
-fn a_cold_start_with_a_seat_missing_waits_until_the_operator_vouches() {
+fn a_cold_start_with_a_voter_missing_waits_until_the_operator_vouches() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let mut disks = rig.filled_disks(1);
     rig.kill(&rig.manifest().unwrap().names()).unwrap();
 
     rig.start(&["n1", "n2", "g1"]).unwrap();
-    let waiting = |status: &Status| status.seats.iter().filter(|holder| holder.seat == Seat::Waiting).count();
-    until("both seats are waiting", || rig.admin().status().is_ok_and(|status| waiting(&status) == 2));
+    let waiting =
+        |status: &Status| status.voters.iter().filter(|status| status.voter == Voter::Waiting).count();
+    until("both voters are waiting", || rig.admin().status().is_ok_and(|status| waiting(&status) == 2));
     let status = rig.status();
     assert!(!status.quorum && status.exceptions[0].next.contains("paddock vouch"), "{status:?}");
     assert_eq!(rig.attempt("vouch").status.code(), Some(2), "it needs confirmation");
@@ -199,7 +200,7 @@ fn a_slot_with_two_copies_wiped_stalls_until_the_operator_accepts_the_loss() {
     rig.client("vm").write(0, &[7; 4096]).unwrap();
     rig.settle();
 
-    let wiped = &rig.holders("vm", 0)[..2];
+    let wiped = &rig.replicas("vm", 0)[..2];
     rig.wipe(wiped).unwrap();
     rig.start(wiped).unwrap();
     rig.until_status("the slot is lost", |status| status.slots.lost == 1);

@@ -21,8 +21,8 @@ pub(crate) const PADDOCK: &str = env!("CARGO_BIN_EXE_paddock");
 /// How long anything that should happen may take. Only a failing test waits that long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 
-pub(crate) const CATCH_UP_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="catch_up"}"#;
-pub(crate) const MOVED_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="move"}"#;
+pub(crate) const CATCH_UP_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="catch_up"}"#;
+pub(crate) const MOVED_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="move"}"#;
 pub(crate) const USED_BYTES: &str = "paddock_store_used_bytes";
 
 /// Dropping it kills the processes, then removes the files. If the test failed, it prints the logs first.
@@ -128,8 +128,8 @@ impl Rig {
     }
 
     #[track_caller]
-    pub(crate) fn holders(&self, disk: &str, offset: u64) -> Vec<String> {
-        self.json::<Location>(&format!("disk locate {disk} {offset}")).holders
+    pub(crate) fn replicas(&self, disk: &str, offset: u64) -> Vec<String> {
+        self.json::<Location>(&format!("disk locate {disk} {offset}")).replicas
     }
 
     /// The disk, through `g1`.

@@ -28,14 +28,14 @@ fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones()
 
     rig.start(&rig.zone("z2")).unwrap();
     rig.settle();
-    let mut holders = rig.holders("vm-1", 0);
-    holders.retain(|holder| !rig.zone("z1").contains(holder));
-    rig.stop(&holders).unwrap();
+    let mut replicas = rig.replicas("vm-1", 0);
+    replicas.retain(|replica| !rig.zone("z1").contains(replica));
+    rig.stop(&replicas).unwrap();
     until("a guest is heard to wait", || overview(&link).1["guests"]["waiting"][0].is_object());
     let page = in_a_browser(&rig, &link);
     assert!(page.contains("DISKS_STALLED") && page.contains("waiting for"), "{page}");
 
-    rig.start(&holders).unwrap();
+    rig.start(&replicas).unwrap();
     keeps_writing(&load);
     load.stop().assert_clean();
 }

@@ -1,13 +1,13 @@
-//! Compares every holder's copy of some blocks of a sealed layer, for its reconciliation (R14).
+//! Compares every replica's copy of some blocks of a sealed layer, for its reconciliation (reconciliation rule).
 //!
 //! A layer is sealed on a gateway's word that all its writes were acknowledged. A gateway that lies can leave a
-//! write on one holder alone, or give two holders different data under one stamp. Reads of the snapshot would then
-//! depend on which holders answer. This finds such blocks, and says what to write so that every quorum agrees.
+//! write on one replica alone, or give two replicas different data under one stamp. Reads of the snapshot would then
+//! depend on which replicas answer. This finds such blocks, and says what to write so that every quorum agrees.
 
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Content, LayerId, NodeId, ObjectIndex, Stamp, Version,
 };
-use paddock_wire::{Answer, Ask, Reply, Target};
+use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -24,10 +24,10 @@ pub(crate) struct Comparison {
     answers: Vec<(NodeId, Blocks)>,
 }
 
-/// One holder's copy of one block.
+/// One replica's copy of one block.
 #[derive(Clone, Copy)]
-struct Replica<'a> {
-    holder: NodeId,
+struct BlockCopy<'a> {
+    replica: NodeId,
     version: Version,
     data: Option<&'a [u8]>,
 }
@@ -45,7 +45,7 @@ impl Comparison {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let fits = |answer| match answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
+            ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks)
                 if blocks.range() == self.range && (!self.with_data || blocks.is_complete()) =>
             {
                 Some((node, blocks))
@@ -55,13 +55,13 @@ impl Comparison {
         self.answers.extend(self.round.accept(cx, node, reply, fits));
     }
 
-    /// Asks whoever must be asked now. Says whether every holder has answered.
+    /// Asks whoever must be asked now. Says whether every replica has answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> bool {
         if !self.round.all_are_up(cx) {
             return false;
         }
         let Self { layer, index, range, with_data, .. } = *self;
-        self.round.ask_all(cx, links, |_| Ask::Read {
+        self.round.ask_all(cx, links, |_| RequestBody::Read {
             target: Target::Layer(layer),
             index,
             range,
@@ -70,11 +70,11 @@ impl Comparison {
         self.round.all_have_answered()
     }
 
-    /// The highest version of each block on any holder.
+    /// The highest version of each block on any replica.
     pub(crate) fn highest_versions(&self) -> Blocks {
         let mut highest = BlocksBuilder::new(self.range.start);
-        for replicas in self.each_block() {
-            highest.push(winner(&replicas).version, None);
+        for copies in self.each_block() {
+            highest.push(winner(&copies).version, None);
         }
         highest.finish()
     }
@@ -83,19 +83,18 @@ impl Comparison {
     /// always do after an honest gateway.
     pub(crate) fn repair(&self) -> Option<Blocks> {
         let mut write = BlocksBuilder::new(self.range.start);
-        for replicas in self.each_block() {
-            let Replica { version, data, .. } = winner(&replicas);
-            let tied = || replicas.iter().filter(|replica| replica.version.stamp == version.stamp);
-            let differs = |replica: &Replica| {
-                replica.version.content != Content::Damaged
-                    && (replica.version, replica.data) != (version, data)
+        for copies in self.each_block() {
+            let BlockCopy { version, data, .. } = winner(&copies);
+            let tied = || copies.iter().filter(|copy| copy.version.stamp == version.stamp);
+            let differs = |copy: &BlockCopy| {
+                copy.version.content != Content::Damaged && (copy.version, copy.data) != (version, data)
             };
             if tied().any(differs) {
-                // Merges compare only stamps, so nothing but a higher one replaces the other data. It is of the
+                // Resyncs compare only stamps, so nothing but a higher one replaces the other data. It is of the
                 // same generation, and so stays below every stamp in the layers above.
                 let stamp = Stamp { sequence: version.stamp.sequence + 1, ..version.stamp };
                 write.push(Version { stamp, ..version }, data);
-            } else if tied().filter(|replica| self.round.slot.is_old_holder(replica.holder)).count() < 2 {
+            } else if tied().filter(|copy| self.round.slot.is_old_replica(copy.replica)).count() < 2 {
                 write.push(version, data);
             } else {
                 write.push(Version::UNWRITTEN, None);
@@ -104,18 +103,18 @@ impl Comparison {
         Some(write.finish()).filter(|write| write.highest_stamp() != Stamp::default())
     }
 
-    fn each_block(&self) -> impl Iterator<Item = SmallVec<[Replica<'_>; 4]>> {
+    fn each_block(&self) -> impl Iterator<Item = SmallVec<[BlockCopy<'_>; 4]>> {
         let mut answers: Vec<_> = self.answers.iter().map(|(node, blocks)| (*node, blocks.iter())).collect();
         self.range.iter().map(move |_| {
-            let replicas = answers.iter_mut().filter_map(|(holder, blocks)| {
-                blocks.next().map(|(_, version, data)| Replica { holder: *holder, version, data })
+            let copies = answers.iter_mut().filter_map(|(replica, blocks)| {
+                blocks.next().map(|(_, version, data)| BlockCopy { replica: *replica, version, data })
             });
-            replicas.collect()
+            copies.collect()
         })
     }
 }
 
-/// The same choice as a read makes that hears every holder, so that a repair changes nothing that it has returned.
-fn winner<'a>(replicas: &[Replica<'a>]) -> Replica<'a> {
-    *replicas.iter().max_by_key(|replica| (replica.version, replica.data)).expect("a slot has holders")
+/// The same choice as a read makes that hears every replica, so that a repair changes nothing that it has returned.
+fn winner<'a>(copies: &[BlockCopy<'a>]) -> BlockCopy<'a> {
+    *copies.iter().max_by_key(|copy| (copy.version, copy.data)).expect("a slot has replicas")
 }

@@ -64,7 +64,7 @@ pub(crate) fn discard(finding: &Finding, stamp: Stamp) -> Option<Blocks> {
     Some(write.finish())
 }
 
-/// A fresh stamp buries whatever any holder has, so a patch needs no other remedy.
+/// A fresh stamp buries whatever any replica has, so a patch needs no other remedy.
 pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blocks {
     let mut bytes = BytesMut::from(&block.data[..]);
     bytes.resize(BLOCK_BYTES, 0);
@@ -78,7 +78,7 @@ pub(crate) fn cause(finding: &Finding, doubted_before: Generation) -> Cause {
         remedy == Remedy::Bury || remedy == Remedy::WriteBack && version.stamp.generation < doubted_before
     };
     if finding.remedies.contains(&Remedy::Rewrite) {
-        // While a holder is absent, every block that is read may need one.
+        // While a replica is absent, every block that is read may need one.
         Cause::Remedy(Allowance::HalfReserve)
     } else if iter::zip(finding.blocks.versions(), &finding.remedies).any(is_unfinished) {
         Cause::Remedy(Allowance::WholeReserve)

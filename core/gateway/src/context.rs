@@ -27,7 +27,7 @@ pub(crate) struct Context {
     serial: u64,
 }
 
-/// Names an operation, or a sweep, to the locks and links that will wake it.
+/// Names an operation, or a consistency check, to the locks and links that will wake it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct OperationId(pub u64);
 

@@ -141,15 +141,15 @@ pub enum IoError {
 pub enum OpenError {
     #[error("there is no disk named {name}; `paddock disk list` shows the disks")]
     NotFound { name: String },
-    #[error("disk {name} is in use on gateway {holder}; close it there first, or see `paddock disk migrate`")]
-    InUse { name: String, holder: String },
+    #[error("disk {name} is in use on gateway {owner}; close it there first, or see `paddock disk migrate`")]
+    InUse { name: String, owner: String },
     #[error("disk {name} is not attached to this gateway; see `paddock disk attach`")]
     NotAttachedHere { name: String },
     #[error(
-        "disk {name} is in use on gateway {holder}, which holds it for a client that may reconnect; wait for the \
+        "disk {name} is in use on gateway {owner}, which holds it for a client that may reconnect; wait for the \
          hold to end, or if that VM will never run again, see `paddock disk take-over {name}`"
     )]
-    Held { name: String, holder: String },
+    Held { name: String, owner: String },
     #[error(
         "disk {name} was taken from gateway {host}, which is barred from it; once the old VM there has been \
          stopped, an admin lets it back in with `paddock gateway readmit {host} --disk {name}`"

@@ -8,7 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use paddock_types::{Epoch, NodeId, SlotId, Time};
-use paddock_wire::{Answer, Ask, Refusal, Reply, Request, RequestId};
+use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use crate::Output;
 use crate::context::{Context, OperationId};
@@ -47,7 +47,7 @@ pub(crate) struct Links {
 
 #[derive(Debug, Default)]
 struct Link {
-    return_epoch: Epoch,
+    rejoin_epoch: Epoch,
     unanswered_bytes: usize,
     /// When it last answered, or was asked something after owing nothing.
     heard_at: Time,
@@ -152,7 +152,7 @@ impl Links {
         cx: &mut Context,
         node: NodeId,
         operation: OperationId,
-        ask: Ask,
+        ask: RequestBody,
     ) -> Option<RequestId> {
         let link = self.links.entry(node).or_default();
         if link.unanswered_bytes > 0 && cx.now - link.heard_at > cx.tuning.silence {
@@ -166,11 +166,11 @@ impl Links {
         Some(self.dispatch(cx, node, ask, Errand::Operation(operation)))
     }
 
-    fn dispatch(&mut self, cx: &mut Context, node: NodeId, ask: Ask, errand: Errand) -> RequestId {
+    fn dispatch(&mut self, cx: &mut Context, node: NodeId, ask: RequestBody, errand: Errand) -> RequestId {
         let bytes = REQUEST_BYTES
             + match &ask {
-                Ask::Write { blocks, .. } => blocks.data.len(),
-                Ask::Read { range, with_data: true, .. } => range.bytes(),
+                RequestBody::Write { blocks, .. } => blocks.data.len(),
+                RequestBody::Read { range, with_data: true, .. } => range.bytes(),
                 _ => 0,
             };
         let link = self.links.entry(node).or_default();
@@ -210,11 +210,11 @@ impl Links {
         }
         link.hear(cx, sent.at, reply);
         link.stuck = false;
-        link.down = matches!(reply.answer, Answer::Refused(Refusal::NotServing));
+        link.down = matches!(reply.answer, ReplyBody::Refused(Refusal::NotServing));
         link.fails_pings = link.down;
         match reply.answer {
-            Answer::Done => link.plenty_under = Some(reply.epoch),
-            Answer::DoneButCramped | Answer::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
+            ReplyBody::Done => link.plenty_under = Some(reply.epoch),
+            ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
                 link.plenty_under = None
             }
             _ => {}
@@ -227,11 +227,11 @@ impl Links {
             // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
             Errand::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
             Errand::Inquiry(inquiry) => {
-                if let Answer::Merged(slots) = &reply.answer {
-                    Rollbacks::merged(cx, node, inquiry, slots);
+                if let ReplyBody::Resynced(slots) = &reply.answer {
+                    Rollbacks::resynced(cx, node, inquiry, slots);
                 }
             }
-            _ if matches!(reply.answer, Answer::Refused(_)) => self.fail(cx, sent),
+            _ if matches!(reply.answer, ReplyBody::Refused(_)) => self.fail(cx, sent),
             _ => {}
         }
         None
@@ -268,16 +268,16 @@ impl Links {
     /// A node that has returned deserves a fresh start, and catches up without being told where.
     pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
         for (&node, link) in &mut self.links {
-            let return_epoch = view.member(node).map(|member| member.return_epoch).unwrap_or_default();
-            link.plenty_under.take_if(|epoch| *epoch < return_epoch);
+            let rejoin_epoch = view.member(node).map(|member| member.rejoin_epoch).unwrap_or_default();
+            link.plenty_under.take_if(|epoch| *epoch < rejoin_epoch);
             // It may have restarted too quickly to be reported gone.
-            if link.hinted_under < return_epoch {
+            if link.hinted_under < rejoin_epoch {
                 link.hints.clear();
             }
             if !view.is_present(node) {
                 link.hints.clear();
                 link.waiting.clear();
-            } else if mem::replace(&mut link.return_epoch, return_epoch) != return_epoch {
+            } else if mem::replace(&mut link.rejoin_epoch, rejoin_epoch) != rejoin_epoch {
                 (link.down, link.stuck, link.heard_at) = (false, false, *now);
                 (link.fails_pings, link.backlog) = (false, None);
             }
@@ -418,13 +418,13 @@ impl Links {
         // A node that is limping would only fall behind again, and copy the same hot blocks each time.
         let settled = !link.stuck && link.calm_at <= cx.now || gathered >= cx.tuning.hint_max;
         if closed {
-            self.dispatch(cx, node, Ask::Ping, Errand::Ping);
+            self.dispatch(cx, node, RequestBody::Ping, Errand::Ping);
         } else if link.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
             let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| link.hints.pop_first()).collect();
             link.hints_in_flight = slots.len();
-            self.dispatch(cx, node, Ask::Missed { slots: slots.clone() }, Errand::Hints(slots));
+            self.dispatch(cx, node, RequestBody::Missed { slots: slots.clone() }, Errand::Hints(slots));
         } else if link.stuck && link.unanswered_bytes == 0 {
-            self.dispatch(cx, node, Ask::Ping, Errand::Ping);
+            self.dispatch(cx, node, RequestBody::Ping, Errand::Ping);
         }
         self.add_chore(cx, node);
     }
@@ -489,11 +489,11 @@ impl Links {
     }
 
     fn fail(&mut self, cx: &Context, Sent { node, epoch, errand, .. }: Sent) {
-        let has_returned = cx.view.member(node).is_some_and(|member| epoch < member.return_epoch);
+        let has_rejoined = cx.view.member(node).is_some_and(|member| epoch < member.rejoin_epoch);
         match errand {
             Errand::Operation(operation) => self.woken.push_back(operation),
             // The node's catch-up covers every write that was acknowledged before its return.
-            Errand::Straggler(_) | Errand::Hints(_) if has_returned => {}
+            Errand::Straggler(_) | Errand::Hints(_) if has_rejoined => {}
             Errand::Straggler(slot) => self.hint(cx, node, [slot]),
             Errand::Hints(slots) => self.hint(cx, node, slots),
             Errand::Ping | Errand::Inquiry(_) => {}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use paddock_membership::{MemberState, Origin};
 use paddock_types::{LayerId, NodeId, ObjectIndex};
-use paddock_wire::{Answer, Ask, IndexPage, Reply};
+use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody};
 
 use crate::context::Context;
 use crate::links::Links;
@@ -19,12 +19,12 @@ pub(crate) struct Listing {
     /// What kind of transfer the list is for.
     origin: Origin,
     from: ObjectIndex,
-    answers: BTreeMap<NodeId, HolderList>,
+    answers: BTreeMap<NodeId, ReplicaList>,
 }
 
-/// One holder's latest answer.
+/// One replica's latest answer.
 #[derive(Debug)]
-struct HolderList {
+struct ReplicaList {
     page: IndexPage,
     caught_up: bool,
 }
@@ -36,8 +36,8 @@ impl Listing {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let fits = |answer| match answer {
-            Answer::Listed { page, caught_up } if page.next.is_none_or(|next| next > self.from) => {
-                Some(HolderList { page, caught_up })
+            ReplyBody::Listed { page, caught_up } if page.next.is_none_or(|next| next > self.from) => {
+                Some(ReplicaList { page, caught_up })
             }
             _ => None,
         };
@@ -46,7 +46,7 @@ impl Listing {
         }
     }
 
-    /// Asks whoever must be asked now. `None` until enough holders have answered.
+    /// Asks whoever must be asked now. `None` until enough replicas have answered.
     pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<IndexPage> {
         if self.has_heard_enough(cx) {
             return Some(self.union());
@@ -54,29 +54,29 @@ impl Listing {
         if matches!(self.origin, Origin::Replicas(_)) && !self.round.all_are_up(cx) {
             return None;
         }
-        // A holder that was still catching up may have finished by the time that it is asked again.
+        // A replica that was still catching up may have finished by the time that it is asked again.
         for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
             self.round.reopen_later(cx, node);
         }
         let Self { layer, from, .. } = *self;
         let (slot, with_chain) = (self.round.slot_id(), matches!(self.origin, Origin::Base(_)));
-        self.round.ask_all(cx, links, |_| Ask::List { layer, with_chain, slot, from });
+        self.round.ask_all(cx, links, |_| RequestBody::List { layer, with_chain, slot, from });
         None
     }
 
-    /// A holder that has not caught up may lack a write that it once acknowledged (R9), so it counts only when
-    /// no holder is left to hear. It must count then: a full holder may need this very fold to catch up.
-    /// An unverified copy counts only together with its verifiers (R10).
+    /// A replica that has not caught up may lack a write that it once acknowledged (catch-up rule), so it counts only when
+    /// no replica is left to hear. It must count then: a full replica may need this very coalesce to catch up.
+    /// An unverified copy counts only together with its verifiers (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
         let slot = self.round.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
-        // A reconciliation looks for what only one holder has.
+        // A reconciliation looks for what only one replica has.
         if let Origin::Replicas(_) = self.origin {
-            return slot.all_holders().all(has_caught_up);
+            return slot.all_replicas().all(has_caught_up);
         }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || slot.is_old_holder(node) && !cx.view.trusts(node, self.round.slot_id())
+                || slot.is_old_replica(node) && !cx.view.trusts(node, self.round.slot_id())
         };
         let is_backed = |node| {
             self.answers.contains_key(&node)
@@ -84,7 +84,7 @@ impl Listing {
         };
         slot.is_write_quorum(has_caught_up)
             || slot.is_write_quorum(is_backed)
-                && slot.all_holders().all(|node| self.answers.contains_key(&node) || is_gone(node))
+                && slot.all_replicas().all(|node| self.answers.contains_key(&node) || is_gone(node))
     }
 
     /// The union is complete only as far as every page reaches.

@@ -1,4 +1,4 @@
-//! Block locks: one operation on a block at a time, in the order of arrival (R5).
+//! Block locks: one operation on a block at a time, in the order of arrival (quorum-write rule).
 //!
 //! An operation locks one range of one object, all at once, so there is nothing to deadlock on.
 

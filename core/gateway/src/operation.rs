@@ -1,12 +1,12 @@
 //! One piece of I/O, from its lock to its result: read if need be, then write if need be.
 //!
-//! A write is never abandoned within a generation (R5). It goes on, with the same stamp, through
+//! A write is never abandoned within a generation (quorum-write rule). It goes on, with the same stamp, through
 //! any number of epochs. A full cluster fails it before it is sent, or else once the next generation has begun.
 
 use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
 use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
-use paddock_wire::{Fence, Reply, Target};
+use paddock_wire::{FencingToken, Reply, Target};
 
 use crate::IoError;
 use crate::comparison::Comparison;
@@ -28,7 +28,7 @@ pub(crate) struct Operation {
     id: OperationId,
     pub subject: Subject,
     pub piece: Piece,
-    /// Decided together with the kind of lock, and kept although the sweep may end meanwhile.
+    /// Decided together with the kind of lock, and kept although the consistency check may end meanwhile.
     caution: Caution,
     phase: Phase,
 }
@@ -292,13 +292,13 @@ impl Operation {
         }
         if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && finding.blocks.has_damage()
         {
-            // On a swept disk a lone stamp was acknowledged, and a rollback took its second copy. Unless it is
-            // written back, the next read may miss it and return the data before it (R6).
-            let is_swept = cx.view.disk(self.subject.disk()).is_some_and(|disk| !disk.unswept);
+            // On a clean disk a lone stamp was acknowledged, and a rollback took its second copy. Unless it is
+            // written back, the next read may miss it and return the data before it (quorum-read rule).
+            let is_clean = cx.view.disk(self.subject.disk()).is_some_and(|disk| !disk.unclean);
             let may_write_back =
                 matches!((self.subject, &self.piece.purpose), (Subject::Disk(_), Purpose::Read))
                     && self.caution == Caution::None;
-            if is_swept
+            if is_clean
                 && may_write_back
                 && let Some(blocks) = lone_damage(&finding)
             {
@@ -306,12 +306,12 @@ impl Operation {
             }
             return Err(IoError::Damaged);
         }
-        // All that a sealed layer holds was acknowledged, so any two holders give the same winner.
-        // A visitor may not write, and leaves it to the holder to make its reads stable.
+        // All that a sealed layer holds was acknowledged, so any two replicas give the same winner.
+        // A visitor may not write, and leaves it to the owner to make its reads stable.
         let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
         let (blocks, cause, found) = match self.piece.purpose {
             Purpose::Status { since } => {
-                // On a swept disk every write before ours was acknowledged, so a lagging holder changes nothing.
+                // On a clean disk every write before ours was acknowledged, so a lagging replica changes nothing.
                 let remedies = if self.caution == Caution::None { &[] } else { remedies };
                 return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
             }
@@ -434,11 +434,11 @@ impl Operation {
         cx.draw_stamp(self.fence().generation)
     }
 
-    fn fence(&self) -> Fence {
+    fn fence(&self) -> FencingToken {
         match (self.subject, &self.piece.purpose) {
             (Subject::Disk(fence), _) => fence,
             (Subject::Transfer(disk), Purpose::Transfer { transfer, .. }) => {
-                Fence { disk, generation: transfer.generation() }
+                FencingToken { disk, generation: transfer.generation() }
             }
             (subject, _) => unreachable!("wrote to {subject:?}"),
         }
@@ -446,12 +446,12 @@ impl Operation {
 }
 
 fn caution(cx: &Context, subject: Subject, piece: &Piece) -> Caution {
-    let unswept = |fence: Fence| cx.view.disk(fence.disk).is_none_or(|disk| disk.unswept);
+    let unclean = |fence: FencingToken| cx.view.disk(fence.disk).is_none_or(|disk| disk.unclean);
     match (&piece.purpose, subject) {
         (Purpose::Rewrite, _) => Caution::Rewrite,
-        (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unswept(fence) => Caution::HearAll,
-        // Zeroes are not written over zeroes, so a dead writer's write on a replica that was not heard would stay (R8).
-        (purpose, Subject::Disk(fence)) if purpose.zeroes() && unswept(fence) => Caution::HearAll,
+        (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unclean(fence) => Caution::HearAll,
+        // Zeroes are not written over zeroes, so a dead writer's write on a replica that was not heard would stay (unclean-disk rule).
+        (purpose, Subject::Disk(fence)) if purpose.zeroes() && unclean(fence) => Caution::HearAll,
         _ => Caution::None,
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use paddock_types::{BlockRange, DiskId, NodeId, Time};
-use paddock_wire::{Fence, Reply};
+use paddock_wire::{FencingToken, Reply};
 
 use crate::IoError;
 use crate::context::{Context, OperationId};
@@ -23,8 +23,8 @@ pub(crate) struct Operations {
     /// Operations that have their lock and have not begun.
     granted: VecDeque<OperationId>,
     timers: BTreeSet<(Time, OperationId)>,
-    /// A sweep uses the links as an operation does, and so has an id like one.
-    sweeps: BTreeMap<OperationId, DiskId>,
+    /// A consistency check uses the links as an operation does, and so has an id like one.
+    consistency_checks: BTreeMap<OperationId, DiskId>,
     pub news: VecDeque<News>,
 }
 
@@ -32,14 +32,14 @@ pub(crate) struct Operations {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Owner {
     Guest { request: u64, part: usize },
-    Sweep,
+    ConsistencyCheck,
     Copier { copier: u64, step: Step },
 }
 
 #[derive(Debug)]
 pub(crate) enum News {
     Ended { owner: Owner, subject: Subject, result: Result<Yield, IoError> },
-    Stranded(Fence),
+    Stranded(FencingToken),
 }
 
 impl Operations {
@@ -52,21 +52,21 @@ impl Operations {
         self.running.insert(id.0, Box::new((operation, owner)));
     }
 
-    pub(crate) fn new_sweep(&mut self, disk: DiskId) -> OperationId {
+    pub(crate) fn new_consistency_check(&mut self, disk: DiskId) -> OperationId {
         let id = self.new_id();
-        self.sweeps.insert(id, disk);
+        self.consistency_checks.insert(id, disk);
         id
     }
 
-    pub(crate) fn end_sweep(&mut self, id: OperationId) {
-        self.sweeps.remove(&id);
+    pub(crate) fn end_consistency_check(&mut self, id: OperationId) {
+        self.consistency_checks.remove(&id);
     }
 
-    pub(crate) fn swept_by(&self, id: OperationId) -> Option<DiskId> {
-        self.sweeps.get(&id).copied()
+    pub(crate) fn checked_by(&self, id: OperationId) -> Option<DiskId> {
+        self.consistency_checks.get(&id).copied()
     }
 
-    /// Whether every write, write-back and rewrite of the disk has been acknowledged (R8).
+    /// Whether every write, write-back and rewrite of the disk has been acknowledged (unclean-disk rule).
     pub(crate) fn has_drained(&self, disk: DiskId) -> bool {
         self.locks.is_idle(disk)
     }
@@ -120,7 +120,7 @@ impl Operations {
     }
 
     /// Ends the generation of `disk`'s operations, and returns a guest's pieces, in their order, to be started
-    /// again. That is safe for a write because a generation that replaces a busy one is unswept.
+    /// again. That is safe for a write because a generation that replaces a busy one is unclean.
     pub(crate) fn leave_generation(&mut self, links: &mut Links, disk: DiskId) -> Vec<(Piece, Owner)> {
         let of_disk =
             |operation: &Operation| operation.subject.fence().is_some_and(|fence| fence.disk == disk);
@@ -133,7 +133,9 @@ impl Operations {
             match owner {
                 _ if operation.is_out_of_space() => self.fail(owner, operation.subject, IoError::NoSpace),
                 Owner::Guest { .. } => unfinished.push((operation.piece, owner)),
-                Owner::Sweep | Owner::Copier { .. } => self.fail(owner, operation.subject, IoError::Fenced),
+                Owner::ConsistencyCheck | Owner::Copier { .. } => {
+                    self.fail(owner, operation.subject, IoError::Fenced)
+                }
             }
         }
         unfinished

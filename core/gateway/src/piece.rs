@@ -27,7 +27,7 @@ pub(crate) enum Purpose {
         at: usize,
         data: Bytes,
     },
-    /// Gives a fresh stamp to each block that lacks one of this generation, for the sweep.
+    /// Gives a fresh stamp to each block that lacks one of this generation, for the consistency check.
     Rewrite,
     /// Finds the versions of a transfer's blocks, or with `copy` copies them.
     Transfer {

@@ -1,11 +1,11 @@
-//! A quorum read of one lineage: whom to ask, and when to ask one more (R6).
+//! A quorum read of one lineage: whom to ask, and when to ask one more (quorum-read rule).
 //!
-//! It takes data from one holder and versions from a second. A holder that is late is not waited
+//! It takes data from one replica and versions from a second. A replica that is late is not waited
 //! for: the read goes on as if it had never been asked, and takes whichever answer comes first.
 
 use paddock_membership::MemberState;
 use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex, Time};
-use paddock_wire::{Answer, Ask, Reply, Target};
+use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
 use crate::IoError;
@@ -16,7 +16,7 @@ use crate::round::Round;
 use crate::spread;
 use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
 
-/// Waking a node costs more than a read of this size, so one goes to holders that are being asked anyway.
+/// Waking a node costs more than a read of this size, so one goes to replicas that are being asked anyway.
 const SMALL_BLOCKS: u16 = 4;
 
 #[derive(Debug)]
@@ -25,11 +25,11 @@ pub(crate) struct Reading {
     question: Question,
     tally: Tally,
     asked_for_data: SmallVec<[NodeId; 2]>,
-    /// The holders that have answered although they have had no room to catch up.
-    unmerged: SmallVec<[NodeId; 2]>,
-    /// A replica that has answered has not merged from both others since it returned or was filled.
+    /// The replicas that have answered although they have had no room to catch up.
+    unresynced: SmallVec<[NodeId; 2]>,
+    /// A replica that has answered has not resynced from both others since it returned or was filled.
     has_heard_uncompared: bool,
-    /// Until then, the read waits for the data of every holder that is up.
+    /// Until then, the read waits for the data of every replica that is up.
     compare_until: Time,
 }
 
@@ -48,16 +48,16 @@ pub(crate) struct Question {
     /// Stamps of earlier generations than this are not written back.
     pub sealed_before: Generation,
     /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
-    /// so every holder must be heard first, even one that is `Out`.
+    /// so every replica must be heard first, even one that is `Out`.
     pub carries_damage: bool,
 }
 
-/// What to do about a winner of an earlier generation (R8).
+/// What to do about a winner of an earlier generation (unclean-disk rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Caution {
-    /// Nothing: the disk is swept, or the layer sealed.
+    /// Nothing: the disk is clean, or the layer sealed.
     None,
-    /// Hear from every holder, or else rewrite it.
+    /// Hear from every replica, or else rewrite it.
     HearAll,
     Rewrite,
 }
@@ -74,7 +74,7 @@ impl Question {
     }
 }
 
-type Holders = SmallVec<[(NodeId, Promptness); 4]>;
+type Replicas = SmallVec<[(NodeId, Promptness); 4]>;
 
 impl Reading {
     pub(crate) fn new(round: Round, question: Question) -> Self {
@@ -83,14 +83,14 @@ impl Reading {
             question,
             tally: Tally::default(),
             asked_for_data: SmallVec::new(),
-            unmerged: SmallVec::new(),
+            unresynced: SmallVec::new(),
             has_heard_uncompared: false,
             compare_until: Time::ZERO,
         }
     }
 
     /// The replicas of an unreconciled layer may disagree, and its reconciliation will keep the highest of them all.
-    /// A read that hears them all returns the same (R14).
+    /// A read that hears them all returns the same (reconciliation rule).
     pub(crate) fn compare_all_until(&mut self, until: Time) {
         self.compare_until = until;
     }
@@ -102,10 +102,10 @@ impl Reading {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let range = self.question.range;
-        let is_unmerged = matches!(reply.answer, Answer::Unmerged(_));
-        let is_uncompared = is_unmerged || matches!(reply.answer, Answer::Uncompared(_));
+        let is_not_resynced = matches!(reply.answer, ReplyBody::NotResynced(_));
+        let is_uncompared = is_not_resynced || matches!(reply.answer, ReplyBody::Uncompared(_));
         let fits = |answer| match answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
+            ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks)
                 if blocks.range() == range =>
             {
                 Some(blocks)
@@ -115,8 +115,8 @@ impl Reading {
         if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
             self.tally.record(node, blocks);
             self.has_heard_uncompared |= is_uncompared;
-            self.unmerged.retain(|earlier| *earlier != node);
-            self.unmerged.extend(is_unmerged.then_some(node));
+            self.unresynced.retain(|earlier| *earlier != node);
+            self.unresynced.extend(is_not_resynced.then_some(node));
         }
     }
 
@@ -128,10 +128,10 @@ impl Reading {
         links: &mut Links,
         above: Option<&Blocks>,
     ) -> Option<Result<Finding, IoError>> {
-        let awaits_more = cx.now < self.compare_until && self.ask_every_holder_that_is_up(cx, links);
+        let awaits_more = cx.now < self.compare_until && self.ask_every_replica_that_is_up(cx, links);
         if !self.has_quorum(cx, links) {
             self.ask_for_quorum(cx, links);
-            // Asking is what shows that a holder has fallen silent.
+            // Asking is what shows that a replica has fallen silent.
             if !self.has_quorum(cx, links) {
                 return None;
             }
@@ -156,13 +156,13 @@ impl Reading {
             }
             Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
             Verdict::Found(finding) => return Some(Ok(finding)),
-            Verdict::NeedsData(holders) => {
-                self.ask_for_data(cx, links, |node| holders.contains(&node));
-                // A dead writer's write may be on one holder alone, which falls silent after naming it.
-                let all_late = holders.iter().all(|&node| !self.round.expects(links, node));
-                let other = |node| self.tally.has_heard(node) && !holders.contains(&node);
+            Verdict::NeedsData(replicas) => {
+                self.ask_for_data(cx, links, |node| replicas.contains(&node));
+                // A dead writer's write may be on one replica alone, which falls silent after naming it.
+                let all_late = replicas.iter().all(|&node| !self.round.expects(links, node));
+                let other = |node| self.tally.has_heard(node) && !replicas.contains(&node);
                 if all_late && self.round.slot.is_write_quorum(other) {
-                    holders.into_iter().for_each(|node| self.tally.forget(node));
+                    replicas.into_iter().for_each(|node| self.tally.forget(node));
                     return self.advance(cx, links, above);
                 }
             }
@@ -170,9 +170,9 @@ impl Reading {
         None
     }
 
-    /// A holder that could not catch up (R9) may lack a write that it once acknowledged, if its disk was rolled
+    /// A replica that could not catch up (catch-up rule) may lack a write that it once acknowledged, if its disk was rolled
     /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
-    /// copy is unverified, only together with its verifiers (R10).
+    /// copy is unverified, only together with its verifiers (rejoin rule).
     fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
         let slot = self.round.slot;
         let is_silent = |node| !links.may_answer(cx, node) || self.round.is_untrusted(cx, node);
@@ -190,7 +190,7 @@ impl Reading {
         }
         slot.is_write_quorum(|node| self.has_vouched(node))
             || slot.is_write_quorum(is_backed)
-                && slot.all_holders().all(|node| self.tally.has_heard(node) || is_silent(node))
+                && slot.all_replicas().all(|node| self.tally.has_heard(node) || is_silent(node))
     }
 
     /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.
@@ -198,26 +198,26 @@ impl Reading {
         let (round, id) = (&self.round, self.round.slot_id());
         let is_missing = |node| !self.tally.has_heard(node) && links.has_failed(cx, node);
         let has_lost_its_copy = |node| {
-            round.slot.all_holders().all(|holder| holder != node)
+            round.slot.all_replicas().all(|replica| replica != node)
                 || cx.rollbacks.is_replaced(id, &round.slot, node)
         };
         // This is a read that looks for a good copy of a damaged block.
         let has_nobody_left =
-            round.slot.all_holders().all(|node| round.has_answered(node) || is_missing(node));
+            round.slot.all_replicas().all(|node| round.has_answered(node) || is_missing(node));
         has_nobody_left
             || !round.may_reach_quorum(cx, links, |node| !round.is_untrusted(cx, node))
-            || round.slot.all_holders().any(|node| is_missing(node) && self.must_hear(cx, node))
+            || round.slot.all_replicas().any(|node| is_missing(node) && self.must_hear(cx, node))
             || cx.rollbacks.required(id).any(has_lost_its_copy)
     }
 
-    /// Whether the replica may have the last copy of a write that another's drive has lost (R10).
+    /// Whether the replica may have the last copy of a write that another's drive has lost (rejoin rule).
     fn must_hear(&self, cx: &Context, node: NodeId) -> bool {
         let slot = self.round.slot_id();
         cx.view.is_verifier(node, slot) || cx.rollbacks.required(slot).any(|required| required == node)
     }
 
     fn has_vouched(&self, node: NodeId) -> bool {
-        self.tally.has_heard(node) && !self.unmerged.contains(&node)
+        self.tally.has_heard(node) && !self.unresynced.contains(&node)
     }
 
     fn standard<'a>(&self, cx: &'a Context) -> Standard<'a> {
@@ -228,7 +228,7 @@ impl Reading {
         };
         let may_bury = self.question.may_bury && self.has_heard_all() && !self.suspects_rollback(cx);
         let burial = may_bury.then_some(Burial { given_up: &cx.given_up });
-        let all_vouch = self.has_heard_all() && self.unmerged.is_empty();
+        let all_vouch = self.has_heard_all() && self.unresynced.is_empty();
         Standard {
             slot: self.round.slot,
             with_data: self.question.with_data,
@@ -240,13 +240,13 @@ impl Reading {
         }
     }
 
-    /// Whether a replica may have lost an acknowledged write, of which one other has the last copy (R10).
+    /// Whether a replica may have lost an acknowledged write, of which one other has the last copy (rejoin rule).
     ///
     /// A stamp on just one replica may then be that write, or may have replaced it there. The value on the other two
     /// would be older than the write in both cases, so the stamp must not be buried under it.
     fn suspects_rollback(&self, cx: &Context) -> bool {
         let slot = self.round.slot_id();
-        self.unmerged.iter().any(|&node| !cx.view.is_verified(node, slot))
+        self.unresynced.iter().any(|&node| !cx.view.is_verified(node, slot))
             || cx.rollbacks.required(slot).next().is_some()
     }
 
@@ -259,7 +259,7 @@ impl Reading {
         self.question.caution != Caution::None || self.question.is_for_discard && self.has_heard_uncompared
     }
 
-    /// Whether every holder not yet heard is about to answer, which may spare a rewrite.
+    /// Whether every replica not yet heard is about to answer, which may spare a rewrite.
     fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
         let imminent =
             |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
@@ -268,7 +268,7 @@ impl Reading {
         self.is_for_all()
             && would_write
             && !self.has_heard_all()
-            && self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || imminent(node))
+            && self.round.slot.all_replicas().all(|node| self.tally.has_heard(node) || imminent(node))
     }
 
     fn minds_damage(&self) -> bool {
@@ -276,7 +276,7 @@ impl Reading {
     }
 
     fn has_heard_all(&self) -> bool {
-        self.round.slot.all_holders().all(|node| self.tally.has_heard(node))
+        self.round.slot.all_replicas().all(|node| self.tally.has_heard(node))
     }
 
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
@@ -284,7 +284,7 @@ impl Reading {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
                 || !cx.view.trusts(node, self.round.slot_id()) && !self.may_have_last_data(cx, node)
         };
-        self.round.slot.all_holders().all(|node| self.tally.has_heard(node) || gone(node))
+        self.round.slot.all_replicas().all(|node| self.tally.has_heard(node) || gone(node))
     }
 
     /// After an accepted loss, two replicas that had room only for the stamps may end their rebuilds before the
@@ -295,9 +295,9 @@ impl Reading {
     }
 
     /// Says whether any of them has yet to answer, and may.
-    fn ask_every_holder_that_is_up(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+    fn ask_every_replica_that_is_up(&mut self, cx: &mut Context, links: &mut Links) -> bool {
         let mut awaits_any = false;
-        for node in self.round.slot.all_holders() {
+        for node in self.round.slot.all_replicas() {
             let is_up = cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
             if is_up && !self.tally.has_heard(node) {
                 self.ask(cx, links, node, self.question.with_data);
@@ -327,10 +327,10 @@ impl Reading {
         }
     }
 
-    /// Asks the holders that have not answered, and now and then the others, whose copies may have been mended.
+    /// Asks the replicas that have not answered, and now and then the others, whose copies may have been mended.
     fn seek_good_copy(&mut self, cx: &mut Context, links: &mut Links) {
         self.ask_for_data(cx, links, |_| false);
-        for node in self.round.slot.all_holders() {
+        for node in self.round.slot.all_replicas() {
             if self.tally.has_heard(node) {
                 self.round.reopen_later(cx, node);
                 self.ask(cx, links, node, true);
@@ -341,17 +341,17 @@ impl Reading {
         }
     }
 
-    /// Gets data on its way from a holder that `has_it`, or else from one that has not answered and may.
+    /// Gets data on its way from a replica that `has_it`, or else from one that has not answered and may.
     fn ask_for_data(&mut self, cx: &mut Context, links: &mut Links, has_it: impl Fn(NodeId) -> bool) {
-        let mut holders = self.best_first(cx, links);
-        holders.retain(|&mut (node, _)| has_it(node) || !self.tally.has_heard(node));
-        holders.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
+        let mut replicas = self.best_first(cx, links);
+        replicas.retain(|&mut (node, _)| has_it(node) || !self.tally.has_heard(node));
+        replicas.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
         let coming =
             |&(node, _): &(NodeId, _)| self.asked_for_data.contains(&node) && self.round.expects(links, node);
-        if holders.iter().any(coming) {
+        if replicas.iter().any(coming) {
             return;
         }
-        for (node, _) in holders {
+        for (node, _) in replicas {
             self.round.reopen(node);
             if self.ask(cx, links, node, true) {
                 break;
@@ -364,7 +364,7 @@ impl Reading {
             self.round.spare(node, cx.now + cx.tuning.spare);
         }
         let (Question { index, range, .. }, target) = (self.question, self.question.target_now(cx));
-        let asked = self.round.ask(cx, links, node, || Ask::Read { target, index, range, with_data });
+        let asked = self.round.ask(cx, links, node, || RequestBody::Read { target, index, range, with_data });
         if asked {
             self.asked_for_data.retain(|earlier| *earlier != node);
             self.asked_for_data.extend(with_data.then_some(node));
@@ -372,7 +372,7 @@ impl Reading {
         asked
     }
 
-    /// A holder that is catching up must merge the whole object before it answers, ahead of its pace (R9). That
+    /// A replica that is catching up must resync the whole object before it answers, ahead of its pace (catch-up rule). That
     /// work would make the others later still, so it is spared while they may yet suffice.
     fn can_spare(&self, cx: &Context, links: &Links, node: NodeId) -> bool {
         let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
@@ -383,8 +383,8 @@ impl Reading {
             && self.round.slot.is_write_quorum(may_answer)
     }
 
-    /// The holders that can answer a read, those likely to answer soonest first.
-    fn best_first(&self, cx: &Context, links: &Links) -> Holders {
+    /// The replicas that can answer a read, those likely to answer soonest first.
+    fn best_first(&self, cx: &Context, links: &Links) -> Replicas {
         let (slot, question) = (self.round.slot, self.question);
         let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
         let left_out = match question.target {
@@ -392,7 +392,7 @@ impl Reading {
             _ => None,
         };
         // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
-        for (turn, node) in (question.index.0..).zip(slot.all_holders()) {
+        for (turn, node) in (question.index.0..).zip(slot.all_replicas()) {
             let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
                 continue;
             };
@@ -402,12 +402,13 @@ impl Reading {
             }
             let (mut promptness, load) = links.promptness(cx.now, node);
             let is_left_out = left_out == Some(node);
-            // In a boot storm every holder is late now and then, and turning from one to the next undoes the plan.
+            // In a boot storm every replica is late now and then, and turning from one to the next undoes the plan.
             if member.state == MemberState::CatchingUp || is_left_out && links.was_late_lately(cx.now, node) {
                 promptness = promptness.max(Promptness::Avoided);
             }
-            // In a move, the two holders that stay are a write quorum by themselves.
-            let role = slot.moving.map(|moving| (node == moving.newcomer, node == moving.leaver));
+            // In a move, the two replicas that stay are a write quorum by themselves.
+            let role =
+                slot.moving.map(|moving| (node == moving.incoming_replica, node == moving.outgoing_replica));
             let joins = question.range.count() <= SMALL_BLOCKS && links.has_batch(cx.now, node);
             ranked.push((promptness, role, is_left_out, !joins, load, turn % 3, node));
         }

@@ -1,9 +1,9 @@
-//! What a gateway has itself seen of drives that were rolled back (R10).
+//! What a gateway has itself seen of drives that were rolled back (rejoin rule).
 //!
-//! Every reply carries its node's mark, so a gateway knows the mark of each write that it has counted. The voters know
-//! only the mark of the last heartbeat, or after a blackout the last one logged. If a node comes back behind a mark
+//! Every reply carries its node's watermark, so a gateway knows the watermark of each write that it has counted. The voters know
+//! only the watermark of the last heartbeat, or after a blackout the last one logged. If a node comes back behind a watermark
 //! that the gateway has seen, a write may be left on just one of the other two replicas. The gateway then reads its
-//! disks' slots from both of those, until another replica has merged from each.
+//! disks' slots from both of those, until another replica has resynced from each.
 //!
 //! A gateway may lie, so the cluster takes no action on this evidence. It changes only this gateway's own reads.
 
@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use paddock_membership::Slot;
-use paddock_types::{DiskId, Epoch, Mark, NodeId, SlotId, Time};
-use paddock_wire::{Ask, Reply, RequestId};
+use paddock_types::{DiskId, Epoch, NodeId, SlotId, Time, Watermark};
+use paddock_wire::{Reply, RequestBody, RequestId};
 
 use crate::context::Context;
 
@@ -31,22 +31,22 @@ pub(crate) struct Rollbacks {
     has_lifted: bool,
 }
 
-/// The highest mark in a node's replies since its latest return.
+/// The highest watermark in a node's replies since its latest return.
 #[derive(Clone, Copy, Debug)]
 struct Seen {
-    mark: Mark,
-    /// Requests from this one on were sent after the mark was seen, so their replies cannot have a lower one.
+    watermark: Watermark,
+    /// Requests from this one on were sent after the watermark was seen, so their replies cannot have a lower one.
     next_request: RequestId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rollback {
-    /// A merge that begins in this epoch or later is known to begin after the rollback.
+    /// A resync that begins in this epoch or later is known to begin after the rollback.
     since: Epoch,
     node: NodeId,
 }
 
-/// Asks a replica whether it has merged some slots from `source`.
+/// Asks a replica whether it has resynced some slots from `source`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Inquiry {
     source: NodeId,
@@ -55,46 +55,48 @@ pub(crate) struct Inquiry {
 }
 
 impl Rollbacks {
-    /// Notes the reply's mark. A mark that falls within one process shows a host that was reverted with its memory.
+    /// Notes the reply's watermark. A watermark that falls within one process shows a host that was reverted with its memory.
     pub(crate) fn hear(
         cx: &mut Context,
         node: NodeId,
         reply: &Reply,
         next_request: RequestId,
     ) -> Option<Rollback> {
-        let latest = Seen { mark: reply.mark, next_request };
+        let latest = Seen { watermark: reply.watermark, next_request };
         let Some(seen) = cx.rollbacks.seen.get_mut(&node) else {
             // An answer under any other return of the node is never counted, so nothing depends on it.
-            if cx.view.member(node).is_some_and(|member| member.return_epoch == reply.mark.boot) {
+            if cx.view.member(node).is_some_and(|member| member.rejoin_epoch == reply.watermark.boot) {
                 cx.rollbacks.seen.insert(node, latest);
             }
             return None;
         };
-        if reply.mark.boot != seen.mark.boot || reply.answer.is_refusal() {
+        if reply.watermark.boot != seen.watermark.boot || reply.answer.is_refusal() {
             return None;
         }
-        if reply.mark > seen.mark {
+        if reply.watermark > seen.watermark {
             *seen = latest;
-        } else if reply.mark < seen.mark && reply.id >= seen.next_request {
+        } else if reply.watermark < seen.watermark && reply.id >= seen.next_request {
             *seen = latest;
             return Some(Rollback { since: cx.view.epoch().next(), node });
         }
         None
     }
 
-    /// Compares the marks that nodes have returned with to those that were seen. Call this in each new epoch.
+    /// Compares the watermarks that nodes have returned with to those that were seen. Call this in each new epoch.
     pub(crate) fn install(cx: &mut Context) -> Vec<Rollback> {
         let (view, mut found) = (&cx.view, Vec::new());
         cx.rollbacks.seen.retain(|&node, seen| {
             let Some(member) = view.member(node) else { return false };
-            found.extend(member.continuity.rollback_behind(seen.mark).map(|since| Rollback { since, node }));
-            seen.mark.boot >= member.return_epoch
+            found.extend(
+                member.continuity.rollback_behind(seen.watermark).map(|since| Rollback { since, node }),
+            );
+            seen.watermark.boot >= member.rejoin_epoch
         });
         found
     }
 
     /// Drops the slots that are no longer in use, or whose loss was accepted. Call this for each new view, because
-    /// removing a disk makes no epoch, and no replica would ever report a merge of its slots.
+    /// removing a disk makes no epoch, and no replica would ever report a resync of its slots.
     pub(crate) fn forget_obsolete(cx: &mut Context) {
         let view = &cx.view;
         cx.rollbacks.required.retain(|&(slot, _), rollback| {
@@ -125,17 +127,18 @@ impl Rollbacks {
         let disks = disks.filter_map(|disk| cx.view.disk(disk));
         for (disk, id) in disks.flat_map(|disk| disk.slots().into_iter().map(move |id| (disk, id))) {
             let Some(slot) = cx.view.slot(id) else { continue };
-            let was_holder = slot.holders.iter().any(|holder| holder.node == node && holder.tenure < since);
+            let was_replica =
+                slot.replicas.iter().any(|replica| replica.node == node && replica.assignment < since);
             // A copy that the cluster does not trust is rebuilt from both other replicas before it answers.
             let is_handled =
                 !cx.view.trusts(node, id) || cx.view.loss_accepted_at(id).is_some_and(|at| at >= since);
-            if was_holder && !is_handled {
+            if was_replica && !is_handled {
                 if disk.ownership.claims().any(|claim| claim.by == cx.me) {
                     cx.rollbacks.guest_slots.insert(id);
                 }
-                for other in slot.old_holders().into_iter().filter(|&other| other != node) {
-                    // No merge makes up for an earlier rollback once this replica has been filled anew. The report
-                    // must go on naming that one, or an operator would wait for merges that cannot end the stall.
+                for other in slot.old_replicas().into_iter().filter(|&other| other != node) {
+                    // No resync makes up for an earlier rollback once this replica has been filled anew. The report
+                    // must go on naming that one, or an operator would wait for resyncs that cannot end the stall.
                     let node = match cx.rollbacks.required.get(&(id, other)) {
                         Some(earlier) if cx.rollbacks.is_replaced(id, &slot, other) => earlier.node,
                         _ => node,
@@ -155,8 +158,8 @@ impl Rollbacks {
     pub(crate) fn is_replaced(&self, id: SlotId, slot: &Slot, node: NodeId) -> bool {
         self.held_at
             .get(&(id, node))
-            .zip(slot.tenure(node))
-            .is_some_and(|(&held_at, tenure)| tenure > held_at)
+            .zip(slot.assignment(node))
+            .is_some_and(|(&held_at, assignment)| assignment > held_at)
     }
 
     /// One of the nodes whose rollback still constrains reads.
@@ -169,7 +172,7 @@ impl Rollbacks {
     }
 
     /// The questions that are due, each with the replica to put it to.
-    pub(crate) fn inquire(cx: &mut Context) -> Vec<(NodeId, Inquiry, Ask)> {
+    pub(crate) fn inquire(cx: &mut Context) -> Vec<(NodeId, Inquiry, RequestBody)> {
         if cx.now < cx.rollbacks.deadline() {
             return Vec::new();
         }
@@ -177,7 +180,7 @@ impl Rollbacks {
         let mut wanted: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for (&(slot, source), &Rollback { since, .. }) in &cx.rollbacks.required {
             let inquiry = Inquiry { source, since, held_at: cx.rollbacks.held_at[&(slot, source)] };
-            for node in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_holders()) {
+            for node in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_replicas()) {
                 if node != source && cx.view.is_source(node, slot) {
                     wanted.entry((node, inquiry)).or_default().insert(slot);
                 }
@@ -186,13 +189,13 @@ impl Rollbacks {
         let question = |((node, inquiry), slots): ((NodeId, Inquiry), BTreeSet<SlotId>)| {
             let slots = slots.into_iter().take(SLOTS_PER_QUESTION).collect();
             let Inquiry { source, since, held_at } = inquiry;
-            (node, inquiry, Ask::MergedFrom { source, since, slots, held_at })
+            (node, inquiry, RequestBody::ResyncedFrom { source, since, slots, held_at })
         };
         wanted.into_iter().map(question).collect()
     }
 
     /// `node` has all that the source had of these slots. Any quorum finds that, if both remain replicas.
-    pub(crate) fn merged(
+    pub(crate) fn resynced(
         cx: &mut Context,
         node: NodeId,
         Inquiry { source, since, .. }: Inquiry,
@@ -203,20 +206,21 @@ impl Rollbacks {
             let (Some(slot), Some(&rollback)) = (view.slot(id), rollbacks.required.get(&(id, source))) else {
                 continue;
             };
-            // The newcomer may have been filled from two stale replicas, so the handover would leave one copy again.
-            let loses_a_copy = slot.moving.is_some_and(|moving| [node, source].contains(&moving.leaver));
-            if rollback.since > since || loses_a_copy || !slot.is_old_holder(node) {
+            // The incoming replica may have been filled from two stale replicas, so the handover would leave one copy again.
+            let loses_a_copy =
+                slot.moving.is_some_and(|moving| [node, source].contains(&moving.outgoing_replica));
+            if rollback.since > since || loses_a_copy || !slot.is_old_replica(node) {
                 continue;
             }
-            if slot.is_old_holder(source) && rollbacks.is_replaced(id, &slot, source) {
+            if slot.is_old_replica(source) && rollbacks.is_replaced(id, &slot, source) {
                 continue;
             }
             rollbacks.required.remove(&(id, source));
             rollbacks.held_at.remove(&(id, source));
             rollbacks.has_lifted = true;
-            if !slot.is_old_holder(source) {
-                // The source's copy is deleted, so `node` may have the only one. It stopped merging from the source
-                // when it installed the handover, so a merge from it that begins in this epoch finds everything.
+            if !slot.is_old_replica(source) {
+                // The source's copy is deleted, so `node` may have the only one. It stopped resyncing from the source
+                // when it installed the handover, so a resync from it that begins in this epoch finds everything.
                 let inherited = Rollback { since: view.epoch(), ..rollback };
                 let required = rollbacks.required.entry((id, node)).or_insert(inherited);
                 *required = inherited.max(*required);

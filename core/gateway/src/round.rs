@@ -1,13 +1,13 @@
-//! One question put to a slot's holders, and who has answered it.
+//! One question put to a slot's replicas, and who has answered it.
 //!
 //! A round belongs to one epoch. When the next is installed, its operation starts a new round, so a
-//! quorum is never made of answers from different epochs (R5).
+//! quorum is never made of answers from different epochs (quorum-write rule).
 
 use std::time::Duration;
 
 use paddock_membership::{MemberState, Slot};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
-use paddock_wire::{Answer, Ask, Refusal, Reply, RequestId};
+use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
@@ -22,7 +22,7 @@ pub(crate) struct Round {
     calls: SmallVec<[Call; 4]>,
 }
 
-/// The round's dealings with one holder.
+/// The round's dealings with one replica.
 #[derive(Debug)]
 struct Call {
     node: NodeId,
@@ -62,7 +62,7 @@ impl Round {
             epoch: cx.view.epoch(),
             slot_id,
             slot,
-            calls: slot.all_holders().map(Call::new).collect(),
+            calls: slot.all_replicas().map(Call::new).collect(),
         })
     }
 
@@ -77,7 +77,7 @@ impl Round {
         cx: &mut Context,
         links: &mut Links,
         node: NodeId,
-        ask: impl FnOnce() -> Ask,
+        ask: impl FnOnce() -> RequestBody,
     ) -> bool {
         let operation = self.operation;
         let call = self.call_mut(node);
@@ -106,13 +106,18 @@ impl Round {
         true
     }
 
-    pub(crate) fn ask_all(&mut self, cx: &mut Context, links: &mut Links, ask: impl Fn(NodeId) -> Ask) {
-        for node in self.slot.all_holders() {
+    pub(crate) fn ask_all(
+        &mut self,
+        cx: &mut Context,
+        links: &mut Links,
+        ask: impl Fn(NodeId) -> RequestBody,
+    ) {
+        for node in self.slot.all_replicas() {
             self.ask(cx, links, node, || ask(node));
         }
     }
 
-    /// Forgets all answers, so that the same holders can be asked something else.
+    /// Forgets all answers, so that the same replicas can be asked something else.
     pub(crate) fn restart(&mut self, links: &mut Links) {
         self.end(links);
         self.calls.iter_mut().for_each(|call| *call = Call::new(call.node));
@@ -126,7 +131,7 @@ impl Round {
         }
     }
 
-    /// Lets a holder that has answered be asked something more.
+    /// Lets a replica that has answered be asked something more.
     pub(crate) fn reopen(&mut self, node: NodeId) {
         let call = self.call_mut(node);
         if call.state == CallState::Answered {
@@ -149,13 +154,13 @@ impl Round {
         cx: &Context,
         node: NodeId,
         reply: Reply,
-        fits: impl FnOnce(Answer) -> Option<T>,
+        fits: impl FnOnce(ReplyBody) -> Option<T>,
     ) -> Option<T> {
         let call = self.calls.iter_mut().find(|call| call.node == node)?;
         if call.first.is_none_or(|first| reply.id < first) || call.state == CallState::Answered {
             return None;
         }
-        let full = reply.answer == Answer::Refused(Refusal::Full);
+        let full = reply.answer == ReplyBody::Refused(Refusal::Full);
         let answer = (reply.epoch == self.epoch).then(|| fits(reply.answer)).flatten();
         call.state = match answer {
             Some(_) => CallState::Answered,
@@ -172,16 +177,16 @@ impl Round {
         self.calls.iter().all(|call| call.state == CallState::Answered)
     }
 
-    /// Work that needs every holder asks nobody until this holds. Otherwise each epoch of a reboot would
-    /// have all of it ask the other holders again.
+    /// Work that needs every replica asks nobody until this holds. Otherwise each epoch of a reboot would
+    /// have all of it ask the other replicas again.
     pub(crate) fn all_are_up(&self, cx: &Context) -> bool {
         let is_up = |node| cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
-        self.slot.all_holders().all(is_up)
+        self.slot.all_replicas().all(is_up)
     }
 
-    /// Whether `node` has yet to be rebuilt (R10).
+    /// Whether `node` has yet to be rebuilt (rejoin rule).
     pub(crate) fn is_untrusted(&self, cx: &Context, node: NodeId) -> bool {
-        self.slot.is_old_holder(node) && !cx.view.trusts(node, self.slot_id)
+        self.slot.is_old_replica(node) && !cx.view.trusts(node, self.slot_id)
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
@@ -204,7 +209,7 @@ impl Round {
         matches!(self.state(node), CallState::Asked { request, .. } if links.fate(request) == Fate::Pending)
     }
 
-    /// When a holder may next be asked again. Only an overdue request needs a timer: the links wake
+    /// When a replica may next be asked again. Only an overdue request needs a timer: the links wake
     /// the operation when one becomes overdue, and most rounds are over before that.
     pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
         let again_at = |call: &Call| match call.state {
@@ -235,11 +240,11 @@ impl Round {
     }
 
     fn state(&self, node: NodeId) -> CallState {
-        self.calls.iter().find(|call| call.node == node).expect("only holders are asked").state
+        self.calls.iter().find(|call| call.node == node).expect("only replicas are asked").state
     }
 
     fn call_mut(&mut self, node: NodeId) -> &mut Call {
-        self.calls.iter_mut().find(|call| call.node == node).expect("only holders are asked")
+        self.calls.iter_mut().find(|call| call.node == node).expect("only replicas are asked")
     }
 }
 

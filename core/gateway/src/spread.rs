@@ -1,15 +1,15 @@
-//! Spreads the reads of an image over its holders.
+//! Spreads the reads of an image over its replicas.
 //!
 //! Hundreds of clones may read one image at once, from many gateways. Its few slots fall unevenly on the
-//! nodes, but a read needs only two holders of three. So every gateway works out the same plan of whom to
-//! leave out: slot by slot, the holder that has the most left to serve.
+//! nodes, but a read needs only two replicas of three. So every gateway works out the same plan of whom to
+//! leave out: slot by slot, the replica that has the most left to serve.
 
 use paddock_membership::{MemberState, State};
 use paddock_placement::{STRIPE_WIDTH, slot_of};
 use paddock_types::{BlockRange, LayerId, NodeId, ObjectIndex};
 use smallvec::SmallVec;
 
-/// The blocks of a slot are dealt into so many parts, which can each leave out another holder.
+/// The blocks of a slot are dealt into so many parts, which can each leave out another replica.
 const PARTS: u32 = 3;
 
 /// Whom a read of a sealed layer should not ask, if it can help it.
@@ -20,18 +20,18 @@ pub(crate) fn left_out(
     range: BlockRange,
 ) -> Option<NodeId> {
     let (lineage, column) = (state.layer(layer)?.lineage, index.0 % STRIPE_WIDTH);
-    let holders = |column: u32| {
+    let replicas = |column: u32| {
         let slot = state.slot(slot_of(lineage, ObjectIndex(index.0 / STRIPE_WIDTH * STRIPE_WIDTH + column)));
-        // In a move there is no choice: only the two holders that stay are a quorum by themselves.
-        slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.old_holders())
+        // In a move there is no choice: only the two replicas that stay are a quorum by themselves.
+        slot.filter(|slot| slot.moving.is_none()).map(|slot| slot.old_replicas())
     };
-    let stripe: [_; STRIPE_WIDTH as usize] = std::array::from_fn(|at| holders(at.try_into().ok()?));
+    let stripe: [_; STRIPE_WIDTH as usize] = std::array::from_fn(|at| replicas(at.try_into().ok()?));
     let is_up = |node| state.member(node).is_some_and(|member| member.state == MemberState::Up);
     let part = (index.0 / STRIPE_WIDTH + u32::from(range.start)) % PARTS;
     plan(&stripe, is_up).nth((part * STRIPE_WIDTH + column) as usize)?
 }
 
-/// The holder that each slot leaves out for its first part, then for its second, and so on.
+/// The replica that each slot leaves out for its first part, then for its second, and so on.
 fn plan(
     stripe: &[Option<[NodeId; 3]>],
     is_up: impl Fn(NodeId) -> bool,
@@ -46,7 +46,7 @@ fn plan(
         at
     };
     let places: SmallVec<[_; 16]> =
-        stripe.iter().map(|holders| holders.map(|it| it.map(&mut enter))).collect();
+        stripe.iter().map(|replicas| replicas.map(|it| it.map(&mut enter))).collect();
     (0..PARTS as usize * places.len()).map(move |step| {
         let fullest = places[step % places.len()]?.into_iter().max_by_key(|&at| loads[at].1)?;
         loads[fullest].1 -= 1;
@@ -64,8 +64,8 @@ mod tests {
         for _ in 0..3000 {
             let stripe = [(); 16].map(|()| Some([0, 10, 20].map(|zone| NodeId(zone + random.u32(..10)))));
             let mut reads = [0; 30];
-            for (holders, left_out) in stripe.iter().flatten().cycle().zip(plan(&stripe, |_| true)) {
-                holders.iter().filter(|&&it| Some(it) != left_out).for_each(|it| reads[it.0 as usize] += 1);
+            for (replicas, left_out) in stripe.iter().flatten().cycle().zip(plan(&stripe, |_| true)) {
+                replicas.iter().filter(|&&it| Some(it) != left_out).for_each(|it| reads[it.0 as usize] += 1);
             }
             let (most, all) = (reads.into_iter().max().unwrap(), reads.iter().sum::<u32>());
             assert!(f64::from(most) <= 2.6 * f64::from(all) / 30.0, "{stripe:?}");
@@ -73,8 +73,8 @@ mod tests {
     }
 
     #[test]
-    fn a_holder_that_is_not_up_is_always_the_one_left_out() {
-        let stripe = [[1, 2, 3], [2, 4, 5], [2, 6, 7]].map(|holders| Some(holders.map(NodeId)));
+    fn a_replica_that_is_not_up_is_always_the_one_left_out() {
+        let stripe = [[1, 2, 3], [2, 4, 5], [2, 6, 7]].map(|replicas| Some(replicas.map(NodeId)));
         assert!(plan(&stripe, |node| node != NodeId(1)).step_by(3).all(|it| it == Some(NodeId(1))));
     }
 }

@@ -1,6 +1,6 @@
 use paddock_membership::{Origin, SnapshotId, State};
 use paddock_types::{DiskId, LayerId};
-use paddock_wire::{Fence, Target};
+use paddock_wire::{FencingToken, Target};
 
 use crate::IoError;
 use crate::context::Context;
@@ -9,9 +9,9 @@ use crate::context::Context;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Subject {
     /// A disk that is attached here.
-    Disk(Fence),
-    /// A disk that is on its way here. Until it arrives it is read under its holder's generation, and not written.
-    Visit(Fence),
+    Disk(FencingToken),
+    /// A disk that is on its way here. Until it arrives it is read under its owner's generation, and not written.
+    Visit(FencingToken),
     Snapshot {
         disk: DiskId,
         id: SnapshotId,
@@ -21,7 +21,7 @@ pub(crate) enum Subject {
 }
 
 impl Subject {
-    pub(crate) fn fence(self) -> Option<Fence> {
+    pub(crate) fn fence(self) -> Option<FencingToken> {
         match self {
             Self::Disk(fence) | Self::Visit(fence) => Some(fence),
             Self::Snapshot { .. } | Self::Transfer(_) => None,
@@ -30,8 +30,8 @@ impl Subject {
 
     pub(crate) fn disk(self) -> DiskId {
         match self {
-            Self::Disk(Fence { disk, .. })
-            | Self::Visit(Fence { disk, .. })
+            Self::Disk(FencingToken { disk, .. })
+            | Self::Visit(FencingToken { disk, .. })
             | Self::Snapshot { disk, .. }
             | Self::Transfer(disk) => disk,
         }
@@ -43,7 +43,7 @@ impl Subject {
         cx.view.disk(disk).is_some_and(|disk| !cx.view.may_read(cx.me.gateway, disk))
     }
 
-    /// What to ask the holders for, and the layer that this means. Both can change with an epoch.
+    /// What to ask the replicas for, and the layer that this means. Both can change with an epoch.
     pub(crate) fn resolve(self, state: &State) -> Result<(Target, LayerId), IoError> {
         let disk = state.disk(self.disk()).ok_or(IoError::Fenced)?;
         match self {

@@ -1,4 +1,4 @@
-//! Weighs the answers to a read: which version wins, and what must be written before it is returned (R6, R8).
+//! Weighs the answers to a read: which version wins, and what must be written before it is returned (quorum-read and unclean-disk rules).
 
 use std::collections::BTreeSet;
 use std::ptr;
@@ -7,7 +7,7 @@ use paddock_membership::Slot;
 use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Stamp, Version};
 use smallvec::SmallVec;
 
-/// What each holder has said of one range of blocks, all under one epoch.
+/// What each replica has said of one range of blocks, all under one epoch.
 #[derive(Debug, Default)]
 pub(crate) struct Tally {
     answers: SmallVec<[(NodeId, Blocks); 3]>,
@@ -16,12 +16,12 @@ pub(crate) struct Tally {
 /// What a read found.
 #[derive(Debug)]
 pub(crate) struct Finding {
-    /// The winning version of each block, with its data if that was wanted. It is damaged if no holder
+    /// The winning version of each block, with its data if that was wanted. It is damaged if no replica
     /// that has answered has a good copy.
     pub blocks: Blocks,
     /// One for each block, or none at all if every block is settled.
     pub remedies: Vec<Remedy>,
-    /// The winners that were never acknowledged: every holder has caught up and answered, and only one has them.
+    /// The winners that were never acknowledged: every replica has caught up and answered, and only one has them.
     pub lone: Vec<Stamp>,
     /// A replica that was not heard may have the last copy of a later write, if a drive lost the other unnoticed.
     /// A read accepts that risk (promise 7). A discard does not, because that write would come back and undo it.
@@ -32,9 +32,9 @@ pub(crate) struct Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Remedy {
     None,
-    /// Less than a write quorum has reported the winner (R6).
+    /// Less than a write quorum has reported the winner (quorum-read rule).
     WriteBack,
-    /// A holder that was not heard may have a higher stamp from a dead writer. A fresh one buries it (R8).
+    /// A replica that was not heard may have a higher stamp from a dead writer. A fresh one buries it (unclean-disk rule).
     Rewrite,
     /// The same for a lone write that was heard of, and is worthless.
     Bury,
@@ -47,19 +47,19 @@ pub(crate) struct Standard<'a> {
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
-    /// A winner of an earlier generation than this was sealed, and so is on a write quorum already. Holders
-    /// refuse such a stamp from a gateway, and one that lacks it gets it by a merge.
+    /// A winner of an earlier generation than this was sealed, and so is on a write quorum already. Replicas
+    /// refuse such a stamp from a gateway, and one that lacks it gets it by a resync.
     pub sealed_before: Generation,
-    /// Every holder has caught up and answered.
+    /// Every replica has caught up and answered.
     pub all_vouch: bool,
     /// See [`Finding::may_be_stale`].
     pub may_be_stale: bool,
-    /// Only once every holder has answered, only for a read that may draw a stamp or settles nothing, and only if
+    /// Only once every replica has answered, only for a read that may draw a stamp or settles nothing, and only if
     /// no replica is suspected of a rollback.
     pub burial: Option<Burial<'a>>,
 }
 
-/// A winner that only one of all the holders has can be buried under the value that it would have replaced.
+/// A winner that only one of all the replicas has can be buried under the value that it would have replaced.
 ///
 /// Keeping it is the safer choice, for its second copy may be on a disk that was rolled back too little to
 /// notice. So it is buried only if it is damaged, or is one of the writes that this gateway has `given_up`.
@@ -71,7 +71,7 @@ pub(crate) struct Burial<'a> {
 #[derive(Debug)]
 pub(crate) enum Verdict {
     Found(Finding),
-    /// These holders have a winning version whose data nobody has sent.
+    /// These replicas have a winning version whose data nobody has sent.
     NeedsData(SmallVec<[NodeId; 4]>),
 }
 
@@ -130,7 +130,7 @@ impl Tally {
             let buried_under = standard.burial.and_then(|burial| burial.grave(highest, versions()));
             let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
-            // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (R14).
+            // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (reconciliation rule).
             let data = agreeing().filter_map(|&(_, _, data)| data).max().filter(|_| standard.with_data);
             if standard.with_data && winner.has_data() && data.is_none() {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());

@@ -1,4 +1,4 @@
-//! Carries out a transfer: the copying by which a layer is folded into another, or a clone is flattened,
+//! Carries out a transfer: the copying by which a layer is coalesced into another, or a clone is flattened,
 //! or the comparison by which a sealed layer is reconciled.
 //!
 //! Only the gateway inside a node does this, because a transfer writes into layers that snapshots show.
@@ -166,7 +166,7 @@ impl Copier {
     }
 }
 
-/// The layer of this lineage that the transfer copies from. A fold in that lineage can change it.
+/// The layer of this lineage that the transfer copies from. A coalesce in that lineage can change it.
 pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Option<LayerId> {
     sources(state, transfer).find(|&(of, _)| of == lineage).map(|(_, layer)| layer)
 }

@@ -5,26 +5,26 @@ use crate::Fairness;
 /// The gateway's bounds and timers. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// A holder is late after a few times the usual latency, but never sooner or later than these.
+    /// A replica is late after a few times the usual latency, but never sooner or later than these.
     pub hedge_min: Duration,
     pub hedge_max: Duration,
-    /// A read waits this much longer for a late holder before it turns to one that is catching up.
+    /// A read waits this much longer for a late replica before it turns to one that is catching up.
     pub spare: Duration,
-    /// A read of an unreconciled layer waits this long for the third holder (R14).
+    /// A read of an unreconciled layer waits this long for the third replica (reconciliation rule).
     pub compare: Duration,
-    /// A late holder is avoided for a few times as long as it was late, and at most this long.
+    /// A late replica is avoided for a few times as long as it was late, and at most this long.
     pub avoid_max: Duration,
-    /// A holder that answers nothing for this long gets only pings until it does.
+    /// A replica that answers nothing for this long gets only pings until it does.
     pub silence: Duration,
-    /// The time between pings, and between tries at a holder that refused.
+    /// The time between pings, and between tries at a replica that refused.
     pub retry: Duration,
     /// An unanswered request is sent again after this long, then after twice as long, and so on.
     pub resend: Duration,
     /// An unanswered request is forgotten after this long.
     pub forget: Duration,
-    /// The most unanswered bytes for one holder. Past it, the holder's share waits or is dropped.
+    /// The most unanswered bytes for one replica. Past it, the replica's share waits or is dropped.
     pub window_bytes: usize,
-    /// Hints gather this long. Each late answer of their holder puts them off by up to `hint_calm`,
+    /// Hints gather this long. Each late answer of their replica puts them off by up to `hint_calm`,
     /// and all together by at most `hint_max`.
     pub hint_min: Duration,
     pub hint_calm: Duration,

@@ -1,13 +1,13 @@
-//! A quorum write, and the room for it (R5).
+//! A quorum write, and the room for it (quorum-write rule).
 //!
 //! No data leaves before a write quorum has room for it, so a full cluster refuses a write whole, and
-//! leaves nothing on a minority that a later read would need space to settle. Nearly always the holders
+//! leaves nothing on a minority that a later read would need space to settle. Nearly always the replicas
 //! have said, with their last answers, that they have plenty. Only otherwise are they asked first.
 
 use bytes::Bytes;
 use paddock_membership::{Format, MemberState};
 use paddock_types::{Allowance, Blocks, LayerId, NodeId, ObjectIndex};
-use paddock_wire::{Answer, Ask, Fence, Refusal, Reply, WriteKind};
+use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -23,19 +23,19 @@ pub(crate) struct Writing {
 
 #[derive(Debug)]
 pub(crate) struct Write {
-    pub fence: Fence,
+    pub fence: FencingToken,
     pub index: ObjectIndex,
     pub blocks: Blocks,
     pub cause: Cause,
 }
 
-/// Why something is written, which decides what it may do about a full holder.
+/// Why something is written, which decides what it may do about a full replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
     Guest,
     /// A read cannot end without it, so it may have this much if there is no ordinary room.
     Remedy(Allowance),
-    /// A read brings an acknowledged write to a holder that missed it. It can end without that.
+    /// A read brings an acknowledged write to a replica that missed it. It can end without that.
     Repair,
     Transfer(LayerId),
 }
@@ -44,7 +44,7 @@ pub(crate) enum Cause {
 enum Stage {
     /// Nothing has been sent but the versions.
     Asking(Allowance),
-    /// The holders that had room are held to it, even if that takes some of their reserve.
+    /// The replicas that had room are held to it, even if that takes some of their reserve.
     Storing { had_room: SmallVec<[NodeId; 4]> },
 }
 
@@ -62,7 +62,7 @@ impl Writing {
         // Zeroes ask for room too, because their stamps may need a new record or page of a table.
         let stage = match write.cause {
             _ if cx.view.format() >= Format::ROOM => Stage::Asking(Allowance::Ordinary),
-            Cause::Remedy(_) => Stage::Storing { had_room: round.slot.all_holders().collect() },
+            Cause::Remedy(_) => Stage::Storing { had_room: round.slot.all_replicas().collect() },
             _ => Stage::Storing { had_room: SmallVec::new() },
         };
         Self { round, write, stage }
@@ -74,9 +74,9 @@ impl Writing {
         // starts again. A store cannot tell the zeroes of such a write from a discard, which does wait.
         let seeks_room = matches!((self.write.cause, &self.stage), (Cause::Remedy(_), Stage::Asking(_)));
         if (self.write.cause == Cause::Repair || seeks_room)
-            && reply.answer == Answer::Refused(Refusal::AwaitsSpace)
+            && reply.answer == ReplyBody::Refused(Refusal::AwaitsSpace)
         {
-            reply.answer = Answer::Refused(Refusal::Full);
+            reply.answer = ReplyBody::Refused(Refusal::Full);
         }
         self.round.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
@@ -90,11 +90,11 @@ impl Writing {
     }
 
     fn find_room(&mut self, cx: &mut Context, links: &mut Links, allowance: Allowance) -> Option<Written> {
-        // A read does not wait for a holder that has room and is silent.
+        // A read does not wait for a replica that has room and is silent.
         let is_awaited = |node| self.write.cause == Cause::Guest || links.may_answer(cx, node);
         let has_room =
             |&node: &NodeId| links.has_plenty(node) && is_awaited(node) || self.round.has_answered(node);
-        let had_room: SmallVec<_> = self.round.slot.all_holders().filter(has_room).collect();
+        let had_room: SmallVec<_> = self.round.slot.all_replicas().filter(has_room).collect();
         if self.round.slot.is_write_quorum(|node| had_room.contains(&node)) {
             return self.enter(cx, links, Stage::Storing { had_room });
         }
@@ -105,7 +105,7 @@ impl Writing {
         let ask = |allowance| {
             let Write { fence, index, ref blocks, cause } = self.write;
             let versions = Blocks { start: blocks.start, spans: blocks.spans.clone(), data: Bytes::new() };
-            Ask::Room { fence, index, versions, kind: cause.kind(false), allowance }
+            RequestBody::Room { fence, index, versions, kind: cause.kind(false), allowance }
         };
         if is_refused {
             self.round.restart(links);
@@ -125,15 +125,15 @@ impl Writing {
             return Some(Written::PerhapsOnMinority);
         }
         let Write { fence, index, ref blocks, cause } = self.write;
-        // If a holder that had room has fallen silent since, a remedy needs another to take its place. So does a
+        // If a replica that had room has fallen silent since, a remedy needs another to take its place. So does a
         // guest's write in a slot that is nearly full, where it would have been refused had that been known.
         let is_let_down = (matches!(cause, Cause::Remedy(_))
             || cause == Cause::Guest && self.is_nearly_full(cx, links))
             && !self.round.slot.is_write_quorum(|node| self.had_room(node) && links.may_answer(cx, node));
         let expected: SmallVec<[_; 4]> =
-            self.round.slot.all_holders().filter(|&node| is_let_down || self.had_room(node)).collect();
+            self.round.slot.all_replicas().filter(|&node| is_let_down || self.had_room(node)).collect();
         let kind = |node| cause.kind(expected.contains(&node));
-        self.round.ask_all(cx, links, |node| Ask::Write {
+        self.round.ask_all(cx, links, |node| RequestBody::Write {
             fence,
             index,
             blocks: blocks.clone(),
@@ -152,28 +152,28 @@ impl Writing {
         }
     }
 
-    /// Whether no holder of the slot is known to have plenty of room.
+    /// Whether no replica of the slot is known to have plenty of room.
     fn is_nearly_full(&self, cx: &Context, links: &Links) -> bool {
-        cx.view.format() >= Format::ROOM && !self.round.slot.all_holders().any(|node| links.has_plenty(node))
+        cx.view.format() >= Format::ROOM && !self.round.slot.all_replicas().any(|node| links.has_plenty(node))
     }
 
     fn had_room(&self, node: NodeId) -> bool {
         matches!(&self.stage, Stage::Storing { had_room } if had_room.contains(&node))
     }
 
-    /// Whether the full holders leave no quorum that is worth waiting for.
+    /// Whether the full replicas leave no quorum that is worth waiting for.
     fn is_refused(&self, cx: &Context, links: &Links) -> bool {
         let round = &self.round;
         let is_awaited = |node| match (self.write.cause, &self.stage) {
             (Cause::Repair, _) | (Cause::Remedy(_) | Cause::Transfer(_), Stage::Asking(_)) => {
                 links.may_answer(cx, node)
             }
-            // The absent holder is probably full too, and the write would hold up reads of its blocks for nothing.
+            // The absent replica is probably full too, and the write would hold up reads of its blocks for nothing.
             (Cause::Guest, Stage::Asking(_)) if self.is_nearly_full(cx, links) => links.may_answer(cx, node),
-            // A holder that may yet return is waited for, because a reboot must cause no error.
+            // A replica that may yet return is waited for, because a reboot must cause no error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
-        round.slot.all_holders().any(|node| round.is_full(node))
+        round.slot.all_replicas().any(|node| round.is_full(node))
             && !round.slot.is_write_quorum(|node| !round.is_full(node) && is_awaited(node))
     }
 

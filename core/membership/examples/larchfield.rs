@@ -1,4 +1,4 @@
-//! Measures the state, the steward and `status` at 600 nodes and 40,000 disks.
+//! Measures the state, the balancer and `status` at 600 nodes and 40,000 disks.
 //!
 //! `cargo run --release -p paddock-membership --example larchfield`
 #![allow(clippy::disallowed_methods, reason = "a measurement needs a clock")]
@@ -48,17 +48,17 @@ fn main() {
     rebalance(&mut cluster);
 }
 
-/// Newcomers fill at once, so this measures planning alone.
+/// Incoming replicas fill at once, so this measures planning alone.
 fn rebalance(cluster: &mut Cluster) {
     let (start, epoch, copies) = (cluster.now, cluster.state.epoch(), cluster.state.slots().count() * 3);
     let (mut longest_poll, mut longest_apply, mut end) = (Duration::ZERO, Duration::ZERO, start);
     while cluster.now - start < seconds(120) {
         let clock = Instant::now();
-        let mut events = cluster.steward.poll(cluster.now, &cluster.state, &cluster.reports);
+        let mut events = cluster.balancer.poll(cluster.now, &cluster.state, &cluster.reports);
         longest_poll = longest_poll.max(clock.elapsed());
         events.extend(cluster.fill_notices());
         if events.is_empty() {
-            cluster.now = cluster.steward.deadline();
+            cluster.now = cluster.balancer.deadline();
         } else {
             let (_view, clock) = (cluster.state.clone(), Instant::now());
             end = cluster.order_all(events).epoch.map_or(end, |_| cluster.now);

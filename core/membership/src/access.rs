@@ -56,7 +56,7 @@ impl State {
     }
 
     /// Whether the gateway may read the disk's layers. A node's own always may: nodes have the blocks
-    /// anyway, do the upkeep, and are where a backup of any disk can be taken.
+    /// anyway, do the background jobs, and are where a backup of any disk can be taken.
     pub fn may_read(&self, gateway: GatewayId, disk: &Disk) -> bool {
         disk.is_open_to(gateway)
             || self.gateway(gateway).is_some_and(|gateway| self.member_named(&gateway.name).is_some())

@@ -7,7 +7,7 @@ use paddock_types::{DiskId, Generation, LayerId, Lineage, NodeId, ObjectIndex};
 use crate::{Disk, Snapshot, State};
 
 impl State {
-    /// `top` and the layers of its lineage below it. They lie in the same slots, so one holder has them all.
+    /// `top` and the layers of its lineage below it. They lie in the same slots, so one replica has them all.
     pub fn chain(&self, top: LayerId) -> impl Iterator<Item = LayerId> {
         let lineage = self.layer(top).map(|layer| layer.lineage);
         let of_lineage = move |id| Some((id, self.layer(id).filter(|layer| Some(layer.lineage) == lineage)?));
@@ -24,7 +24,7 @@ impl State {
         iter::successors(Some(top), |&layer| self.layer(layer)?.parent)
     }
 
-    /// The earliest generation of which any of these layers has blocks whose replicas no node has compared (R14).
+    /// The earliest generation of which any of these layers has blocks whose replicas no node has compared (reconciliation rule).
     pub fn unreconciled_since(&self, layers: impl IntoIterator<Item = LayerId>) -> Option<Generation> {
         layers.into_iter().filter_map(|layer| self.layer(layer)?.unreconciled_since).min()
     }
@@ -45,26 +45,26 @@ impl State {
     /// The oldest generation whose stamps the disk's gateway may write.
     ///
     /// An older stamp in the top layer could tie with a sealed block, or hide a higher stamp in a clone's base.
-    /// A fold or a flattening would then change what a snapshot of that layer shows.
+    /// A coalesce or a flattening would then change what a snapshot of that layer shows.
     pub fn oldest_writable_generation(&self, disk: &Disk) -> Generation {
         self.layer(disk.top).expect("a disk's layers exist").writable_since
     }
 
     /// The disks whose transfers this node is to carry out.
     pub fn transfers_of(&self, node: NodeId) -> impl Iterator<Item = &Disk> {
-        let disks = self.upkeep.iter().filter_map(|&disk| self.disk(disk));
+        let disks = self.background_jobs.iter().filter_map(|&disk| self.disk(disk));
         disks.filter(move |disk| self.transfer_node(disk) == Some(node))
     }
 
     /// The node that carries out the disk's transfer, if it has one. Safety does not depend on there being only one.
     ///
-    /// It is the holder of the disk's first slot that has been present longest. A holder that returns
+    /// It is the replica of the disk's first slot that has been present longest. A replica that returns
     /// therefore never takes the work from one that is part of the way through it.
     pub fn transfer_node(&self, disk: &Disk) -> Option<NodeId> {
         disk.history.transfer?;
-        let holders = self.slot(disk.slot_of(ObjectIndex(0)))?.old_holders();
-        let present = holders.into_iter().filter(|&node| self.is_present(node));
-        present.min_by_key(|&node| self.member(node).map(|member| member.return_epoch))
+        let replicas = self.slot(disk.slot_of(ObjectIndex(0)))?.old_replicas();
+        let present = replicas.into_iter().filter(|&node| self.is_present(node));
+        present.min_by_key(|&node| self.member(node).map(|member| member.rejoin_epoch))
     }
 
     /// The disks that lie directly on a snapshot's layer.

@@ -43,14 +43,14 @@ pub enum Command {
     PauseRecovery(bool),
     /// In bytes a second, for each receiving node.
     CapRecovery(Option<u64>),
-    /// Gives up on the missing copies of those of these slots that are still lost (R12).
+    /// Gives up on the missing copies of those of these slots that are still lost (no-silent-loss rule).
     /// See [`State::lost_slots`](crate::State::lost_slots).
     AcceptLoss {
         slots: Vec<SlotId>,
     },
-    /// Revokes the holder's credentials with serials up to this one. Serials follow the clock.
+    /// Revokes the subject's credentials with serials up to this one. Serials follow the clock.
     Revoke {
-        holder: String,
+        subject: String,
         through: u64,
     },
     /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::Reservation`].
@@ -62,7 +62,7 @@ pub enum Command {
     EndMaintenance {
         nodes: Vec<NodeId>,
     },
-    /// Taken at once if the disk is detached and swept. Otherwise it is pending until its gateway has drained.
+    /// Taken at once if the disk is detached and clean. Otherwise it is pending until its gateway has drained.
     Snapshot {
         disk: DiskId,
         name: String,
@@ -86,7 +86,7 @@ pub enum Command {
     Flatten {
         disk: DiskId,
     },
-    /// Names the gateway that may open the disk beside its holder, or calls that off.
+    /// Names the gateway that may open the disk beside its owner, or calls that off.
     Migrate {
         disk: DiskId,
         to: Option<GatewayId>,

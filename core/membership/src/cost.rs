@@ -10,7 +10,7 @@ const SLOTS_PER_CLAIM: usize = 32;
 
 impl State {
     /// About how many slots applying the event visits. Every process applies an entry on its control
-    /// thread, and a seat orders nothing meanwhile.
+    /// thread, and a voter orders nothing meanwhile.
     pub fn work_of(&self, event: &Event) -> usize {
         let work_of_claims = |host| SLOTS_PER_CLAIM * self.claims.of_host(host).count();
         match *event {
@@ -44,7 +44,7 @@ impl State {
                 !matches!(transfer.from, Origin::Replicas(_))
                     && self.disk(disk).is_some_and(|disk| disk.history.transfer == Some(transfer))
             }
-            Event::Drained { disk, .. } | Event::Detach { disk, .. } => {
+            Event::Quiesced { disk, .. } | Event::Detach { disk, .. } => {
                 self.disk(disk).is_some_and(|disk| disk.history.reopening)
             }
             _ => false,

@@ -1,4 +1,4 @@
-//! The blocks that nodes report as damaged. They are shown to the operator and can start a sweep, but no read depends on them.
+//! The blocks that nodes report as damaged. They are shown to the operator and can start a consistency check, but no read depends on them.
 
 use std::collections::BTreeMap;
 
@@ -43,26 +43,26 @@ impl State {
     }
 
     /// Whether a replica that has this stamp as its newest in the layer must have an acknowledged write, and neither a
-    /// dead writer's nor one that is under way (R8).
+    /// dead writer's nor one that is under way (unclean-disk rule).
     pub fn is_acknowledged(&self, layer: LayerId, stamp: Stamp) -> bool {
         let Some(disk) = self.layer(layer).and_then(|layer| self.disk_of(layer.lineage)) else {
             return false;
         };
         let has_drained = disk.attachment.is_none() || stamp.generation < disk.generation;
-        disk.history.transfer.is_none() && (layer != disk.top || has_drained && !disk.unswept)
+        disk.history.transfer.is_none() && (layer != disk.top || has_drained && !disk.unclean)
     }
 
-    /// The blocks that are damaged on every running holder. It takes two, because a damaged stamp that only
-    /// one holder has may never have been acknowledged.
+    /// The blocks that are damaged on every running replica. It takes two, because a damaged stamp that only
+    /// one replica has may never have been acknowledged.
     pub fn lost_blocks(&self) -> impl Iterator<Item = (&Disk, BlockId)> {
         let mut listed_by: BTreeMap<BlockId, Vec<NodeId>> = BTreeMap::new();
         for (&node, blocks) in &self.damage {
             blocks.iter().for_each(|&block| listed_by.entry(block).or_default().push(node));
         }
         listed_by.into_iter().filter_map(|(block, nodes)| {
-            let holders = self.slot(block.object.slot)?.old_holders();
-            let is_lost = holders.iter().filter(|node| nodes.contains(node)).count() >= 2
-                && holders.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
+            let replicas = self.slot(block.object.slot)?.old_replicas();
+            let is_lost = replicas.iter().filter(|node| nodes.contains(node)).count() >= 2
+                && replicas.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
             Some((self.disk_of(self.layer(block.object.layer)?.lineage)?, block)).filter(|_| is_lost)
         })
     }

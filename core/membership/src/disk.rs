@@ -19,12 +19,12 @@ pub struct Disk {
     pub generation: Generation,
     /// The process that may write: the owner's gateway, or a node that runs the disk's background jobs.
     pub attachment: Option<Attachment>,
-    /// An attachment ended without draining, and no sweep has finished since (R8).
-    pub unswept: bool,
+    /// An attachment ended without draining, and no consistency check has finished since (unclean-disk rule).
+    pub unclean: bool,
     /// How often a gateway has asked for the disk while it was attached.
-    pub knocks: u64,
-    /// How many of those knocks the holder has answered by keeping the disk.
-    pub kept: u64,
+    pub probes: u64,
+    /// How many of those probes the replica has answered by keeping the disk.
+    pub probes_answered: u64,
     pub ownership: Ownership,
     /// When the ownership or the access last changed.
     pub ownership_changed: Position,
@@ -79,7 +79,7 @@ pub struct Layer {
     /// and in a clone's base, is of an earlier generation.
     pub writable_since: Generation,
     /// Blocks of this generation and later were sealed on a gateway's word that the replicas agree on them,
-    /// and no node has compared the replicas yet (R14).
+    /// and no node has compared the replicas yet (reconciliation rule).
     pub unreconciled_since: Option<Generation>,
 }
 

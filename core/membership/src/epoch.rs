@@ -11,7 +11,7 @@ pub struct EpochRecord {
     pub epoch: Epoch,
     /// In words: "n1, n2 and n3 said goodbye; 12 moves called off".
     pub cause: String,
-    /// Covers the members, their states and every slot's holders, as the epoch began.
+    /// Covers the members, their states and every slot's replicas, as the epoch began.
     pub digest: u64,
 }
 

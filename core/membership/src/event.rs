@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use paddock_types::{
-    DiskId, Epoch, GatewayId, Generation, Losses, Mark, NodeId, Peer, Position, SlotId, is_plain_name,
+    DiskId, Epoch, GatewayId, Generation, Losses, NodeId, Peer, Position, SlotId, Watermark, is_plain_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,25 +38,25 @@ pub struct ProposalId(pub u128);
 /// An event may be ordered late or twice, so each names the state that it was meant for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
-    /// A returned node has merged every slot that is not stalled (R9).
+    /// A returned node has resynced every slot that is not stalled (catch-up rule).
     CaughtUp {
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
     },
-    /// A node has merged these slots from two sources if it was not trusted, or else from their verifiers (R10).
+    /// A node has resynced these slots from two sources if it was not trusted, or else from their verifiers (rejoin rule).
     Rebuilt {
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
         slots: Vec<SlotId>,
     },
-    /// A newcomer has merged from two sources; each move is named by its slot and epoch (R11).
+    /// An incoming replica has resynced from two sources; each move is named by its slot and epoch (joint-quorum rule).
     Filled {
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
         moves: Vec<(SlotId, Epoch)>,
     },
     /// Starts a generation, unless `replaces` is no longer the disk's latest, or the process may not
-    /// attach the disk. If the disk was still attached, to whomever, it becomes unswept (R5, R8).
+    /// attach the disk. If the disk was still attached, to whomever, it becomes unclean (quorum-write and unclean-disk rules).
     Attach {
         disk: DiskId,
         to: Attachment,
@@ -68,38 +68,38 @@ pub enum Event {
         generation: Generation,
     },
     /// Another gateway wants the disk, and asks whether the owner's last client is about to close.
-    Knock {
+    ProbeOwner {
         disk: DiskId,
         generation: Generation,
     },
-    /// The holder is alive and has a client, as of this many knocks.
-    Keep {
+    /// The owner is alive and has a client, as of this many probes.
+    ConfirmOwner {
         disk: DiskId,
         generation: Generation,
-        knocks: u64,
+        probes: u64,
     },
-    /// Every holder agreed on the whole disk under this generation (R8).
-    Swept {
+    /// Every replica agreed on the whole disk under this generation (unclean-disk rule).
+    MarkedClean {
         disk: DiskId,
         generation: Generation,
     },
-    /// A node joins, or returns (R10).
+    /// A node joins, or returns (rejoin rule).
     Arrive(Box<Arrival>),
-    /// A node is reported gone, or says goodbye (R2). `mark` is the highest that was heard from it, or `None`
+    /// A node is reported gone, or says goodbye (lease rule). `watermark` is the highest that was heard from it, or `None`
     /// if the leader does not remember its last heartbeats.
     Leave {
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
         cause: Departure,
-        mark: Option<Mark>,
+        watermark: Option<Watermark>,
     },
-    /// Marks that heartbeats carried, logged so that they survive a cold start (R10).
-    Marks(Vec<(NodeId, Mark)>),
+    /// Watermarks that heartbeats carried, logged so that they survive a cold start (rejoin rule).
+    Watermarks(Vec<(NodeId, Watermark)>),
     /// How much of their grace these nodes have used. One that has used it all goes `Out`.
     GraceUsed(Vec<Used<Epoch>>),
     /// How long these reservations have lasted. One that has had its time ends.
     ReservationUsed(Vec<Used<Position>>),
-    /// Steps towards the slots' targets (R11). Each is checked by itself, and skipped if it is stale.
+    /// Steps towards the slots' targets (joint-quorum rule). Each is checked by itself, and skipped if it is stale.
     Rebalance(Rebalance),
     /// A node that is being removed holds nothing any more, and goes `Out`.
     Retire {
@@ -119,19 +119,19 @@ pub enum Event {
     Command(Command),
     /// Changes nothing. Whoever sees it ordered has applied everything that was ordered before it was proposed.
     Barrier,
-    /// The node takes part in ordering every later entry. Only the leading seat proposes this.
-    Seat(NodeId),
-    Unseat(NodeId),
+    /// The node takes part in ordering every later entry. Only the leading voter proposes this.
+    AddVoter(NodeId),
+    RemoveVoter(NodeId),
     /// Every process that follows the log has said that it understands this format.
     RaiseFormat(Format),
-    /// Like `Attach`, but by a node's own gateway, for the upkeep of a disk that no guest has.
-    Adopt {
+    /// Like `Attach`, but by a node's own gateway, for the background jobs of a disk that no guest has.
+    AttachInBackground {
         disk: DiskId,
         to: Attachment,
         replaces: Generation,
     },
-    /// The holder has drained so that the top layer can be sealed, and keeps the disk.
-    Drained {
+    /// The owner has drained so that the top layer can be sealed, and keeps the disk.
+    Quiesced {
         disk: DiskId,
         generation: Generation,
     },
@@ -162,18 +162,18 @@ pub enum Event {
     },
     /// How long these holds have lasted. One that has had its time expires.
     HoldsUsed(Vec<HoldUsed>),
-    /// An untrusted node has merged every version of these slots from both other replicas, but had no room for
-    /// the data. Its copies are then trusted, and unverified until it says `Rebuilt` (R10).
+    /// An untrusted node has resynced every version of these slots from both other replicas, but had no room for
+    /// the data. Its copies are then trusted, and unverified until it says `Rebuilt` (rejoin rule).
     RebuiltStamps {
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
         slots: Vec<SlotId>,
     },
-    /// The node's mark covers every write that it has acknowledged under an epoch before `epoch`. So a replica that had
-    /// returned without its data by then need not verify the node's drive after a blackout (R10).
-    MarkAfterLoss {
+    /// The node's watermark covers every write that it has acknowledged under an epoch before `epoch`. So a replica that had
+    /// returned without its data by then need not verify the node's drive after a blackout (rejoin rule).
+    WatermarkAfterLoss {
         node: NodeId,
-        mark: Mark,
+        watermark: Watermark,
         epoch: Epoch,
     },
 }
@@ -181,7 +181,9 @@ pub enum Event {
 impl Event {
     /// Whether the peer's role allows it to propose this. A gateway may speak only of attachments.
     pub fn is_allowed_from(&self, peer: Peer) -> bool {
-        let Peer::Gateway(proposer) = peer else { return !matches!(self, Self::Seat(_) | Self::Unseat(_)) };
+        let Peer::Gateway(proposer) = peer else {
+            return !matches!(self, Self::AddVoter(_) | Self::RemoveVoter(_));
+        };
         match self {
             Self::Barrier => true,
             Self::Attach { to, .. } => to.gateway == proposer,
@@ -194,31 +196,34 @@ impl Event {
             Self::BarredClientClosed { name, host, .. } => {
                 *host == proposer && name.splitn(2, '@').all(is_plain_name)
             }
-            Self::Drained { .. } => true,
-            Self::Detach { .. } | Self::Knock { .. } | Self::Keep { .. } | Self::Swept { .. } => true,
+            Self::Quiesced { .. } => true,
+            Self::Detach { .. }
+            | Self::ProbeOwner { .. }
+            | Self::ConfirmOwner { .. }
+            | Self::MarkedClean { .. } => true,
             _ => false,
         }
     }
 
-    /// Whether a gateway is saying what only another could know: that a disk is drained, swept or in use.
+    /// Whether a gateway is saying what only another could know: that a disk is drained, clean or in use.
     /// Asking for a disk that is not open to it counts too.
-    /// A generation that `state` has not reached counts as another's. Its true holder will try again.
+    /// A generation that `state` has not reached counts as another's. Its true replica will try again.
     pub fn speaks_for_another(&self, peer: Peer, state: &State) -> bool {
         let Peer::Gateway(proposer) = peer else { return false };
-        // The owner answers each knock with an event, so a stranger could use up the owner's quota.
-        if let Self::Knock { disk, .. } = *self {
+        // The owner answers each probe with an event, so a stranger could use up the owner's quota.
+        if let Self::ProbeOwner { disk, .. } = *self {
             return state.disk(disk).is_none_or(|disk| !disk.is_open_to(proposer));
         }
         let (Self::Detach { disk, generation }
-        | Self::Drained { disk, generation }
-        | Self::Keep { disk, generation, .. }
-        | Self::Swept { disk, generation }) = *self
+        | Self::Quiesced { disk, generation }
+        | Self::ConfirmOwner { disk, generation, .. }
+        | Self::MarkedClean { disk, generation }) = *self
         else {
             return false;
         };
-        // With no holder it may be a late word of the last one, unless the disk is not for this gateway at all.
+        // With no owner it may be a late word of the last one, unless the disk is not for this gateway at all.
         let is_another_s = |disk: &Disk| match disk.attachment {
-            Some(holder) => holder.gateway != proposer,
+            Some(owner) => owner.gateway != proposer,
             None => !disk.is_open_to(proposer),
         };
         generation.position() > state.position()
@@ -238,7 +243,7 @@ impl Event {
             },
             Self::Clients(list) => (list.clients.len() + list.replaced.len()) * 11,
             Self::HoldsUsed(holds) => holds.len() * 24,
-            Self::Marks(marks) => marks.len() * 32,
+            Self::Watermarks(watermarks) => watermarks.len() * 32,
             Self::Damaged { blocks, .. } => blocks.len() * 24,
             Self::GraceUsed(nodes) => nodes.len() * 24,
             Self::ReservationUsed(nodes) => nodes.len() * 24,
@@ -264,10 +269,10 @@ pub struct Arrival {
     pub session: Session,
     /// The node's latest return epoch, or `None` if it has never joined. The arrival is void after another.
     pub follows: Option<Epoch>,
-    /// The mark on its disk, before any write.
-    pub found: Mark,
-    /// The highest mark in the answers of a majority of seats.
-    pub heard: Option<Mark>,
+    /// The watermark on its disk, before any write.
+    pub found: Watermark,
+    /// The highest watermark in the answers of a majority of voters.
+    pub heard: Option<Watermark>,
     pub lost: Losses,
     /// One of those voters must have heard the process that last served from this drive for as long as it held a lease.
     pub is_remembered: bool,
@@ -275,12 +280,12 @@ pub struct Arrival {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Departure {
-    /// A majority of seats have not heard it for longer than its lease.
+    /// A majority of voters have not heard it for longer than its lease.
     Gone,
     Goodbye,
 }
 
-/// A reading of the steward's clock for one node. `since` keeps it from counting against a later wait.
+/// A reading of the balancer's clock for one node. `since` keeps it from counting against a later wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Used<Since> {
     pub node: NodeId,
@@ -318,6 +323,6 @@ impl Rebalance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub slot: SlotId,
-    pub leaver: NodeId,
-    pub newcomer: NodeId,
+    pub outgoing_replica: NodeId,
+    pub incoming_replica: NodeId,
 }

@@ -1,7 +1,7 @@
 //! Which kinds of event the cluster may use, so that its programs can be replaced one at a time.
 //!
-//! A program that meets an event it cannot decode can neither skip it (R1) nor go on. So every kind
-//! of event names the format that brought it, the state holds the cluster's format, and no seat lets
+//! A program that meets an event it cannot decode can neither skip it (in-order-log rule) nor go on. So every kind
+//! of event names the format that brought it, the state holds the cluster's format, and no voter lets
 //! an event of a later one into the log. The format only rises, and only once every process that
 //! follows the log has said that it understands the new one.
 
@@ -22,7 +22,7 @@ impl Format {
     pub const SNAPSHOTS: Self = Self(2);
     /// Disks that only one gateway may use, tokens that are withdrawn, and lists of damaged blocks.
     pub const ACCESS: Self = Self(3);
-    /// Of the same release: holders say when they are nearly full, and gateways then ask for room first.
+    /// Of the same release: replicas say when they are nearly full, and gateways then ask for room first.
     pub const ROOM: Self = Self::ACCESS;
     /// No new event, but stores write what earlier programs cannot read.
     pub const SHADOWS: Self = Self(4);
@@ -79,19 +79,19 @@ impl Event {
             Self::CaughtUp { .. }
             | Self::Rebuilt { .. }
             | Self::RebuiltStamps { .. }
-            | Self::MarkAfterLoss { .. }
+            | Self::WatermarkAfterLoss { .. }
             | Self::Filled { .. }
             | Self::Attach { .. }
             | Self::Detach { .. }
             | Self::Clients(_)
             | Self::BarredClientClosed { .. }
             | Self::HoldsUsed(_)
-            | Self::Knock { .. }
-            | Self::Keep { .. }
-            | Self::Swept { .. }
+            | Self::ProbeOwner { .. }
+            | Self::ConfirmOwner { .. }
+            | Self::MarkedClean { .. }
             | Self::Arrive(_)
             | Self::Leave { .. }
-            | Self::Marks(_)
+            | Self::Watermarks(_)
             | Self::GraceUsed(_)
             | Self::ReservationUsed(_)
             | Self::Rebalance(_)
@@ -99,11 +99,11 @@ impl Event {
             | Self::GatewayHello { .. }
             | Self::GatewayGone { .. }
             | Self::Barrier
-            | Self::Seat(_)
-            | Self::Unseat(_)
+            | Self::AddVoter(_)
+            | Self::RemoveVoter(_)
             | Self::RaiseFormat(_) => Format::FIRST,
-            Self::Adopt { .. }
-            | Self::Drained { .. }
+            Self::AttachInBackground { .. }
+            | Self::Quiesced { .. }
             | Self::Transferred { .. }
             | Self::SwitchOver { .. } => Format::SNAPSHOTS,
             Self::Damaged { .. } => Format::ACCESS,

@@ -1,4 +1,4 @@
-//! A disk's past: its layers, the snapshots that name them, and the upkeep that they need.
+//! A disk's past: its layers, the snapshots that name them, and the background jobs that they need.
 
 use std::sync::LazyLock;
 
@@ -13,11 +13,11 @@ pub struct History {
     pub snapshots: Vec<Snapshot>,
     /// The layers of the disk's lineage, but for the top. One that no snapshot names is hidden.
     pub sealed: Vec<LayerId>,
-    /// The name of a snapshot that waits for the disk to be drained and swept (R8).
+    /// The name of a snapshot that waits for the disk to be drained and clean (unclean-disk rule).
     pub pending: Option<String>,
     /// The disk is to stop depending on the snapshot that it was cloned from.
     pub flattening: bool,
-    /// The top layer lies on a hidden one, and is to swap places with it before the two are folded.
+    /// The top layer lies on a hidden one, and is to swap places with it before the two are coalesced.
     pub reopening: bool,
     pub transfer: Option<Transfer>,
 }
@@ -26,7 +26,7 @@ pub struct History {
 pub struct Snapshot {
     pub id: SnapshotId,
     pub name: String,
-    /// Changes when layers are folded. What it shows never does.
+    /// Changes when layers are coalesced. What it shows never does.
     pub layer: LayerId,
     pub size: u64,
     /// Every stamp in the snapshot is of an earlier generation, and every later write of this one or a later.
@@ -57,11 +57,11 @@ impl Transfer {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
-    /// A fold: one layer of the same lineage, by itself.
+    /// A coalesce: one layer of the same lineage, by itself.
     Layer(LayerId),
     /// A flattening: all that the snapshot under a clone shows.
     Base(LayerId),
-    /// A reconciliation: the layer's own replicas, which are compared and made to agree (R14). Nothing is let go.
+    /// A reconciliation: the layer's own replicas, which are compared and made to agree (reconciliation rule). Nothing is let go.
     Replicas(LayerId),
 }
 
@@ -81,18 +81,18 @@ impl History {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
     }
 
-    /// Whether the top layer is to be sealed, as soon as the disk is drained and swept.
+    /// Whether the top layer is to be sealed, as soon as the disk is drained and clean.
     pub fn needs_seal(&self) -> bool {
         self.pending.is_some() || self.reopening
     }
 
-    /// Whether a removed snapshot's layer is still to be folded away.
-    pub fn is_folding(&self) -> bool {
+    /// Whether a removed snapshot's layer is still to be coalesced away.
+    pub fn is_coalescing(&self) -> bool {
         self.reopening || matches!(self.transfer, Some(Transfer { from: Origin::Layer(_), .. }))
     }
 
     /// Whether a seal or a transfer is outstanding.
-    pub fn needs_upkeep(&self) -> bool {
+    pub fn needs_background_job(&self) -> bool {
         self.needs_seal() || self.transfer.is_some()
     }
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod apply;
+mod balancer;
 mod chain;
 mod command;
 mod cost;
@@ -27,7 +28,6 @@ mod safety;
 mod slot;
 mod space;
 mod state;
-mod steward;
 mod tables;
 mod traffic;
 mod verification;
@@ -36,6 +36,7 @@ pub mod words;
 
 pub use access::Access;
 pub use apply::{Applied, Outcome};
+pub use balancer::{Balancer, Tuning};
 pub use command::Command;
 pub use damage::BlockId;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
@@ -54,9 +55,8 @@ pub use paddock_placement::slot_of;
 pub use rare::{Rare, Usual};
 pub use refusal::{Refusal, Unsafe};
 pub use report::{GatewayReport, Heard, Rates, Report, Reports, StoreReport};
-pub use slot::{Holder, Move, Slot};
+pub use slot::{AssignedReplica, Move, Slot};
 pub use state::{Recovery, Settings, State};
-pub use steward::{Steward, Tuning};
 pub use traffic::{Latencies, Ranking, Rate, Traffic};
 pub use verification::Continuity;
 pub use view::View;

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use paddock_types::{Epoch, Mark, Position};
+use paddock_types::{Epoch, Position, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Continuity, Session};
@@ -14,10 +14,10 @@ pub struct Member {
     /// Where peers reach it, as `host:port`.
     pub address: String,
     pub state: MemberState,
-    /// The epoch of its join or latest return. It answers nothing under an earlier one (R10).
-    pub return_epoch: Epoch,
-    /// The highest mark of its store that the log has recorded.
-    pub mark: Mark,
+    /// The epoch of its join or latest return. It answers nothing under an earlier one (rejoin rule).
+    pub rejoin_epoch: Epoch,
+    /// The highest watermark of its store that the log has recorded.
+    pub watermark: Watermark,
     /// The process that made that join or return.
     pub session: Session,
     pub intent: Intent,
@@ -33,9 +33,9 @@ impl Member {
         self.state != MemberState::Out && self.intent == Intent::Serve
     }
 
-    /// Whether to log the mark. One from before the latest return may be of a history that was rolled back.
-    pub(crate) fn is_news(&self, mark: Mark) -> bool {
-        mark.boot == self.return_epoch && mark != self.mark && mark.covers(self.mark)
+    /// Whether to log the watermark. One from before the latest return may be of a history that was rolled back.
+    pub(crate) fn is_news(&self, watermark: Watermark) -> bool {
+        watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
     }
 }
 
@@ -70,7 +70,7 @@ pub struct Reservation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberState {
     Up,
-    /// Back, storing new writes, and merging what it missed.
+    /// Back, storing new writes, and resyncing what it missed.
     CatchingUp,
     /// Failed but expected: it keeps its place, and nothing is copied.
     Away,

@@ -260,7 +260,7 @@ impl State {
         let (name, host) = (disk.name.clone(), self.host_name(claim.host()));
         match self.hold_left(claim) {
             Some(left) => Refusal::Held { name, host, left },
-            None => Refusal::InUse { name, holder: host },
+            None => Refusal::InUse { name, owner: host },
         }
     }
 }

@@ -32,8 +32,8 @@ pub enum Refusal {
     Removed { name: String },
     #[error("a disk named {name} already exists\n  next:  choose another name")]
     DiskExists { name: String },
-    #[error("{name} is in use by {holder}\n  next:  stop the client there first")]
-    InUse { name: String, holder: String },
+    #[error("{name} is in use by {owner}\n  next:  stop the client there first")]
+    InUse { name: String, owner: String },
     #[error("{name} has {size} bytes, and a disk cannot shrink\n  next:  give a larger size")]
     Shrinks { name: String, size: u64 },
     #[error(

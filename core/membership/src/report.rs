@@ -1,12 +1,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, Fill, GatewayId, Mark, NodeId, Peer};
+use paddock_types::{DiskId, Fill, GatewayId, NodeId, Peer, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
 
-/// The latest that the seats have heard from each process.
+/// The latest that the voters have heard from each process.
 pub type Reports = BTreeMap<Peer, Heard>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct Report {
 }
 
 impl Report {
-    /// What may be believed of this report, from a gateway that runs alone. It has no store and merges nothing,
+    /// What may be believed of this report, from a gateway that runs alone. It has no store and resyncs nothing,
     /// and knows only of the disks that it may read.
     #[must_use]
     pub fn credible_from(self, gateway: GatewayId, state: &State) -> Self {
@@ -59,7 +59,7 @@ impl Report {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rates {
     pub operations_per_second: u64,
-    pub merged_bytes_per_second: u64,
+    pub resynced_bytes_per_second: u64,
     /// The part of that which is catch-up, and not repair or a move.
     pub catch_up_bytes_per_second: u64,
 }
@@ -67,8 +67,8 @@ pub struct Rates {
 impl Rates {
     pub(crate) fn add(&mut self, other: Self) {
         self.operations_per_second = self.operations_per_second.saturating_add(other.operations_per_second);
-        self.merged_bytes_per_second =
-            self.merged_bytes_per_second.saturating_add(other.merged_bytes_per_second);
+        self.resynced_bytes_per_second =
+            self.resynced_bytes_per_second.saturating_add(other.resynced_bytes_per_second);
         self.catch_up_bytes_per_second =
             self.catch_up_bytes_per_second.saturating_add(other.catch_up_bytes_per_second);
     }
@@ -76,24 +76,24 @@ impl Rates {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreReport {
-    pub mark: Mark,
+    pub watermark: Watermark,
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     /// Slots in which the node knows that it lacks writes, moves aside.
     pub slots_behind: u32,
-    /// All that merges have received since the process started.
-    pub merged_bytes: u64,
+    /// All that resyncs have received since the process started.
+    pub resynced_bytes: u64,
     pub catch_up_bytes: u64,
     pub fill: Fill,
     /// The gateway that has most recently said that the node missed writes, if one has just now.
     pub hinted_by: Option<GatewayId>,
-    /// The node has merged all of its slots from both other holders within this time, so it lacks no older write.
+    /// The node has resynced all of its slots from both other replicas within this time, so it lacks no older write.
     pub compared_within: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayReport {
-    /// Slots in which a present holder missed a write and has not been told yet.
+    /// Slots in which a present replica missed a write and has not been told yet.
     pub hints_owed: u32,
     /// Guest operations completed since the process started.
     pub operations: u64,

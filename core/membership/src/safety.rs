@@ -1,6 +1,6 @@
-//! What a slot can bear: when it may move (R11), when it is stalled or lost (R12), and which nodes may stop.
+//! What a slot can bear: when it may move (joint-quorum rule), when it is stalled or lost (no-silent-loss rule), and which nodes may stop.
 //!
-//! The steward plans by these rules and `apply` enforces them, so the two cannot disagree.
+//! The balancer plans by these rules and `apply` enforces them, so the two cannot disagree.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,12 +11,12 @@ use crate::words::natural;
 use crate::{Disk, Intent, Member, MemberState, State, Step, Unsafe};
 
 impl State {
-    /// Whether the old holder is running with an intact copy, so that others can merge from it.
+    /// Whether the old replica is running with an intact copy, so that others can resync from it.
     pub fn is_source(&self, node: NodeId, slot: SlotId) -> bool {
         self.is_present(node) && self.trusts(node, slot)
     }
 
-    /// Whether a newcomer may count the old holder among its two sources. An unverified copy may lack a write.
+    /// Whether an incoming replica may count the old replica among its two sources. An unverified copy may lack a write.
     pub fn is_verified_source(&self, node: NodeId, slot: SlotId) -> bool {
         self.is_source(node, slot) && self.is_verified(node, slot)
     }
@@ -31,10 +31,10 @@ impl State {
         !self.has_two_usable_copies(slot, |node| !self.is_out(node))
     }
 
-    /// The slots that a node must empty when it returns with a drive that was last used under `boot` (R10).
+    /// The slots that a node must empty when it returns with a drive that was last used under `boot` (rejoin rule).
     ///
-    /// The node has been trusted with them under a later return, so a sweep may have seen another drive in place of
-    /// this one, and missed a dead writer's write (R8). Two other trusted copies make this one needless. One that is
+    /// The node has been trusted with them under a later return, so a consistency check may have seen another drive in place of
+    /// this one, and missed a dead writer's write (unclean-disk rule). Two other trusted copies make this one needless. One that is
     /// `Out` counts too: if it returns the slot is rebuilt, and the dead writer's write would spread.
     pub fn replaceable_slots(&self, node: NodeId, boot: Epoch) -> impl Iterator<Item = SlotId> {
         self.distrusted_slots(node).filter(move |&slot| {
@@ -48,7 +48,7 @@ impl State {
         let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         // A verifier that was already being rebuilt keeps what it has acknowledged since, and verifies afterwards.
         let is_usable = |node| is_intact(node) && self.is_backed(node, slot, &runs);
-        self.slots.nodes(slot).is_none_or(|holders| two_of(holders, is_usable))
+        self.slots.nodes(slot).is_none_or(|replicas| two_of(replicas, is_usable))
     }
 
     /// What accepting the loss would give up on.
@@ -66,26 +66,26 @@ impl State {
     /// Whether the step leads to the slot's present target.
     pub(crate) fn is_wanted(&self, step: Step) -> bool {
         let places = self.placement().target(step.slot).zip(self.slots.nodes(step.slot));
-        places.is_some_and(|(target, holders)| self.leads_to(target, holders, step))
+        places.is_some_and(|(target, replicas)| self.leads_to(target, replicas, step))
     }
 
     /// Whether the step leads to the target and keeps three zones.
-    pub(crate) fn leads_to(&self, target: [NodeId; 3], holders: [NodeId; 3], step: Step) -> bool {
-        let shares_zone = |&node: &NodeId| self.known(node).zone == self.known(step.newcomer).zone;
-        holders.contains(&step.leaver)
-            && !target.contains(&step.leaver)
-            && target.contains(&step.newcomer)
-            && !holders.contains(&step.newcomer)
-            && !holders.iter().filter(|&&node| node != step.leaver).any(shares_zone)
+    pub(crate) fn leads_to(&self, target: [NodeId; 3], replicas: [NodeId; 3], step: Step) -> bool {
+        let shares_zone = |&node: &NodeId| self.known(node).zone == self.known(step.incoming_replica).zone;
+        replicas.contains(&step.outgoing_replica)
+            && !target.contains(&step.outgoing_replica)
+            && target.contains(&step.incoming_replica)
+            && !replicas.contains(&step.incoming_replica)
+            && !replicas.iter().filter(|&&node| node != step.outgoing_replica).any(shares_zone)
     }
 
     /// Whether a step that leads to the target may begin now.
-    pub(crate) fn may_open(&self, holders: [NodeId; 3], step: Step) -> bool {
-        let newcomer = self.known(step.newcomer);
-        newcomer.state.is_present()
-            && newcomer.reservation.is_none()
-            && holders.iter().all(|&node| node == step.leaver || self.is_present(node))
-            && two_of(holders, |node| self.is_verified_source(node, step.slot))
+    pub(crate) fn may_open(&self, replicas: [NodeId; 3], step: Step) -> bool {
+        let incoming_replica = self.known(step.incoming_replica);
+        incoming_replica.state.is_present()
+            && incoming_replica.reservation.is_none()
+            && replicas.iter().all(|&node| node == step.outgoing_replica || self.is_present(node))
+            && two_of(replicas, |node| self.is_verified_source(node, step.slot))
     }
 
     pub(crate) fn may_retire(&self, node: NodeId) -> bool {
@@ -133,7 +133,7 @@ impl State {
                 .all(|(node, member)| member.state != MemberState::Out || self.held_by(node) == 0)
     }
 
-    /// Goes through all slots. Only a change of a holder's zone can crowd one.
+    /// Goes through all slots. Only a change of a replica's zone can crowd one.
     pub(crate) fn find_crowded_slots(&mut self) {
         let mut numbers = BTreeMap::new();
         let mut number = |zone| {
@@ -142,12 +142,12 @@ impl State {
         };
         let zones: FxHashMap<_, _> =
             self.members().map(|(node, member)| (node, number(&member.zone))).collect();
-        let crowded = self.slots().filter(|(_, holders)| has_twins(holders.map(|node| zones.get(&node))));
+        let crowded = self.slots().filter(|(_, replicas)| has_twins(replicas.map(|node| zones.get(&node))));
         self.crowded = crowded.map(|(slot, _)| slot).collect();
     }
 
     pub(crate) fn is_crowded(&self, slot: SlotId) -> bool {
-        self.slots.nodes(slot).is_some_and(|holders| has_twins(holders.map(|node| &self.known(node).zone)))
+        self.slots.nodes(slot).is_some_and(|replicas| has_twins(replicas.map(|node| &self.known(node).zone)))
     }
 
     fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
@@ -156,9 +156,9 @@ impl State {
                 && self.is_verified_source(node, slot)
                 && self.known(node).reservation.is_none()
         };
-        let mut endangered = self.slots().filter_map(|(slot, holders)| {
-            let node = holders.into_iter().find(|node| wave.contains(node))?;
-            Some((node, holders.into_iter().find(|&peer| peer != node && !stays(peer, slot))?))
+        let mut endangered = self.slots().filter_map(|(slot, replicas)| {
+            let node = replicas.into_iter().find(|node| wave.contains(node))?;
+            Some((node, replicas.into_iter().find(|&peer| peer != node && !stays(peer, slot))?))
         });
         let Some((node, peer)) = endangered.next() else { return Ok(()) };
         let slots = 1 + endangered.count();
@@ -166,7 +166,7 @@ impl State {
     }
 
     pub(crate) fn known(&self, node: NodeId) -> &Member {
-        self.member(node).expect("holders and targets are members, and members are never forgotten")
+        self.member(node).expect("replicas and targets are members, and members are never forgotten")
     }
 
     pub(crate) fn is_out(&self, node: NodeId) -> bool {
@@ -182,6 +182,6 @@ fn has_twins<T: Eq>([a, b, c]: [T; 3]) -> bool {
     a == b || a == c || b == c
 }
 
-pub(crate) fn two_of(holders: [NodeId; 3], counts: impl Fn(NodeId) -> bool) -> bool {
-    holders.into_iter().filter(|&node| counts(node)).count() >= 2
+pub(crate) fn two_of(replicas: [NodeId; 3], counts: impl Fn(NodeId) -> bool) -> bool {
+    replicas.into_iter().filter(|&node| counts(node)).count() >= 2
 }

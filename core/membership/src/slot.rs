@@ -4,57 +4,58 @@ use serde::{Deserialize, Serialize};
 /// Who holds a slot in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
-    /// The old holders: the only ones that decide a read or count as a source.
-    pub holders: [Holder; 3],
+    /// The old replicas: the only ones that decide a read or count as a source.
+    pub replicas: [AssignedReplica; 3],
     pub moving: Option<Move>,
-    /// An operator accepted the loss (R12): a holder that is not trusted rebuilds from whatever the
-    /// other present holders have, trusted or not.
+    /// An operator accepted the loss (no-silent-loss rule): a replica that is not trusted rebuilds from whatever the
+    /// other present replicas have, trusted or not.
     pub loss_accepted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
+pub struct AssignedReplica {
     pub node: NodeId,
-    /// The epoch since which the node has been an old or new holder without a break.
-    pub tenure: Epoch,
+    /// The epoch since which the node has been an old or new replica without a break.
+    pub assignment: Epoch,
 }
 
-/// One holder being replaced by another (R11).
+/// One replica being replaced by another (joint-quorum rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    /// Names the move, and is the newcomer's tenure.
+    /// Names the move, and is the incoming replica's assignment.
     pub epoch: Epoch,
-    pub leaver: NodeId,
-    pub newcomer: NodeId,
+    pub outgoing_replica: NodeId,
+    pub incoming_replica: NodeId,
     pub filled: bool,
 }
 
 impl Slot {
-    pub fn old_holders(&self) -> [NodeId; 3] {
-        self.holders.map(|holder| holder.node)
+    pub fn old_replicas(&self) -> [NodeId; 3] {
+        self.replicas.map(|replica| replica.node)
     }
 
-    /// The old holders and the newcomer: everyone that a write goes to.
-    pub fn all_holders(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.old_holders().into_iter().chain(self.moving.map(|moving| moving.newcomer))
+    /// The old replicas and the incoming replica: everyone that a write goes to.
+    pub fn all_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.old_replicas().into_iter().chain(self.moving.map(|moving| moving.incoming_replica))
     }
 
-    pub fn is_old_holder(&self, node: NodeId) -> bool {
-        self.old_holders().contains(&node)
+    pub fn is_old_replica(&self, node: NodeId) -> bool {
+        self.old_replicas().contains(&node)
     }
 
-    /// `None` unless the node is an old or new holder.
-    pub fn tenure(&self, node: NodeId) -> Option<Epoch> {
-        let old = self.holders.iter().find(|holder| holder.node == node).map(|holder| holder.tenure);
-        old.or(self.moving.filter(|moving| moving.newcomer == node).map(|moving| moving.epoch))
+    /// `None` unless the node is an old or new replica.
+    pub fn assignment(&self, node: NodeId) -> Option<Epoch> {
+        let old = self.replicas.iter().find(|replica| replica.node == node).map(|replica| replica.assignment);
+        old.or(self.moving.filter(|moving| moving.incoming_replica == node).map(|moving| moving.epoch))
     }
 
-    /// Whether the nodes that `counts` picks are 2 of the old holders and, in a move, 2 of the new.
+    /// Whether the nodes that `counts` picks are 2 of the old replicas and, in a move, 2 of the new.
     pub fn is_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
         let two_of = |nodes: [NodeId; 3]| nodes.into_iter().filter(|&node| counts(node)).count() >= 2;
-        let new_holders = |moving: Move| {
-            self.old_holders().map(|node| if node == moving.leaver { moving.newcomer } else { node })
+        let new_replicas = |moving: Move| {
+            self.old_replicas()
+                .map(|node| if node == moving.outgoing_replica { moving.incoming_replica } else { node })
         };
-        two_of(self.old_holders()) && self.moving.map(new_holders).is_none_or(two_of)
+        two_of(self.old_replicas()) && self.moving.map(new_replicas).is_none_or(two_of)
     }
 }

@@ -1,7 +1,7 @@
 //! Whether there is room for data to move, judged from the heartbeats.
 //!
 //! Nobody knows the size of each slot, and nobody needs to: hashing makes them alike, so the mean
-//! will do. The steward holds moves by this estimate and `status` explains them by the same one.
+//! will do. The balancer holds moves by this estimate and `status` explains them by the same one.
 
 use paddock_types::NodeId;
 
@@ -51,9 +51,9 @@ impl<'a> Space<'a> {
         Some(slots.try_into().unwrap_or(usize::MAX))
     }
 
-    /// Whether the leaver's copies must stay where they are.
-    pub(crate) fn holds_back(&self, leaver: NodeId) -> bool {
-        self.overcommitted && !self.state.known(leaver).is_target()
+    /// Whether the outgoing replica's copies must stay where they are.
+    pub(crate) fn holds_back(&self, outgoing_replica: NodeId) -> bool {
+        self.overcommitted && !self.state.known(outgoing_replica).is_target()
     }
 }
 

@@ -24,17 +24,17 @@ pub struct State {
     pub(crate) members: Members,
     pub(crate) gateways: OrdMap<GatewayId, GatewayMember>,
     pub(crate) slots: Slots,
-    /// Only old holders: a newcomer that returns loses its move instead.
+    /// Only old replicas: an incoming replica that returns loses its move instead.
     /// The value is the last return epoch under which the node was trusted with the slot.
     pub(crate) distrusted: OrdMap<(NodeId, SlotId), Epoch>,
-    /// A node, a slot of which its copy is unverified, and a replica that it must merge from (see `verification`).
+    /// A node, a slot of which its copy is unverified, and a replica that it must resync from (see `verification`).
     pub(crate) unverified: OrdSet<(NodeId, SlotId, NodeId)>,
     /// A slot, a replica that has lost data in it, and a node whose copy that replica can therefore no longer verify.
     pub(crate) lost_verifiers: OrdSet<(SlotId, NodeId, NodeId)>,
     pub(crate) loss_accepted: OrdSet<SlotId>,
     /// When a loss was last accepted in each slot. Unlike `loss_accepted`, this outlasts the rebuild.
     pub(crate) accepted_losses: OrdMap<SlotId, Epoch>,
-    /// The slots with two holders in one zone. It follows from the rest.
+    /// The slots with two replicas in one zone. It follows from the rest.
     #[serde(skip)]
     pub(crate) crowded: OrdSet<SlotId>,
     pub(crate) disks: Disks,
@@ -44,12 +44,12 @@ pub struct State {
     pub(crate) bars: OrdMap<String, Bars>,
     pub(crate) layers: Layers,
     /// The disks whose history needs a gateway's work.
-    pub(crate) upkeep: OrdSet<DiskId>,
+    pub(crate) background_jobs: OrdSet<DiskId>,
     /// The last number given to a disk, a layer or a lineage.
     pub(crate) last_id: u64,
     pub(crate) revoked: OrdMap<String, u64>,
     pub(crate) outcomes: Outcomes,
-    pub(crate) seats: OrdSet<NodeId>,
+    pub(crate) voters: OrdSet<NodeId>,
     /// The serials of withdrawn tokens, as ranges from the key through the value.
     #[serde(skip)]
     pub(crate) withdrawn: OrdMap<u64, u64>,
@@ -115,11 +115,11 @@ impl State {
             snapshot_claims: OrdMap::new(),
             bars: OrdMap::new(),
             layers: Layers::default(),
-            upkeep: OrdSet::new(),
+            background_jobs: OrdSet::new(),
             last_id: 0,
             revoked: OrdMap::new(),
             outcomes: Outcomes::default(),
-            seats: OrdSet::new(),
+            voters: OrdSet::new(),
             withdrawn: OrdMap::new(),
             damage: OrdMap::new(),
         }
@@ -176,12 +176,12 @@ impl State {
     }
 
     /// The nodes that order events, by id.
-    pub fn seats(&self) -> impl ExactSizeIterator<Item = NodeId> {
-        self.seats.iter().copied()
+    pub fn voters(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.voters.iter().copied()
     }
 
-    pub fn is_seat(&self, node: NodeId) -> bool {
-        self.seats.contains(&node)
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node)
     }
 
     pub fn is_present(&self, node: NodeId) -> bool {
@@ -209,20 +209,20 @@ impl State {
     /// `None` for a slot that no disk uses.
     pub fn slot(&self, slot: SlotId) -> Option<Slot> {
         Some(Slot {
-            holders: self.slots.holders(slot)?,
+            replicas: self.slots.replicas(slot)?,
             moving: self.slots.moving(slot),
             loss_accepted: self.loss_accepted.contains(&slot),
         })
     }
 
-    /// Every slot in use with its old holders, in order.
+    /// Every slot in use with its old replicas, in order.
     pub fn slots(&self) -> impl Iterator<Item = (SlotId, [NodeId; 3])> {
         self.slots.starting_at(SlotId(0))
     }
 
-    /// The slots of which the node is an old holder. This visits every slot in use.
+    /// The slots of which the node is an old replica. This visits every slot in use.
     pub fn slots_of(&self, node: NodeId) -> impl Iterator<Item = SlotId> {
-        self.slots().filter(move |(_, holders)| holders.contains(&node)).map(|(slot, _)| slot)
+        self.slots().filter(move |(_, replicas)| replicas.contains(&node)).map(|(slot, _)| slot)
     }
 
     /// How many slots [`State::slots_of`] would yield.
@@ -230,7 +230,7 @@ impl State {
         self.slots.held_by(node)
     }
 
-    /// The slots that came into use, went out of use or changed an old holder since `earlier`, in
+    /// The slots that came into use, went out of use or changed an old replica since `earlier`, in
     /// order. It costs in proportion to the change if one state was derived from the other.
     pub fn slots_changed_since(&self, earlier: &State) -> Vec<SlotId> {
         self.slots.changed_since(&earlier.slots)
@@ -240,7 +240,7 @@ impl State {
         self.slots.moves()
     }
 
-    /// Whether the node's copy of the slot is intact, caught up or not (R10).
+    /// Whether the node's copy of the slot is intact, caught up or not (rejoin rule).
     pub fn trusts(&self, node: NodeId, slot: SlotId) -> bool {
         !self.distrusted.contains_key(&(node, slot))
     }
@@ -267,17 +267,17 @@ impl State {
         self.layers.get(layer)
     }
 
-    pub fn is_revoked(&self, holder: &str, serial: u64) -> bool {
-        self.revoked.get(holder).is_some_and(|&through| serial <= through)
+    pub fn is_revoked(&self, subject: &str, serial: u64) -> bool {
+        self.revoked.get(subject).is_some_and(|&through| serial <= through)
     }
 
     pub fn is_token_withdrawn(&self, serial: u64) -> bool {
         self.withdrawn.range(..=serial).any(|(_, &through)| serial <= through)
     }
 
-    /// Each holder that has revoked credentials, with the highest serial among them.
+    /// Each subject that has revoked credentials, with the highest serial among them.
     pub fn revoked(&self) -> impl Iterator<Item = (&str, u64)> {
-        self.revoked.iter().map(|(holder, &through)| (holder.as_str(), through))
+        self.revoked.iter().map(|(subject, &through)| (subject.as_str(), through))
     }
 
     /// How a recent command ended, for a proposer that skipped its entry by loading a snapshot.

@@ -1,25 +1,25 @@
-//! Drives that cannot be checked (R10).
+//! Drives that cannot be checked (rejoin rule).
 //!
-//! The voters hear each node's mark with every heartbeat, but log it only every few seconds. After a blackout no
-//! voter remembers the latest marks, so a drive that has lost its last writes looks like one that has not. That
+//! The voters hear each node's watermark with every heartbeat, but log it only every few seconds. After a blackout no
+//! voter remembers the latest watermarks, so a drive that has lost its last writes looks like one that has not. That
 //! matters for a write that the third replica missed, because only one copy of it would be left. So if the cluster
-//! knows that a replica missed writes, the unchecked copy is *unverified*: until it has merged from the replica
+//! knows that a replica missed writes, the unchecked copy is *unverified*: until it has resynced from the replica
 //! that acknowledged those writes with it, it counts in a read only if that replica is heard too.
 //!
 //! An unverified copy is still a source for the other replicas' catch-ups and rebuilds. Otherwise they would wait for
 //! each other, and a blackout from which all three return would need an operator.
 //!
 //! The exception is a verifier that loses data before it has verified. Rebuilt from the unverified copy, it would
-//! confirm whatever that copy holds. So it is not rebuilt, and the slot is lost until an operator accepts that (R12).
-//! A loss before the blackout counts too, unless the other replica has had its mark logged since, which it does at once.
+//! confirm whatever that copy holds. So it is not rebuilt, and the slot is lost until an operator accepts that (no-silent-loss rule).
+//! A loss before the blackout counts too, unless the other replica has had its watermark logged since, which it does at once.
 
-use paddock_types::{Epoch, Mark, NodeId, SlotId};
+use paddock_types::{Epoch, NodeId, SlotId, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Member, State};
 
 /// A gateway that is cut off during more returns than this cannot tell whether the earliest was a rollback, and assumes so.
-const REMEMBERED_RETURNS: usize = 4;
+const REMEMBERED_REJOINS: usize = 4;
 
 /// What a node's departures and returns show about the writes that its drive should have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,34 +28,34 @@ pub struct Continuity {
     pub(crate) behind_since: Option<Epoch>,
     /// While the node is absent: it acknowledged no write in this epoch or a later one.
     pub(crate) idle_from: Epoch,
-    /// Its mark in the log was reached before this epoch.
+    /// Its watermark in the log was reached before this epoch.
     pub(crate) marked_before: Epoch,
-    /// Its departure logged the last mark that was heard from the node, so the log alone can check its drive.
-    pub(crate) has_final_mark: bool,
-    /// The latest mark that the node had logged itself. No heartbeat need have carried that one.
-    pub(crate) own_mark: Option<OwnMark>,
-    /// The epochs of its latest returns, oldest first, each with the mark that was found on its drive. A return after which
+    /// Its departure logged the last watermark that was heard from the node, so the log alone can check its drive.
+    pub(crate) has_final_watermark: bool,
+    /// The latest watermark that the node had logged itself. No heartbeat need have carried that one.
+    pub(crate) own_watermark: Option<OwnWatermark>,
+    /// The epochs of its latest returns, oldest first, each with the watermark that was found on its drive. A return after which
     /// the cluster trusted none of its copies is left out, since those are rebuilt whatever a gateway has seen.
-    returns: Vec<(Epoch, Mark)>,
+    returns: Vec<(Epoch, Watermark)>,
     /// The epoch of the latest return that has been dropped from that list.
     last_forgotten_return: Epoch,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct OwnMark {
-    pub(crate) mark: Mark,
-    /// The node's [`Member::heartbeat_mark`] at that time.
-    pub(crate) replaced: Mark,
+pub(crate) struct OwnWatermark {
+    pub(crate) watermark: Watermark,
+    /// The node's [`Member::heartbeat_watermark`] at that time.
+    pub(crate) replaced: Watermark,
 }
 
 impl Member {
-    /// The mark in the log, leaving out those that the node had logged itself. A voter that has heard all its
+    /// The watermark in the log, leaving out those that the node had logged itself. A voter that has heard all its
     /// heartbeats has heard this one. If a voter had to have heard the later one, a node that restarted before its
     /// next heartbeat would look as if it came from a blackout, and its intact copy would wait for a verifier.
-    pub fn heartbeat_mark(&self) -> Mark {
-        match self.continuity.own_mark {
-            Some(own) if own.mark == self.mark => own.replaced,
-            _ => self.mark,
+    pub fn heartbeat_watermark(&self) -> Watermark {
+        match self.continuity.own_watermark {
+            Some(own) if own.watermark == self.watermark => own.replaced,
+            _ => self.watermark,
         }
     }
 }
@@ -63,22 +63,22 @@ impl Member {
 impl Continuity {
     /// The first return at which the node's drive lacked something that it had at `seen`, and yet was trusted.
     /// A return that is no longer listed counts as such, since nothing shows otherwise.
-    pub fn rollback_behind(&self, seen: Mark) -> Option<Epoch> {
+    pub fn rollback_behind(&self, seen: Watermark) -> Option<Epoch> {
         if seen.boot < self.last_forgotten_return {
             return Some(self.last_forgotten_return);
         }
-        let is_rollback = |&&(epoch, found): &&(Epoch, Mark)| {
+        let is_rollback = |&&(epoch, found): &&(Epoch, Watermark)| {
             epoch > seen.boot && found.store == seen.store && found < seen
         };
         self.returns.iter().find(is_rollback).map(|&(epoch, _)| epoch)
     }
 
-    pub(crate) fn record_return(&mut self, epoch: Epoch, found: Mark, is_trusted: bool) {
-        self.has_final_mark = false;
+    pub(crate) fn record_rejoin(&mut self, epoch: Epoch, found: Watermark, is_trusted: bool) {
+        self.has_final_watermark = false;
         if !is_trusted {
             return;
         }
-        if self.returns.len() == REMEMBERED_RETURNS {
+        if self.returns.len() == REMEMBERED_REJOINS {
             (self.last_forgotten_return, _) = self.returns.remove(0);
         }
         self.returns.push((epoch, found));
@@ -86,7 +86,7 @@ impl Continuity {
 }
 
 impl State {
-    /// The replicas from which the node must merge the slot before its copy counts. There are none if it is verified.
+    /// The replicas from which the node must resync the slot before its copy counts. There are none if it is verified.
     pub fn verifiers(&self, node: NodeId, slot: SlotId) -> impl Iterator<Item = NodeId> {
         let entries = self.unverified.range((node, slot, NodeId(0))..=(node, slot, NodeId(u32::MAX)));
         entries.map(|&(.., verifier)| verifier)
@@ -97,10 +97,10 @@ impl State {
         self.unverified.is_empty() || self.verifiers(node, slot).next().is_none()
     }
 
-    /// Whether another replica's copy of the slot waits to be merged from this node.
+    /// Whether another replica's copy of the slot waits to be resynced from this node.
     pub fn is_verifier(&self, node: NodeId, slot: SlotId) -> bool {
         let waits_for_it = |other| self.verifiers(other, slot).any(|verifier| verifier == node);
-        self.slots.nodes(slot).is_some_and(|holders| holders.into_iter().any(waits_for_it))
+        self.slots.nodes(slot).is_some_and(|replicas| replicas.into_iter().any(waits_for_it))
     }
 
     /// Whether the node's copy waits for `verifier`, which has lost the writes that it was to supply.
@@ -109,8 +109,8 @@ impl State {
             && self.unverified.contains(&(node, slot, verifier))
     }
 
-    /// Whether the node must have its mark logged, because it has writes whose only other copy is lost.
-    pub fn needs_mark_of(&self, node: NodeId) -> bool {
+    /// Whether the node must have its watermark logged, because it has writes whose only other copy is lost.
+    pub fn needs_watermark_of(&self, node: NodeId) -> bool {
         self.unmarked_losses(node).next().is_some()
     }
 
@@ -132,7 +132,7 @@ impl State {
         self.unverified.iter().copied()
     }
 
-    /// The epoch in which an operator last accepted a loss in the slot (R12).
+    /// The epoch in which an operator last accepted a loss in the slot (no-silent-loss rule).
     pub fn loss_accepted_at(&self, slot: SlotId) -> Option<Epoch> {
         self.accepted_losses.get(&slot).copied()
     }

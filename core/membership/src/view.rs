@@ -38,7 +38,7 @@ impl View {
         applied
     }
 
-    /// The entries that a peer at `position` lacks, so that a refusal can bring them (R4).
+    /// The entries that a peer at `position` lacks, so that a refusal can bring them (fencing rule).
     /// Empty if the peer is further behind than this view remembers.
     pub fn entries_after(&self, position: Position) -> Vec<Arc<Entry>> {
         // The position is the peer's claim and may be the largest number, so adding to it could overflow.

@@ -1,4 +1,4 @@
-//! Disks and their attachments (R5, R8).
+//! Disks and their attachments (quorum-write and unclean-disk rules).
 
 mod cluster;
 
@@ -44,7 +44,7 @@ fn growing_into_new_slots_makes_an_epoch() {
 }
 
 #[test]
-fn a_disk_in_use_is_refused_by_the_holders_name_until_its_hold_has_expired_or_it_is_overruled() {
+fn a_disk_in_use_is_refused_by_the_replicas_name_until_its_hold_has_expired_or_it_is_overruled() {
     let releases: [fn(&mut Cluster, Attachment); 3] = [
         |cluster, first| {
             cluster.report_gone(first);
@@ -61,7 +61,7 @@ fn a_disk_in_use_is_refused_by_the_holders_name_until_its_hold_has_expired_or_it
         let (first, second) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
         cluster.open(first).unwrap();
         let Disk { id: disk, generation, .. } = *cluster.disk("d1");
-        let in_use = Err(Refusal::InUse { name: "d1".into(), holder: "g1".into() });
+        let in_use = Err(Refusal::InUse { name: "d1".into(), owner: "g1".into() });
         assert!(cluster.open(second).is_err() && cluster.attach(second).is_err());
         let obstacle = cluster.state.obstacle(cluster.disk("d1"), second.gateway);
         assert!(matches!(obstacle, Some(Obstacle::Claimed(claim)) if claim.by == first));
@@ -72,27 +72,27 @@ fn a_disk_in_use_is_refused_by_the_holders_name_until_its_hold_has_expired_or_it
         let fenced = [
             Event::Attach { disk, to: first, replaces: generation },
             Event::Detach { disk, generation },
-            Event::Swept { disk, generation },
+            Event::MarkedClean { disk, generation },
         ];
         assert!(cluster.order_all(fenced.into()).outcomes.iter().all(|(_, outcome)| outcome.is_err()));
-        assert!(cluster.disk("d1").unswept && cluster.disk("d1").attachment == Some(second));
+        assert!(cluster.disk("d1").unclean && cluster.disk("d1").attachment == Some(second));
     }
 }
 
 #[test]
-fn draining_needs_no_sweep_but_cancels_none() {
+fn quiescing_needs_no_consistency_check_but_cancels_none() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (gateway, disk) = (cluster.hello("g1", 1), cluster.disk("d1").id);
     let drain_and_attach = |cluster: &mut Cluster| {
         cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
         cluster.open(gateway).unwrap();
-        cluster.disk("d1").unswept
+        cluster.disk("d1").unclean
     };
     cluster.open(gateway).unwrap();
     assert!(!drain_and_attach(&mut cluster));
     cluster.open(gateway).unwrap();
     assert!(drain_and_attach(&mut cluster));
-    cluster.order(Event::Swept { disk, generation: cluster.disk("d1").generation }).unwrap();
+    cluster.order(Event::MarkedClean { disk, generation: cluster.disk("d1").generation }).unwrap();
     assert!(!drain_and_attach(&mut cluster));
 }
 
@@ -138,14 +138,14 @@ fn a_disk_that_an_operator_attached_goes_to_no_other_gateway_even_when_its_own_i
     // It may be only cut off, so detaching fences it.
     let generation = cluster.disk("d1").generation;
     set_access(&mut cluster, Access::Nobody).unwrap();
-    assert!(cluster.disk("d1").generation > generation && cluster.disk("d1").unswept);
+    assert!(cluster.disk("d1").generation > generation && cluster.disk("d1").unclean);
     assert!(cluster.open(first).is_err() && cluster.open(second).is_err());
     set_access(&mut cluster, Access::Only(second.gateway)).unwrap();
     cluster.open(second).unwrap();
 }
 
 #[test]
-fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_opened_it() {
+fn no_stranger_may_call_a_disk_clean_or_drained_while_its_own_gateway_has_not_opened_it() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (owner, stranger) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
     cluster.open(owner).unwrap();
@@ -153,23 +153,23 @@ fn no_stranger_may_call_a_disk_swept_or_drained_while_its_own_gateway_has_not_op
     set_access(&mut cluster, Access::Only(owner.gateway)).unwrap();
 
     let Disk { id: disk, generation, .. } = *cluster.disk("d1");
-    for event in [Event::Swept { disk, generation }, Event::Drained { disk, generation }] {
+    for event in [Event::MarkedClean { disk, generation }, Event::Quiesced { disk, generation }] {
         let is_barred = |by: Attachment| event.speaks_for_another(Peer::Gateway(by.gateway), &cluster.state);
         assert_eq!([owner, stranger].map(is_barred), [false, true], "{event:?}");
     }
 }
 
 #[test]
-fn a_host_whose_disk_was_taken_cannot_call_it_swept_before_the_next_owner_opens_it() {
+fn a_host_whose_disk_was_taken_cannot_call_it_clean_before_the_next_owner_opens_it() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     let (fenced, next) = (cluster.hello("g1", 1), cluster.hello("g2", 1));
     cluster.open(fenced).unwrap();
     cluster.command(Command::TakeOver { disk: cluster.disk("d1").id }).unwrap();
 
     let Disk { id: disk, generation, .. } = *cluster.disk("d1");
-    assert_eq!(cluster.order(Event::Swept { disk, generation }), Err(Refusal::Stale));
+    assert_eq!(cluster.order(Event::MarkedClean { disk, generation }), Err(Refusal::Stale));
     cluster.open(next).unwrap();
-    assert!(cluster.disk("d1").unswept, "the writes that the fenced host left would not be settled");
+    assert!(cluster.disk("d1").unclean, "the writes that the fenced host left would not be settled");
 }
 
 #[test]
@@ -200,7 +200,9 @@ fn a_caretaker_that_replaces_its_attachment_gets_no_disk_that_was_detached_meanw
     cluster.command(Command::TakeOver { disk }).unwrap();
     cluster.command(Command::Snapshot { disk, name: "daily".into() }).unwrap();
     let caretaker = Attachment { gateway: GatewayId::of("n1"), session: cluster.member("n1").session };
-    cluster.order(Event::Adopt { disk, to: caretaker, replaces: cluster.disk("d1").generation }).unwrap();
+    cluster
+        .order(Event::AttachInBackground { disk, to: caretaker, replaces: cluster.disk("d1").generation })
+        .unwrap();
 
     set_access(&mut cluster, Access::Nobody).unwrap();
     cluster.attach(caretaker).unwrap();

@@ -52,9 +52,9 @@ impl History {
     }
 
     fn step(&mut self) {
-        let Cluster { steward, now, state, reports, .. } = &mut self.cluster;
+        let Cluster { balancer, now, state, reports, .. } = &mut self.cluster;
         *now += Duration::from_millis(self.rng.u64(..1500));
-        let mut events = steward.poll(*now, state, reports);
+        let mut events = balancer.poll(*now, state, reports);
         events.extend(self.cluster.fill_notices().into_iter().filter(|_| self.rng.bool()));
         events.extend(self.random_event());
         self.pending.extend(events.into_iter().map(|event| self.cluster.propose(event)));
@@ -87,16 +87,16 @@ impl History {
             return Some(Event::Arrive(Box::new(self.cluster.arrival(name, &zone))));
         }
         let state = &self.cluster.state;
-        let return_epoch = state.member(node)?.return_epoch;
+        let rejoin_epoch = state.member(node)?.rejoin_epoch;
         Some(match roll {
             ..32 => self.cluster.departure(name),
-            32..50 => Event::CaughtUp { node, return_epoch },
-            50..62 => Event::Rebuilt { node, return_epoch, slots: state.distrusted_slots(node).collect() },
+            32..50 => Event::CaughtUp { node, rejoin_epoch },
+            50..62 => Event::Rebuilt { node, rejoin_epoch, slots: state.distrusted_slots(node).collect() },
             62..72 => {
-                let steps = state.slots().map(|(slot, holders)| Step {
+                let steps = state.slots().map(|(slot, replicas)| Step {
                     slot,
-                    leaver: holders[self.rng.usize(..3)],
-                    newcomer: node,
+                    outgoing_replica: replicas[self.rng.usize(..3)],
+                    incoming_replica: node,
                 });
                 let hand_over = state.moves().map(|(slot, moving)| (slot, moving.epoch)).collect();
                 Event::Rebalance(Rebalance { hand_over, call_off: Vec::new(), open: steps.collect() })
@@ -133,7 +133,7 @@ impl History {
         for name in NAMES {
             _ = cluster.command(Command::SetIntent { node: id(name), intent: Intent::Serve });
             cluster.join(name, "z4");
-            _ = cluster.order(Event::CaughtUp { node: id(name), return_epoch: cluster.state.epoch() });
+            _ = cluster.order(Event::CaughtUp { node: id(name), rejoin_epoch: cluster.state.epoch() });
         }
         _ = cluster.command(Command::AcceptLoss { slots: cluster.state.lost_slots() });
         NAMES.into_iter().for_each(|name| _ = cluster.rebuild(name));
@@ -145,25 +145,25 @@ impl History {
 fn check_state(state: &State, in_three_zones: bool) {
     let used: BTreeSet<_> = state.disks().flat_map(Disk::slots).collect();
     assert!(state.slots().map(|(slot, _)| slot).eq(used), "exactly the slots of disks have rows");
-    for (id, holders) in state.slots() {
+    for (id, replicas) in state.slots() {
         let slot = state.slot(id).unwrap();
-        assert_eq!(slot.all_holders().collect::<BTreeSet<_>>().len(), slot.all_holders().count());
-        assert!(slot.all_holders().all(|node| slot.tenure(node) <= Some(state.epoch())));
-        let zones = BTreeSet::from(holders.map(|node| &state.member(node).unwrap().zone));
+        assert_eq!(slot.all_replicas().collect::<BTreeSet<_>>().len(), slot.all_replicas().count());
+        assert!(slot.all_replicas().all(|node| slot.assignment(node) <= Some(state.epoch())));
+        let zones = BTreeSet::from(replicas.map(|node| &state.member(node).unwrap().zone));
         assert!(!in_three_zones || zones.len() == 3);
     }
     for (slot, moving) in state.moves() {
-        let newcomer = state.member(moving.newcomer).unwrap();
+        let incoming_replica = state.member(moving.incoming_replica).unwrap();
         assert!(
-            newcomer.state.is_present()
-                && newcomer.return_epoch <= moving.epoch
-                && newcomer.reservation.is_none()
+            incoming_replica.state.is_present()
+                && incoming_replica.rejoin_epoch <= moving.epoch
+                && incoming_replica.reservation.is_none()
         );
-        assert!(state.slot(slot).unwrap().is_old_holder(moving.leaver));
+        assert!(state.slot(slot).unwrap().is_old_replica(moving.outgoing_replica));
     }
     for (node, member) in state.members() {
         assert_eq!(state.held_by(node) as usize, state.slots_of(node).count());
-        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_old_holder(node)));
+        assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_old_replica(node)));
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
 }
@@ -173,12 +173,12 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     assert_eq!(after.epoch().0, before.epoch().0 + u64::from(made_epoch));
     let events = || entry.proposals.iter().map(|proposal| &proposal.event);
     let states = |state: &State| {
-        state.members().map(|(node, it)| (node, it.state, it.return_epoch)).collect::<Vec<_>>()
+        state.members().map(|(node, it)| (node, it.state, it.rejoin_epoch)).collect::<Vec<_>>()
     };
     assert!(made_epoch || states(before) == states(after));
     let either: BTreeSet<_> = before.slots().chain(after.slots()).map(|(slot, _)| slot).collect();
-    let holders = |state: &State, slot| state.slot(slot).map(|slot| slot.holders);
-    let changed = either.into_iter().filter(|&slot| holders(before, slot) != holders(after, slot));
+    let replicas = |state: &State, slot| state.slot(slot).map(|slot| slot.replicas);
+    let changed = either.into_iter().filter(|&slot| replicas(before, slot) != replicas(after, slot));
     assert!(changed.eq(after.slots_changed_since(before)));
     if events().any(|event| matches!(event, Event::Command(Command::RemoveDisk { .. }))) {
         return;
@@ -187,22 +187,23 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     for (id, old, new) in
         before.slots().map(|(id, _)| (id, before.slot(id).unwrap(), after.slot(id).unwrap()))
     {
-        assert!(made_epoch || old.all_holders().eq(new.all_holders()));
-        for Holder { node, tenure } in new.holders {
-            let said = |event: &Event| matches!(event, Event::Filled { node: n, moves, .. } if *n == node && moves.contains(&(id, tenure)));
+        assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
+        for AssignedReplica { node, assignment } in new.replicas {
+            let said = |event: &Event| matches!(event, Event::Filled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
             let filled = old.moving.is_some_and(|moving| {
-                (moving.newcomer, moving.epoch) == (node, tenure) && (moving.filled || events().any(said))
+                (moving.incoming_replica, moving.epoch) == (node, assignment)
+                    && (moving.filled || events().any(said))
             });
-            let kept = old.holders.contains(&Holder { node, tenure });
+            let kept = old.replicas.contains(&AssignedReplica { node, assignment });
             assert!(
                 kept || filled || accepts_loss && !after.trusts(node, id),
                 "{node} has no data of slot {id}"
             );
 
             let (was, is) = (before.member(node), after.member(node).unwrap());
-            let wiped = was.is_some_and(|was| was.mark.store != is.mark.store);
+            let wiped = was.is_some_and(|was| was.watermark.store != is.watermark.store);
             assert!(!(wiped && after.trusts(node, id)), "{node} is trusted with another store");
-            let rebuilt = |event: &Event| matches!(event, Event::Rebuilt { node: n, return_epoch, .. } if (*n, *return_epoch) == (node, was.unwrap().return_epoch));
+            let rebuilt = |event: &Event| matches!(event, Event::Rebuilt { node: n, rejoin_epoch, .. } if (*n, *rejoin_epoch) == (node, was.unwrap().rejoin_epoch));
             assert!(!kept || before.trusts(node, id) || !after.trusts(node, id) || events().any(rebuilt));
         }
     }

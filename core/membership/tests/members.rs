@@ -55,7 +55,7 @@ fn grace_does_not_run_while_the_leader_is_frozen() {
 }
 
 #[test]
-fn grace_does_not_run_through_a_return_that_the_steward_never_saw() {
+fn grace_does_not_run_through_a_return_that_the_balancer_never_saw() {
     let mut cluster = Cluster::new(9, 3);
     cluster.stop("n1");
     cluster.run_for(seconds(599));
@@ -116,7 +116,7 @@ fn a_repeated_arrival_or_a_predecessors_is_void() {
 fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
     let distrusted = |change: fn(&mut Arrival)| {
         let mut cluster = Cluster::new(3, 3).with_disks(1);
-        cluster.store("n1").mark.commits = 100;
+        cluster.store("n1").watermark.commits = 100;
         cluster.run_for(seconds(6));
         let mut arrival = cluster.arrival("n1", "");
         change(&mut arrival);
@@ -124,11 +124,11 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
         cluster.state.distrusted_slots(id("n1")).count()
     };
     assert_eq!(distrusted(|_| {}), 0);
-    assert_eq!(distrusted(|it| it.found.commits = 99), 16, "behind the logged mark");
+    assert_eq!(distrusted(|it| it.found.commits = 99), 16, "behind the logged watermark");
     assert_eq!(
-        distrusted(|it| it.heard = Some(Mark { commits: 101, ..it.found })),
+        distrusted(|it| it.heard = Some(Watermark { commits: 101, ..it.found })),
         16,
-        "behind a heard mark"
+        "behind a heard watermark"
     );
     assert_eq!(distrusted(|it| it.found.store = StoreId(9)), 16, "another store");
     assert_eq!(
@@ -140,12 +140,12 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
 #[test]
 fn a_copy_from_before_a_restart_is_distrusted_as_soon_as_the_node_has_been_up() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
-    let copy = cluster.store("n1").mark;
+    let copy = cluster.store("n1").watermark;
     cluster.start("n1");
     cluster.catch_up("n1");
 
-    // Everything stops before the steward has logged a mark, so no seat remembers one.
-    cluster.store("n1").mark = copy;
+    // Everything stops before the balancer has logged a watermark, so no voter remembers one.
+    cluster.store("n1").watermark = copy;
     cluster.start("n1");
     assert_eq!(cluster.state.distrusted_slots(id("n1")).count(), 16);
 }
@@ -155,10 +155,10 @@ fn distrust_outlives_restarts_and_ends_only_by_a_notice_of_the_latest_return() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.wipe("n1");
     cluster.start("n1");
-    let (node, return_epoch) = (id("n1"), cluster.state.epoch());
+    let (node, rejoin_epoch) = (id("n1"), cluster.state.epoch());
     cluster.start("n1");
     cluster.catch_up("n1");
-    let late = Event::Rebuilt { node, return_epoch, slots: cluster.disk("d1").slots() };
+    let late = Event::Rebuilt { node, rejoin_epoch, slots: cluster.disk("d1").slots() };
     assert_eq!(cluster.order(late), Err(Refusal::Stale));
     assert_eq!(cluster.codes(), [Code::Rebuilding]);
     cluster.rebuild("n1").unwrap();
@@ -166,15 +166,15 @@ fn distrust_outlives_restarts_and_ends_only_by_a_notice_of_the_latest_return() {
 }
 
 #[test]
-fn an_idle_cluster_logs_nothing_and_its_steward_sleeps() {
+fn an_idle_cluster_logs_nothing_and_its_balancer_sleeps() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     cluster.run_for(seconds(10));
     let entries = cluster.log.len();
     cluster.run_for(seconds(3600));
     assert_eq!(cluster.log.len(), entries);
-    cluster.now = cluster.steward.deadline();
+    cluster.now = cluster.balancer.deadline();
     cluster.run_for(seconds(0));
-    assert!(cluster.steward.deadline() - cluster.now >= seconds(5));
+    assert!(cluster.balancer.deadline() - cluster.now >= seconds(5));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Recovery and rebalancing (R11), and loss (R12).
+//! Recovery and rebalancing (joint-quorum rule), and loss (no-silent-loss rule).
 
 mod cluster;
 
@@ -23,8 +23,11 @@ fn hand_over(slot: SlotId, moving: Move) -> Event {
     Event::Rebalance(Rebalance { hand_over: vec![(slot, moving.epoch)], ..Rebalance::default() })
 }
 
-fn open(slot: SlotId, leaver: NodeId, newcomer: NodeId) -> Event {
-    Event::Rebalance(Rebalance { open: vec![Step { slot, leaver, newcomer }], ..Rebalance::default() })
+fn open(slot: SlotId, outgoing_replica: NodeId, incoming_replica: NodeId) -> Event {
+    Event::Rebalance(Rebalance {
+        open: vec![Step { slot, outgoing_replica, incoming_replica }],
+        ..Rebalance::default()
+    })
 }
 
 #[test]
@@ -60,25 +63,28 @@ fn the_nodes_of_a_join_storm_get_their_first_moves_a_few_at_a_time() {
     let mut receiving = BTreeSet::new();
     for _ in 0..100 {
         cluster.run_for(Duration::from_millis(50));
-        receiving.insert(BTreeSet::from_iter(cluster.state.moves().map(|(_, it)| it.newcomer)).len());
+        receiving.insert(BTreeSet::from_iter(cluster.state.moves().map(|(_, it)| it.incoming_replica)).len());
     }
     assert_eq!(Vec::from_iter(receiving), [0, 3, 6, 9, 12]);
 }
 
 #[test]
-fn a_slot_is_handed_over_only_once_filled_and_keeps_the_newcomers_tenure() {
+fn a_slot_is_handed_over_only_once_filled_and_keeps_the_incoming_replicas_assignment() {
     let (mut cluster, slot, moving) = mid_move();
     assert_eq!(cluster.order(hand_over(slot, moving)), Err(Refusal::Stale));
     assert_eq!(cluster.order_all(cluster.fill_notices()).epoch, None);
     let before = cluster.state.clone();
     cluster.order(hand_over(slot, moving)).unwrap();
     let after = cluster.state.slot(slot).unwrap();
-    assert_eq!((after.tenure(moving.newcomer), after.tenure(moving.leaver)), (Some(moving.epoch), None));
+    assert_eq!(
+        (after.assignment(moving.incoming_replica), after.assignment(moving.outgoing_replica)),
+        (Some(moving.epoch), None)
+    );
     assert_eq!(cluster.state.slots_changed_since(&before), [slot]);
 }
 
 #[test]
-fn a_newcomer_that_leaves_or_returns_loses_its_moves_and_its_notices() {
+fn a_incoming_replica_that_leaves_or_returns_loses_its_moves_and_its_notices() {
     for interrupt in [Cluster::stop, Cluster::start] {
         let (mut cluster, slot, moving) = mid_move();
         let notices = cluster.fill_notices();
@@ -115,7 +121,7 @@ fn no_move_opens_that_would_lose_a_zone_or_lack_two_sources() {
     assert_eq!(
         cluster.order(open(slot, id("n1"), id("n4"))),
         Err(Refusal::Stale),
-        "the absent holder goes first"
+        "the absent replica goes first"
     );
     cluster.wipe("n3");
     cluster.start("n3");
@@ -132,12 +138,12 @@ fn slots_that_lack_a_copy_move_first() {
     cluster.command(Command::SetIntent { node: id("n1"), intent: Intent::Remove }).unwrap();
     cluster.join("n7", "z1");
     cluster.run_for(seconds(5));
-    assert!(cluster.state.moves().filter(|(_, moving)| moving.newcomer == id("n7")).count() > 100);
-    assert!(cluster.state.moves().all(|(_, moving)| moving.leaver == id("n1")));
+    assert!(cluster.state.moves().filter(|(_, moving)| moving.incoming_replica == id("n7")).count() > 100);
+    assert!(cluster.state.moves().all(|(_, moving)| moving.outgoing_replica == id("n1")));
 }
 
 #[test]
-fn with_two_zones_left_slots_keep_their_holders() {
+fn with_two_zones_left_slots_keep_their_replicas() {
     let mut cluster = Cluster::new(3, 3).with_disks(1);
     cluster.stop("n1");
     cluster.run_for(seconds(700));
@@ -204,7 +210,7 @@ fn lost_slots_stall_their_disks_until_the_operator_accepts_the_loss() {
     assert_eq!((cluster.health().slots.stalled, cluster.codes()[0]), (lost.len(), Code::DataLost));
     cluster.command(accept).unwrap();
     assert!(
-        cluster.disk("d1").unswept && cluster.disk("d1").generation.position() == cluster.state.position()
+        cluster.disk("d1").unclean && cluster.disk("d1").generation.position() == cluster.state.position()
     );
     assert!(cluster.state.distrusted_slots(id("n2")).eq(lost.iter().copied()));
 
@@ -221,7 +227,7 @@ fn a_rebuild_shows_the_bytes_to_move_and_when_it_will_end() {
     cluster.store("n3").used_bytes = 16 * GIB;
     cluster.wipe("n1");
     cluster.start("n1");
-    cluster.report("n1").rates.merged_bytes_per_second = GIB / 2;
+    cluster.report("n1").rates.resynced_bytes_per_second = GIB / 2;
     let health = cluster.health();
     assert_eq!(health.bytes_to_move, 16 * GIB);
     assert_eq!(health.eta(), Some(seconds(32)));

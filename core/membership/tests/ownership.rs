@@ -173,7 +173,7 @@ fn the_first_write_moves_the_disk_for_good_and_bars_the_source_s_clients_until_t
     cluster.order(Event::Detach { disk, generation: cluster.disk("d1").generation }).unwrap();
     assert!(cluster.attach(source).is_err());
     cluster.attach(destination).unwrap();
-    assert_eq!((owner(&cluster), cluster.disk("d1").unswept), (Some(destination.gateway), false));
+    assert_eq!((owner(&cluster), cluster.disk("d1").unclean), (Some(destination.gateway), false));
     let cancelled = cluster.command(Command::Migrate { disk, to: None });
     assert!(matches!(cancelled, Err(Refusal::AlreadyMigrated { .. })));
 

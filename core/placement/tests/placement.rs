@@ -69,8 +69,8 @@ fn a_join_moves_copies_only_to_the_new_nodes_and_no_more_than_their_share() {
     let joined: BTreeSet<_> = (600..660).map(node).collect();
     let mut moved = 0.0;
     for (before, after) in before.iter().zip(&after) {
-        for newcomer in after.iter().filter(|node| !before.contains(node)) {
-            assert!(joined.contains(newcomer));
+        for incoming_replica in after.iter().filter(|node| !before.contains(node)) {
+            assert!(joined.contains(incoming_replica));
             moved += 1.0;
         }
     }

@@ -8,7 +8,7 @@ use paddock_types::{
     Allowance, BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position,
     RateLimiter, SlotId, Time, whole_layer,
 };
-use paddock_wire::{Answer, RequestId};
+use paddock_wire::{ReplyBody, RequestId};
 use slab::Slab;
 use smallvec::smallvec;
 
@@ -121,7 +121,7 @@ impl Context {
         !self.jobs_bytes.has_room_for(peer, self.tuning.store_bytes)
     }
 
-    /// The store's mark covers every write that this node will ever have acknowledged under an epoch before this one.
+    /// The store's watermark covers every write that this node will ever have acknowledged under an epoch before this one.
     pub(crate) fn oldest_open_epoch(&self) -> Epoch {
         let admitted = self.jobs.iter().filter_map(|(_, submitted)| match &submitted.job {
             Job::Answer(admitted) => Some(admitted.epoch),
@@ -146,16 +146,16 @@ impl Context {
         self.last_hint.filter(|&(_, at)| self.now - at < HINT_MEMORY).map(|(gateway, _)| gateway)
     }
 
-    /// Whether every peer understands what a full holder has to say.
+    /// Whether every peer understands what a full replica has to say.
     pub(crate) fn speaks_of_room(&self) -> bool {
         self.view.format() >= Format::ROOM
     }
 
     /// Every request that is done tells its gateway whether the next write may come unannounced.
-    pub(crate) fn done(&self) -> Answer {
-        let is_cramped =
+    pub(crate) fn done(&self) -> ReplyBody {
+        let is_low_on_space =
             self.store.free_bytes(Allowance::Ordinary) < self.tuning.plenty_bytes && self.speaks_of_room();
-        if is_cramped { Answer::DoneButCramped } else { Answer::Done }
+        if is_low_on_space { ReplyBody::DoneLowOnSpace } else { ReplyBody::Done }
     }
 
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
@@ -185,19 +185,19 @@ impl Context {
         self.suspects.extend(stored.take(MOST_SUSPECTS - self.suspects.len()));
     }
 
-    /// This node's tenure of the slot, as an old or new holder.
-    pub(crate) fn tenure(&self, slot: SlotId) -> Option<Epoch> {
-        self.view.slot(slot)?.tenure(self.me)
+    /// This node's assignment of the slot, as an old or new replica.
+    pub(crate) fn assignment(&self, slot: SlotId) -> Option<Epoch> {
+        self.view.slot(slot)?.assignment(self.me)
     }
 
-    /// Must come before every other use of a slot: what an earlier tenure left there is not ours to use (R11).
-    pub(crate) fn take_up(&mut self, slot: SlotId, tenure: Epoch) {
-        if self.store.tenure(slot) != Some(tenure) {
-            self.submit(Job::Nobody, Op::BeginTenure { slot, tenure });
+    /// Must come before every other use of a slot: what an earlier assignment left there is not ours to use (joint-quorum rule).
+    pub(crate) fn take_up(&mut self, slot: SlotId, assignment: Epoch) {
+        if self.store.assignment(slot) != Some(assignment) {
+            self.submit(Job::Nobody, Op::BeginAssignment { slot, assignment });
         }
     }
 
-    /// Never repeats, so a reply to a merge from before a return finds nobody waiting.
+    /// Never repeats, so a reply to a resync from before a return finds nobody waiting.
     pub(crate) fn new_request_id(&mut self) -> RequestId {
         self.requests += 1;
         RequestId(self.requests)
@@ -216,7 +216,7 @@ impl Context {
         self.out.push_back(Output::Propose(event));
     }
 
-    /// Has the group layer fetch events at once. A peer's word is only the reason to look (R4).
+    /// Has the group layer fetch events at once. A peer's word is only the reason to look (fencing rule).
     pub(crate) fn fall_behind(&mut self, position: Position) {
         let position = position.min(self.view.position().next());
         if position > self.heard_of {

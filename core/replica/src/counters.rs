@@ -6,21 +6,21 @@ pub struct Counters {
     pub snapshot_reads: u64,
     pub writes: u64,
     pub stale_epoch_refusals: u64,
-    pub merge_received_bytes: MergeBytes,
+    pub resync_received_bytes: ResyncBytes,
     /// Blocks that a read or a scrub found damaged, each time that one did.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,
 }
 
-/// All that merges received, digests and stamps included, by the reason for the merge.
+/// All that resyncs received, digests and stamps included, by the reason for the resync.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct MergeBytes {
+pub struct ResyncBytes {
     pub catch_up: u64,
     pub repair: u64,
     pub moves: u64,
 }
 
-impl MergeBytes {
+impl ResyncBytes {
     pub fn total(self) -> u64 {
         self.catch_up + self.repair + self.moves
     }

@@ -67,8 +67,9 @@ impl Damage {
     fn go_on(&mut self, cx: &mut Context) {
         let Some(review) = &mut self.review else { return };
         while let Some(object) = review.objects.pop_first() {
-            let is_held =
-                cx.tenure(object.slot).is_some_and(|tenure| cx.store.tenure(object.slot) == Some(tenure));
+            let is_held = cx
+                .assignment(object.slot)
+                .is_some_and(|assignment| cx.store.assignment(object.slot) == Some(assignment));
             if is_held && cx.view.layer(object.layer).is_some() {
                 return cx.submit(Job::Review(object), read_one_layer(object, BlockRange::OBJECT, false));
             }

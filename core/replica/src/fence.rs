@@ -1,10 +1,10 @@
-//! The fence: an older epoch or generation is refused, and a newer one waits until it is installed (R4).
+//! The fence: an older epoch or generation is refused, and a newer one waits until it is installed (fencing rule).
 
 use std::cmp::Ordering;
 
 use paddock_membership::{Disk, View};
 use paddock_types::{Epoch, GatewayId, LayerId, Peer, Position};
-use paddock_wire::{Fence, Refusal, Target};
+use paddock_wire::{FencingToken, Refusal, Target};
 
 /// Why a request does not go to the store now.
 #[derive(Debug)]
@@ -32,14 +32,14 @@ pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Halt> {
 }
 
 /// The fence's disk, once this node has applied the entry that began the fence's generation.
-fn installed_disk(view: &View, fence: Fence) -> Result<&Disk, Halt> {
+fn installed_disk(view: &View, fence: FencingToken) -> Result<&Disk, Halt> {
     if fence.generation.position() > view.position() {
         return Err(Halt::Behind);
     }
     view.disk(fence.disk).ok_or(Halt::Stale)
 }
 
-pub(crate) fn check_generation(view: &View, fence: Fence) -> Result<&Disk, Halt> {
+pub(crate) fn check_generation(view: &View, fence: FencingToken) -> Result<&Disk, Halt> {
     let disk = installed_disk(view, fence)?;
     match fence.generation.cmp(&disk.generation) {
         Ordering::Less => Err(Halt::Stale),
@@ -55,7 +55,7 @@ pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), H
         Peer::Node(node) => view.member(node).map(|member| GatewayId::of(&member.name)),
     };
     match disk.attachment {
-        Some(holder) if Some(holder.gateway) == gateway => Ok(()),
+        Some(owner) if Some(owner.gateway) == gateway => Ok(()),
         Some(_) => Err(Halt::Refuse(Refusal::Invalid)),
         // The third copy of an acknowledged write, overtaken by the detach. A hint will bring it.
         None => Err(Halt::Stale),
@@ -64,7 +64,12 @@ pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), H
 
 /// A transfer writes into a layer that snapshots show, so only a node may carry one out. A gateway that
 /// could would be able to rewrite those snapshots, and their clones on other hosts.
-pub(crate) fn check_transfer(view: &View, fence: Fence, into: LayerId, peer: Peer) -> Result<&Disk, Halt> {
+pub(crate) fn check_transfer(
+    view: &View,
+    fence: FencingToken,
+    into: LayerId,
+    peer: Peer,
+) -> Result<&Disk, Halt> {
     if matches!(peer, Peer::Gateway(_)) {
         return Err(Halt::Refuse(Refusal::Invalid));
     }

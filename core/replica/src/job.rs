@@ -1,13 +1,13 @@
 //! What the replica remembers of each operation that its store is working on, in order to go on afterwards.
 
 use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Peer, Position, SlotId, Time};
-use paddock_wire::{Fence, Query, RUNS, RequestId};
+use paddock_wire::{FencingToken, Query, RUNS, RequestId};
 
 /// Who waits for one of the store's operations.
 #[derive(Debug)]
 pub(crate) enum Job {
     Answer(Admitted),
-    Merge(Local),
+    Resync(Local),
     Scrub(ObjectId),
     /// A look at whether the object is still damaged.
     Review(ObjectId),
@@ -21,7 +21,7 @@ pub(crate) struct Admitted {
     pub to: Address,
     pub epoch: Epoch,
     pub slot: SlotId,
-    pub fence: Option<Fence>,
+    pub fence: Option<FencingToken>,
     pub shape: Shape,
 }
 
@@ -40,7 +40,7 @@ pub(crate) enum Shape {
     Stored,
     Room,
     Blocks,
-    Unmerged,
+    NotResynced,
     Uncompared,
     Survey { layer: LayerId, from: ObjectIndex },
     List { layer: LayerId, with_chain: bool, from: ObjectIndex },

@@ -1,7 +1,7 @@
-//! A replica: one node's copies of its slots (R4, R7, R9 to R11).
+//! A replica: one node's copies of its slots (the fencing and write-barrier rules, R9 to R11).
 //!
-//! It answers gateways and other holders (`service`), but only while its `standing` allows, and
-//! behind the `fence` of epochs and generations. In the background, the `merge` brings in what it
+//! It answers gateways and other replicas (`service`), but only while its `standing` allows, and
+//! behind the `fence` of epochs and generations. In the background, the `resync` brings in what it
 //! lacks, `scrub` looks for damage, and `reclaim` frees what it no longer holds.
 //!
 //! This crate does not know how events are ordered, how a gateway forms its quorums, or how the
@@ -12,16 +12,16 @@ mod counters;
 mod damage;
 mod fence;
 mod job;
-mod merge;
 mod reclaim;
 mod replica;
+mod resync;
 mod scrub;
 mod service;
 mod shares;
 mod standing;
 mod tuning;
 
-pub use counters::{Counters, MergeBytes};
+pub use counters::{Counters, ResyncBytes};
 pub use replica::{Output, Replica};
 pub use scrub::ScrubProgress;
 pub use service::Caller;

@@ -70,9 +70,9 @@ impl Reclaim {
 }
 
 fn reclaim(cx: &mut Context, slot: SlotId) {
-    let Some(tenure) = cx.store.tenure(slot) else { return };
-    if cx.tenure(slot) != Some(tenure) {
-        return cx.submit(Job::Nobody, Op::DropSlot { slot, tenure });
+    let Some(assignment) = cx.store.assignment(slot) else { return };
+    if cx.assignment(slot) != Some(assignment) {
+        return cx.submit(Job::Nobody, Op::DropSlot { slot, assignment });
     }
     let mut from = LayerId(0);
     while let Some(layer) = first_layer(cx, slot, from) {

@@ -2,14 +2,14 @@ use std::sync::Arc;
 
 use paddock_membership::{Event, StoreReport, View};
 use paddock_store::Store;
-use paddock_types::{Epoch, Losses, Mark, NodeId, Position, SlotId, Time};
+use paddock_types::{Epoch, Losses, NodeId, Position, SlotId, Time, Watermark};
 use paddock_wire::{Reply, Request};
 
 use crate::context::Context;
 use crate::damage::Damage;
 use crate::job::Job;
-use crate::merge::Merge;
 use crate::reclaim::Reclaim;
+use crate::resync::Resync;
 use crate::scrub::Scrub;
 use crate::service::{Parts, Service};
 use crate::standing::Standing;
@@ -22,7 +22,7 @@ pub struct Replica {
     standing: Standing,
     service: Service,
     /// Present exactly while the node's return holds.
-    merge: Option<Merge>,
+    resync: Option<Resync>,
     scrub: Scrub,
     damage: Damage,
     reclaim: Reclaim,
@@ -43,7 +43,7 @@ pub enum Output {
     Behind(Position),
     /// The group layer should join or return, and answer with [`Replica::returned`].
     Return {
-        found: Mark,
+        found: Watermark,
         lost: Losses,
     },
 }
@@ -54,7 +54,7 @@ impl Replica {
         cx.follow_format();
         let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
         let (service, damage, reclaim) = Default::default();
-        Self { cx, standing, service, merge: None, scrub, damage, reclaim }
+        Self { cx, standing, service, resync: None, scrub, damage, reclaim }
     }
 
     pub fn install(&mut self, now: Time, view: Arc<View>) {
@@ -62,8 +62,8 @@ impl Replica {
         (self.cx.now, self.cx.view) = (now, view);
         self.cx.follow_format();
         self.review_standing();
-        if let Some(merge) = &mut self.merge {
-            merge.install(&mut self.cx);
+        if let Some(resync) = &mut self.resync {
+            resync.install(&mut self.cx);
         }
         self.reclaim.install(&self.cx);
         self.service.forget_links();
@@ -88,16 +88,16 @@ impl Replica {
     pub fn reply(&mut self, now: Time, from: NodeId, reply: Reply) {
         self.cx.now = now;
         self.review_standing();
-        if let Some(merge) = &mut self.merge {
-            merge.reply(&mut self.cx, from, reply);
+        if let Some(resync) = &mut self.resync {
+            resync.reply(&mut self.cx, from, reply);
         }
     }
 
     /// Whatever was sent to `node` and not answered is lost.
     pub fn disconnected(&mut self, now: Time, node: NodeId) {
         self.cx.now = now;
-        if let Some(merge) = &mut self.merge {
-            merge.disconnected(&self.cx, node);
+        if let Some(resync) = &mut self.resync {
+            resync.disconnected(&self.cx, node);
         }
     }
 
@@ -116,8 +116,8 @@ impl Replica {
 
     pub fn deadline(&self) -> Time {
         let chores = self.scrub.deadline().min(self.damage.deadline()).min(self.reclaim.deadline());
-        let background = |merge: &Merge| merge.deadline(&self.cx).min(chores);
-        self.merge.as_ref().map_or(Time::NEVER, background).min(self.service.deadline())
+        let background = |resync: &Resync| resync.deadline(&self.cx).min(chores);
+        self.resync.as_ref().map_or(Time::NEVER, background).min(self.service.deadline())
     }
 
     pub fn store(&self) -> &Store {
@@ -131,20 +131,23 @@ impl Replica {
 
     /// Whether the node has returned, and would answer if it has a lease.
     pub fn is_admitted(&self) -> bool {
-        self.merge.is_some()
+        self.resync.is_some()
     }
 
     pub fn report(&self) -> StoreReport {
         StoreReport {
-            mark: self.cx.store.mark(),
+            watermark: self.cx.store.watermark(),
             capacity_bytes: self.cx.store.capacity_bytes(),
             used_bytes: self.cx.store.used_bytes(),
             slots_behind: self.slots_behind(),
-            merged_bytes: self.cx.counters.merge_received_bytes.total(),
-            catch_up_bytes: self.cx.counters.merge_received_bytes.catch_up,
+            resynced_bytes: self.cx.counters.resync_received_bytes.total(),
+            catch_up_bytes: self.cx.counters.resync_received_bytes.catch_up,
             fill: self.cx.store.fill(),
             hinted_by: self.cx.hinted_by(),
-            compared_within: self.merge.as_ref().and_then(|merge| Some(self.cx.now - merge.complete_as_of?)),
+            compared_within: self
+                .resync
+                .as_ref()
+                .and_then(|resync| Some(self.cx.now - resync.complete_as_of?)),
         }
     }
 
@@ -163,7 +166,7 @@ impl Replica {
 
     /// A node that is between returns does not know what it lacks, and must not say that it lacks nothing.
     fn slots_behind(&self) -> u32 {
-        self.merge.as_ref().map_or(1, Merge::slots_behind).try_into().unwrap_or(u32::MAX)
+        self.resync.as_ref().map_or(1, Resync::slots_behind).try_into().unwrap_or(u32::MAX)
     }
 
     /// Says whether the store had finished anything.
@@ -176,14 +179,14 @@ impl Replica {
                 self.standing.store_done(&mut self.cx);
             }
             self.review_standing();
-            match (job, self.merge.as_mut()) {
+            match (job, self.resync.as_mut()) {
                 (Job::Answer(admitted), _) => {
                     self.serve(|service, parts| service.store_done(parts, &admitted, result))
                 }
-                (Job::Merge(local), Some(merge)) => merge.store_done(&mut self.cx, local, result),
-                (Job::Scrub(object), merge) => self.scrub.store_done(&mut self.cx, merge, object, result),
+                (Job::Resync(local), Some(resync)) => resync.store_done(&mut self.cx, local, result),
+                (Job::Scrub(object), resync) => self.scrub.store_done(&mut self.cx, resync, object, result),
                 (Job::Review(object), _) => self.damage.store_done(&mut self.cx, object, result),
-                (Job::Merge(_) | Job::Standing | Job::Nobody, _) => {}
+                (Job::Resync(_) | Job::Standing | Job::Nobody, _) => {}
             }
         }
         heard
@@ -192,8 +195,8 @@ impl Replica {
     fn run_background(&mut self) {
         self.service.expire(&mut self.cx);
         self.cx.store.lapse(self.cx.now);
-        let Some(merge) = &mut self.merge else { return };
-        if merge.run(&mut self.cx) {
+        let Some(resync) = &mut self.resync else { return };
+        if resync.run(&mut self.cx) {
             self.serve(Service::release);
         }
         self.scrub.tick(&mut self.cx);
@@ -202,15 +205,15 @@ impl Replica {
         self.reclaim.tick(&mut self.cx);
     }
 
-    /// Ends the merge when its return no longer holds, and starts one when a new return does.
+    /// Ends the resync when its return no longer holds, and starts one when a new return does.
     fn review_standing(&mut self) {
-        let return_epoch = self.standing.return_epoch(&self.cx);
-        if return_epoch.is_none() {
+        let rejoin_epoch = self.standing.rejoin_epoch(&self.cx);
+        if rejoin_epoch.is_none() {
             self.standing.review(&mut self.cx);
         }
-        if return_epoch != self.merge.as_ref().map(|merge| merge.return_epoch) {
-            self.merge = return_epoch.map(|epoch| Merge::new(&mut self.cx, epoch));
-            if self.merge.is_some() {
+        if rejoin_epoch != self.resync.as_ref().map(|resync| resync.rejoin_epoch) {
+            self.resync = rejoin_epoch.map(|epoch| Resync::new(&mut self.cx, epoch));
+            if self.resync.is_some() {
                 self.reclaim.search_all(&mut self.cx);
             }
             self.serve(Service::release);
@@ -220,7 +223,7 @@ impl Replica {
     fn serve(&mut self, act: impl FnOnce(&mut Service, &mut Parts)) {
         act(
             &mut self.service,
-            &mut Parts { cx: &mut self.cx, standing: &self.standing, merge: self.merge.as_mut() },
+            &mut Parts { cx: &mut self.cx, standing: &self.standing, resync: self.resync.as_mut() },
         );
     }
 }

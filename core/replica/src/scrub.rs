@@ -12,7 +12,7 @@ use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time, whole_slot}
 
 use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::Job;
-use crate::merge::Merge;
+use crate::resync::Resync;
 
 /// Even a small store is scrubbed at this rate, so that its damage does not wait a whole period.
 const SLOWEST_BYTES_PER_SECOND: u64 = 512 << 10;
@@ -53,7 +53,7 @@ impl Scrub {
         }
     }
 
-    /// Starts a whole pass from where the last has come to, at the pace of a merge, because an operator is waiting.
+    /// Starts a whole pass from where the last has come to, at the pace of a resync, because an operator is waiting.
     pub(crate) fn start(&mut self, now: Time) {
         self.ahead.clear();
         self.progress = ScrubProgress { running: true, ..ScrubProgress::default() };
@@ -97,14 +97,14 @@ impl Scrub {
     pub(crate) fn store_done(
         &mut self,
         cx: &mut Context,
-        merge: Option<&mut Merge>,
+        resync: Option<&mut Resync>,
         object: ObjectId,
         result: StoreResult,
     ) {
         let mut bytes = 0;
-        if let (Ok(Done::Blocks(blocks)), Some(merge)) = (result, merge) {
+        if let (Ok(Done::Blocks(blocks)), Some(resync)) = (result, resync) {
             bytes = blocks.data.len() as u64;
-            self.progress.damaged_blocks += merge.mend(cx, object.slot, &blocks);
+            self.progress.damaged_blocks += resync.mend(cx, object.slot, &blocks);
             if !blocks.is_complete() {
                 let with_data = blocks.iter().filter(|(_, version, _)| version.has_data());
                 self.pages =

@@ -1,7 +1,7 @@
-//! Whether this node may answer at all (R2, R10).
+//! Whether this node may answer at all (lease and rejoin rules).
 //!
 //! Every start, every absence and every loss of stamps makes a return epoch, before which the node
-//! answers nothing and writes nothing. The mark that it reports is thus the mark that it found.
+//! answers nothing and writes nothing. The watermark that it reports is thus the watermark that it found.
 
 use paddock_store::Op;
 use paddock_types::{Epoch, Losses, SlotId, Time};
@@ -18,10 +18,10 @@ pub(crate) struct Standing {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Stage {
-    /// Waiting for the store to finish what it has, or a heartbeat could carry a higher mark than the
+    /// Waiting for the store to finish what it has, or a heartbeat could carry a higher watermark than the
     /// return does, and make an intact store look rolled back.
     Quiescing,
-    Returning(Losses),
+    Rejoining(Losses),
     Booting(Epoch),
     Admitted(Epoch),
 }
@@ -32,10 +32,10 @@ impl Standing {
     }
 
     /// The epoch of this process's return, while that is its latest and the store is whole.
-    pub(crate) fn return_epoch(&self, cx: &Context) -> Option<Epoch> {
+    pub(crate) fn rejoin_epoch(&self, cx: &Context) -> Option<Epoch> {
         let Stage::Admitted(epoch) = self.stage else { return None };
         let member = cx.view.member(cx.me)?;
-        (member.state.is_present() && member.return_epoch == epoch && cx.store.lost() == Losses::None)
+        (member.state.is_present() && member.rejoin_epoch == epoch && cx.store.lost() == Losses::None)
             .then_some(epoch)
     }
 
@@ -46,20 +46,20 @@ impl Standing {
     /// Starts a new return if the last one no longer holds.
     pub(crate) fn review(&mut self, cx: &mut Context) {
         if matches!(self.stage, Stage::Admitted(epoch) if epoch <= cx.view.epoch())
-            && self.return_epoch(cx).is_none()
+            && self.rejoin_epoch(cx).is_none()
         {
             self.stage = Self::quiesce(cx);
         }
     }
 
     pub(crate) fn returned(&mut self, cx: &mut Context, epoch: Epoch, forfeited: &[SlotId]) {
-        let Stage::Returning(reported) = &self.stage else { return };
+        let Stage::Rejoining(reported) = &self.stage else { return };
         // Booting forgets losses, so it must not forget one that the cluster was never told of.
         self.stage = if *reported == cx.store.lost() {
             // The boot is durable no sooner than these, so after a crash they are asked for again.
             for &slot in forfeited {
-                if let Some(tenure) = cx.store.tenure(slot) {
-                    cx.submit(Job::Nobody, Op::DropSlot { slot, tenure });
+                if let Some(assignment) = cx.store.assignment(slot) {
+                    cx.submit(Job::Nobody, Op::DropSlot { slot, assignment });
                 }
             }
             cx.submit(Job::Standing, Op::Boot { epoch });
@@ -72,11 +72,11 @@ impl Standing {
     pub(crate) fn store_done(&mut self, cx: &mut Context) {
         self.stage = match self.stage {
             Stage::Quiescing => {
-                cx.out.push_back(Output::Return { found: cx.store.mark(), lost: cx.store.lost() });
-                Stage::Returning(cx.store.lost())
+                cx.out.push_back(Output::Return { found: cx.store.watermark(), lost: cx.store.lost() });
+                Stage::Rejoining(cx.store.lost())
             }
             Stage::Booting(epoch) => Stage::Admitted(epoch),
-            Stage::Returning(_) | Stage::Admitted(_) => {
+            Stage::Rejoining(_) | Stage::Admitted(_) => {
                 unreachable!("the store had nothing of ours to finish")
             }
         };

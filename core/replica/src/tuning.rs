@@ -11,7 +11,7 @@ pub struct Tuning {
     /// While the store has this much to read and write, the peers that have most of it are refused more.
     pub store_bytes: usize,
     /// How fast one gateway may name slots in which this node has missed a write. Each costs a comparison with
-    /// both other holders, which goes before moves.
+    /// both other replicas, which goes before moves.
     pub hints: RateLimit,
     /// A store with less room than this tells gateways to ask before they write.
     pub plenty_bytes: u64,
@@ -23,7 +23,7 @@ pub struct Tuning {
     pub summary_parts: usize,
     /// The most blocks fetched or scrubbed at once, which is how long a guest may have to wait.
     pub page_blocks: u16,
-    /// How many merges of each urgency run at once, and how many steps of each.
+    /// How many resyncs of each urgency run at once, and how many steps of each.
     pub passes: usize,
     pub steps_per_pass: usize,
     /// A source that owes an answer and has been silent this long is late: another is asked.
@@ -35,14 +35,14 @@ pub struct Tuning {
     /// How fast background work may go while guests are being served, and when they are not.
     pub busy_bytes_per_second: u64,
     pub idle_bytes_per_second: u64,
-    /// A merge slows down whenever an answer takes this much longer than it can, to at least this rate.
+    /// A resync slows down whenever an answer takes this much longer than it can, to at least this rate.
     pub slow_answer: Duration,
     pub slowest_bytes_per_second: u64,
     /// Notices gather this long, so that one event carries many.
     pub notice_delay: Duration,
-    /// The patrol compares with one peer this often, and rests between rounds.
-    pub patrol_step: Duration,
-    pub patrol_rest: Duration,
+    /// The anti-entropy compares with one peer this often, and rests between rounds.
+    pub anti_entropy_step: Duration,
+    pub anti_entropy_rest: Duration,
     /// A background scrub takes at most this long for the whole store, and rests between passes.
     pub scrub_period: Duration,
     pub scrub_rest: Duration,
@@ -72,8 +72,8 @@ impl Default for Tuning {
             slow_answer: Duration::from_millis(3),
             slowest_bytes_per_second: 12 << 20,
             notice_delay: Duration::from_millis(30),
-            patrol_step: Duration::from_secs(2),
-            patrol_rest: Duration::from_secs(20),
+            anti_entropy_step: Duration::from_secs(2),
+            anti_entropy_rest: Duration::from_secs(20),
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             scrub_rest: Duration::from_secs(600),
             reclaim_delay: Duration::from_millis(500),

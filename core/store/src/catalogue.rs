@@ -53,7 +53,7 @@ struct Compaction {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 enum Cursor {
-    Tenures(Bound<SlotId>),
+    Assignments(Bound<SlotId>),
     Objects(Bound<ObjectId>),
     End,
 }
@@ -147,13 +147,13 @@ impl Catalogue {
 
     /// Starts a compaction if the log is twice what it needs to be.
     pub(crate) fn begin_round(&mut self, index: &Index, noted: &mut Noted) {
-        let needed = (index.objects.len() + index.tenures.len()) as u64 * TYPICAL_RECORD_BYTES / PAGE;
+        let needed = (index.objects.len() + index.assignments.len()) as u64 * TYPICAL_RECORD_BYTES / PAGE;
         let Range { start, end } = self.log.pages;
         let slack = SLACK_PAGES + noted.len() / NOTED_PAGES_PER_SLACK_PAGE;
         if self.log.compaction.is_none() && end - start > 2 * needed + slack {
             noted.begin_lap();
             self.log.compaction =
-                Some(Compaction { first_page: end, next: Cursor::Tenures(Bound::Unbounded) });
+                Some(Compaction { first_page: end, next: Cursor::Assignments(Bound::Unbounded) });
             self.append(&Change::Boot(index.boot));
             self.append(&Change::Losses(index.losses.clone()));
         }
@@ -164,10 +164,11 @@ impl Catalogue {
         for _ in 0..steps {
             let Some(compaction) = &mut self.log.compaction else { return };
             let (next, copy) = match compaction.next {
-                Cursor::Tenures(from) => match index.tenures.range((from, Bound::Unbounded)).next() {
-                    Some((&slot, &tenure)) => {
-                        (Cursor::Tenures(Bound::Excluded(slot)), Some(Change::Tenure(slot, Some(tenure))))
-                    }
+                Cursor::Assignments(from) => match index.assignments.range((from, Bound::Unbounded)).next() {
+                    Some((&slot, &assignment)) => (
+                        Cursor::Assignments(Bound::Excluded(slot)),
+                        Some(Change::Assignment(slot, Some(assignment))),
+                    ),
                     None => (Cursor::Objects(Bound::Unbounded), None),
                 },
                 Cursor::Objects(from) => match index.objects.range((from, Bound::Unbounded)).next() {
@@ -200,7 +201,7 @@ fn take_in(change: &Change, index: &mut Index, notes: &mut Found) {
             of_page.retain(|older| older.block != note.block);
             of_page.push(note);
         }
-        Change::Swept(page) => _ = notes.remove(&page),
+        Change::MarkedClean(page) => _ = notes.remove(&page),
         _ => index.apply(change, &mut Vec::new()),
     }
 }

@@ -264,7 +264,7 @@ impl Contents {
         self.tables.freeze();
         if self.takes_notes {
             for &page in forgotten.iter().chain(self.tables.frozen.keys()) {
-                self.catalogue.append(&Change::Swept(page));
+                self.catalogue.append(&Change::MarkedClean(page));
             }
         }
     }

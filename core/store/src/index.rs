@@ -13,7 +13,7 @@ use crate::table::Entry;
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     pub(crate) objects: BTreeMap<ObjectId, Record>,
-    pub(crate) tenures: BTreeMap<SlotId, Epoch>,
+    pub(crate) assignments: BTreeMap<SlotId, Epoch>,
     slot_digests: BTreeMap<SlotId, Digest>,
     pub(crate) boot: Epoch,
     pub(crate) losses: Losses,
@@ -62,13 +62,13 @@ pub(crate) enum Change {
     Object(ObjectId, Record),
     /// Removes the objects from the first to the last.
     Remove(ObjectId, ObjectId),
-    Tenure(SlotId, Option<Epoch>),
+    Assignment(SlotId, Option<Epoch>),
     Boot(Epoch),
     Losses(Losses),
     /// This and the next are only in the catalogue, and leave the index alone.
     Note(Note),
     /// The notes of this table page are void: the same checkpoint wrote it, or gave it up.
-    Swept(u64),
+    MarkedClean(u64),
 }
 
 impl Change {
@@ -105,11 +105,11 @@ impl Index {
                     freed.extend(old.places());
                 }
             }
-            Change::Tenure(slot, Some(tenure)) => _ = self.tenures.insert(slot, tenure),
-            Change::Tenure(slot, None) => _ = self.tenures.remove(&slot),
+            Change::Assignment(slot, Some(assignment)) => _ = self.assignments.insert(slot, assignment),
+            Change::Assignment(slot, None) => _ = self.assignments.remove(&slot),
             Change::Boot(epoch) => self.boot = epoch,
             Change::Losses(ref losses) => self.losses = losses.clone(),
-            Change::Note(_) | Change::Swept(_) => {}
+            Change::Note(_) | Change::MarkedClean(_) => {}
         }
     }
 

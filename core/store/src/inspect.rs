@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use paddock_types::{BlockRange, Digest, Epoch, Losses, Mark, ObjectId, SlotId, Version};
+use paddock_types::{BlockRange, Digest, Epoch, Losses, ObjectId, SlotId, Version, Watermark};
 
 use crate::contents::Pending;
 use crate::device::read_pages;
@@ -42,8 +42,8 @@ impl<D: Device> Inspection<D> {
         self.label.owner
     }
 
-    pub fn mark(&self) -> Mark {
-        Mark {
+    pub fn watermark(&self) -> Watermark {
+        Watermark {
             boot: self.recovered.contents.index.boot,
             commits: self.recovered.end.sequence,
             store: self.label.store,
@@ -59,7 +59,7 @@ impl<D: Device> Inspection<D> {
     }
 
     pub fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
-        self.recovered.contents.index.tenures.iter().map(|(&slot, &tenure)| (slot, tenure))
+        self.recovered.contents.index.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
     }
 
     pub fn objects(&self) -> impl Iterator<Item = (ObjectId, Digest)> {

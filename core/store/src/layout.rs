@@ -17,7 +17,7 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 pub(crate) const PAGE_BYTES: usize = BLOCK_BYTES;
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
 
-/// Everything before the journal. File systems and partition tables leave their marks in here too.
+/// Everything before the journal. File systems and partition tables leave their watermarks in here too.
 pub(crate) const HEAD_PAGES: usize = 32;
 pub(crate) const LABELS: [u64; 2] = [0, 16];
 pub(crate) const ROOTS: [u64; 2] = [1, 17];

@@ -37,21 +37,21 @@ pub enum Op {
     },
     /// Done once everything submitted before it is durable and shows in the digests.
     Barrier,
-    /// Empties the slot and records the tenure.
-    BeginTenure {
+    /// Empties the slot and records the assignment.
+    BeginAssignment {
         slot: SlotId,
-        tenure: Epoch,
+        assignment: Epoch,
     },
-    /// Empties and forgets the slot, if this is still its tenure.
+    /// Empties and forgets the slot, if this is still its assignment.
     DropSlot {
         slot: SlotId,
-        tenure: Epoch,
+        assignment: Epoch,
     },
     DropLayer {
         slot: SlotId,
         layer: LayerId,
     },
-    /// Records a return epoch in the mark, and forgets the losses that were listed at its submission.
+    /// Records a return epoch in the watermark, and forgets the losses that were listed at its submission.
     Boot {
         epoch: Epoch,
     },
@@ -65,7 +65,7 @@ impl Op {
                 Some(object.slot)
             }
             Self::Read { slot, .. }
-            | Self::BeginTenure { slot, .. }
+            | Self::BeginAssignment { slot, .. }
             | Self::DropSlot { slot, .. }
             | Self::DropLayer { slot, .. } => Some(slot),
             Self::Barrier | Self::Boot { .. } => None,

@@ -84,7 +84,7 @@ impl Recovered {
             let Note { object, block, .. } = notes[0];
             if self.contents.load(device, object, BlockRange::new(block, block + 1))? == Presence::Rotten {
                 self.rotten.push((object, self.contents.index.get(object).and_then(|record| record.table)));
-                self.contents.change(&Change::Swept(page));
+                self.contents.change(&Change::MarkedClean(page));
             }
             for note in notes {
                 let _ = self.contents.tables.set(page, note.block, note.entry, false);

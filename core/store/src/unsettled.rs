@@ -1,4 +1,4 @@
-//! The changes that are not durable yet, and that nobody may hear of (R6, R7).
+//! The changes that are not durable yet, and that nobody may hear of (quorum-read and write-barrier rules).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

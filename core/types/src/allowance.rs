@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Allowance {
     Ordinary,
-    /// For work that could use up any reserve, such as a fold.
+    /// For work that could use up any reserve, such as a coalesce.
     HalfReserve,
     /// For writes that were already on their way, which are few at any time.
     WholeReserve,

@@ -1,4 +1,4 @@
-//! Blocks with their versions: what a write sends, a read returns and a merge copies.
+//! Blocks with their versions: what a write sends, a read returns and a resync copies.
 
 use std::iter;
 
@@ -33,7 +33,7 @@ pub enum Content {
     Data,
 }
 
-/// One state of one block. Every replica keeps the highest it has seen, so copies merge in any order.
+/// One state of one block. Every replica keeps the highest it has seen, so copies resync in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version {
     pub stamp: Stamp,

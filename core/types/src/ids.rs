@@ -36,7 +36,7 @@ numbers! {
     LayerId(u64);
     /// What places objects: a disk shares its lineage with its snapshots, and a clone starts its own.
     Lineage(u64);
-    /// A unit of placement: all its objects have the same three holders.
+    /// A unit of placement: all its objects have the same three replicas.
     SlotId(u32);
     /// Drawn at random when a store is formatted, so that a wiped node is never mistaken for its old self.
     StoreId(u64);
@@ -83,9 +83,9 @@ pub enum Peer {
     Gateway(GatewayId),
 }
 
-/// How far a store has come. Comparing marks reveals a disk that was wiped or rolled back.
+/// How far a store has come. Comparing watermarks reveals a disk that was wiped or rolled back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Watermark {
     /// The latest return epoch that the store has recorded. It serves as the boot count because,
     /// unlike a counter on the disk itself, it cannot repeat after a rollback.
     pub boot: Epoch,
@@ -94,9 +94,9 @@ pub struct Mark {
     pub store: StoreId,
 }
 
-impl Mark {
-    /// Whether a store at this mark still has everything it had at `earlier`.
-    pub fn covers(self, earlier: Mark) -> bool {
+impl Watermark {
+    /// Whether a store at this watermark still has everything it had at `earlier`.
+    pub fn covers(self, earlier: Watermark) -> bool {
         self.store == earlier.store && self >= earlier
     }
 }

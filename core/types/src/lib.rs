@@ -19,7 +19,8 @@ pub use geometry::{
     BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex, whole_layer, whole_slot,
 };
 pub use ids::{
-    DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, Mark, NodeId, Peer, Position, SlotId, StoreId,
+    DiskId, Epoch, GatewayId, Generation, LayerId, Lineage, NodeId, Peer, Position, SlotId, StoreId,
+    Watermark,
 };
 pub use losses::Losses;
 pub use names::is_plain_name;

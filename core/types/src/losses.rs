@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::SlotId;
 
-/// The slots in which a block may have a lower stamp than its store once reported (R10).
+/// The slots in which a block may have a lower stamp than its store once reported (rejoin rule).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Losses {
     #[default]

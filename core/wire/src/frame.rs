@@ -5,7 +5,7 @@ use paddock_types::{BlockRange, Blocks};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Answer, Ask, Query, Reply, Request, Summary};
+use crate::{Query, Reply, ReplyBody, Request, RequestBody, Summary};
 
 /// 1: the first.
 const VERSION: u8 = 1;
@@ -29,7 +29,7 @@ impl Request {
     pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
         encode_head(self, head);
         match &self.ask {
-            Ask::Write { blocks, .. } => blocks.data.clone(),
+            RequestBody::Write { blocks, .. } => blocks.data.clone(),
             _ => Bytes::new(),
         }
     }
@@ -40,13 +40,14 @@ impl Request {
             range.is_valid() && (!with_data || range.count() <= MAX_DATA_BLOCKS)
         };
         let well_formed = match &mut request.ask {
-            Ask::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
+            RequestBody::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
             _ if !data.is_empty() => false,
-            Ask::Room { versions, .. } => versions.is_valid(),
-            Ask::Read { range, with_data, .. } | Ask::Merge(Query::Blocks { range, with_data, .. }) => {
-                fits(*range, *with_data)
+            RequestBody::Room { versions, .. } => versions.is_valid(),
+            RequestBody::Read { range, with_data, .. }
+            | RequestBody::Resync(Query::Blocks { range, with_data, .. }) => fits(*range, *with_data),
+            RequestBody::Resync(Query::Summary { first, last, .. }) => {
+                first.slot == last.slot && first <= last
             }
-            Ask::Merge(Query::Summary { first, last, .. }) => first.slot == last.slot && first <= last,
             _ => true,
         };
         well_formed.then_some(request).ok_or(WireError::Malformed)
@@ -63,11 +64,11 @@ impl Reply {
     pub fn decode(frame: Bytes) -> Result<Self, WireError> {
         let (mut reply, data) = decode_head::<Self>(frame)?;
         let well_formed = match &mut reply.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) => {
+            ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) => {
                 attach(blocks, data)
             }
             _ if !data.is_empty() => false,
-            Answer::Summary(Summary::Objects(parts) | Summary::Groups(parts)) => {
+            ReplyBody::Summary(Summary::Objects(parts) | Summary::Groups(parts)) => {
                 parts.is_sorted_by(|a, b| (a.layer, a.index) < (b.layer, b.index))
             }
             _ => true,
@@ -83,7 +84,7 @@ impl Reply {
 
     fn data(&self) -> Bytes {
         match &self.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) => {
+            ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) => {
                 blocks.data.clone()
             }
             _ => Bytes::new(),

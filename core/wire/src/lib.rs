@@ -1,6 +1,6 @@
 //! What gateways and replicas say to each other, and its encoding.
 //!
-//! Every message carries the epoch it was made under (R4). Whatever decodes is well formed, so the
+//! Every message carries the epoch it was made under (fencing rule). Whatever decodes is well formed, so the
 //! cores never meet a range outside an object or data of the wrong length.
 
 mod frame;
@@ -8,5 +8,5 @@ mod reply;
 mod request;
 
 pub use frame::{MAX_DATA_BLOCKS, MAX_FRAME_BYTES, WireError};
-pub use reply::{Answer, IndexPage, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, Summary};
-pub use request::{Ask, Fence, Query, Request, RequestId, Target, WriteKind};
+pub use reply::{IndexPage, ObjectPage, Part, RUN_BLOCKS, RUNS, Refusal, Reply, ReplyBody, Summary};
+pub use request::{FencingToken, Query, Request, RequestBody, RequestId, Target, WriteKind};

@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
 use paddock_membership::Entry;
-use paddock_types::{Blocks, Digest, Epoch, LayerId, Mark, OBJECT_BLOCKS, ObjectIndex, Position, SlotId};
+use paddock_types::{
+    Blocks, Digest, Epoch, LayerId, OBJECT_BLOCKS, ObjectIndex, Position, SlotId, Watermark,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::RequestId;
@@ -17,14 +19,14 @@ pub struct Reply {
     pub epoch: Epoch,
     /// How far the replica had come: no stamp in the answer is of a later generation.
     pub position: Position,
-    pub answer: Answer,
-    /// How far the replica's store had come. A gateway that later finds it behind this knows of a rollback (R10).
-    pub mark: Mark,
+    pub answer: ReplyBody,
+    /// How far the replica's store had come. A gateway that later finds it behind this knows of a rollback (rejoin rule).
+    pub watermark: Watermark,
 }
 
-/// Any answer to a merge query but a refusal also says that the replica is a trusted old holder.
+/// Any answer to a resync query but a refusal also says that the replica is a trusted old replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
+pub enum ReplyBody {
     /// A write is durable, room is set aside, a hint is noted, or a ping is heard.
     Done,
     Blocks(Blocks),
@@ -32,25 +34,25 @@ pub enum Answer {
     Summary(Summary),
     Runs(Box<[Digest; RUNS]>),
     Refused(Refusal),
-    /// As `Done`, from a holder that is nearly full: ask for room before the next write.
-    DoneButCramped,
-    /// As `Blocks`, from a holder that has returned and has no room to catch up on the object (R9).
-    Unmerged(Blocks),
-    /// `caught_up` is false if the holder has returned and has yet to merge the slot (R9).
+    /// As `Done`, from a replica that is nearly full: ask for room before the next write.
+    DoneLowOnSpace,
+    /// As `Blocks`, from a replica that has returned and has no room to catch up on the object (catch-up rule).
+    NotResynced(Blocks),
+    /// `caught_up` is false if the replica has returned and has yet to resync the slot (catch-up rule).
     Listed {
         page: IndexPage,
         caught_up: bool,
     },
-    /// Those of the slots in an [`Ask::MergedFrom`](crate::Ask::MergedFrom) that the replica has merged.
-    Merged(Vec<SlotId>),
-    /// As `Blocks`, from a replica that has not merged the slot from both others since it returned or was given the
+    /// Those of the slots in an [`RequestBody::ResyncedFrom`](crate::RequestBody::ResyncedFrom) that the replica has resynced.
+    Resynced(Vec<SlotId>),
+    /// As `Blocks`, from a replica that has not resynced the slot from both others since it returned or was given the
     /// slot. If a drive has lost a write unnoticed, the replica that it has not compared with may have the last copy.
     Uncompared(Blocks),
 }
 
-impl Answer {
+impl ReplyBody {
     pub fn is_done(&self) -> bool {
-        matches!(self, Self::Done | Self::DoneButCramped)
+        matches!(self, Self::Done | Self::DoneLowOnSpace)
     }
 
     pub fn is_refusal(&self) -> bool {

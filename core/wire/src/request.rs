@@ -10,7 +10,7 @@ pub struct Request {
     pub epoch: Epoch,
     /// How far the sender has come, so that a refusal can bring the entries it lacks.
     pub position: Position,
-    pub ask: Ask,
+    pub ask: RequestBody,
 }
 
 /// Pairs a reply with its request. One sender never uses an id twice.
@@ -18,34 +18,40 @@ pub struct Request {
 pub struct RequestId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ask {
+pub enum RequestBody {
     /// Store these versions, durably.
-    Write { fence: Fence, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
+    Write { fence: FencingToken, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
     /// The highest durable version of each block, among the layers of the target's lineage.
     Read { target: Target, index: ObjectIndex, range: BlockRange, with_data: bool },
-    /// The digests of the top layer's objects in one slot, for the sweep (R8).
-    Survey { fence: Fence, slot: SlotId, from: ObjectIndex },
+    /// The digests of the top layer's objects in one slot, for the consistency check (unclean-disk rule).
+    Survey { fence: FencingToken, slot: SlotId, from: ObjectIndex },
     /// A hint: writes to these slots were acknowledged without you.
     Missed { slots: Vec<SlotId> },
     /// Are you serving, and done with what I sent before?
     Ping,
-    /// A page of a merge. Only nodes may ask for one.
-    Merge(Query),
+    /// A page of a resync. Only nodes may ask for one.
+    Resync(Query),
     /// Sets room aside for a write of these versions, which is to follow. With no allowance it is not
     /// to follow after all, and the room is free again.
-    Room { fence: Fence, index: ObjectIndex, versions: Blocks, kind: WriteKind, allowance: Option<Allowance> },
+    Room {
+        fence: FencingToken,
+        index: ObjectIndex,
+        versions: Blocks,
+        kind: WriteKind,
+        allowance: Option<Allowance>,
+    },
     /// Which objects exist in one slot of a sealed layer, and with `with_chain` of the layers of its lineage
     /// below it. Only nodes may ask, for a transfer.
     List { layer: LayerId, with_chain: bool, slot: SlotId, from: ObjectIndex },
-    /// Which of these slots have you merged from `source`, in a pass that began in the epoch `since` or later?
+    /// Which of these slots have you resynced from `source`, in a pass that began in the epoch `since` or later?
     /// Only the copy that `source` had in the epoch `held_at` counts, and not one with which it was filled later.
     /// For the other slots this counts as a hint.
-    MergedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId>, held_at: Epoch },
+    ResyncedFrom { source: NodeId, since: Epoch, slots: Vec<SlotId>, held_at: Epoch },
 }
 
 /// Names the attachment that guest I/O belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fence {
+pub struct FencingToken {
     pub disk: DiskId,
     pub generation: Generation,
 }
@@ -54,7 +60,7 @@ pub struct Fence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteKind {
     Ordinary,
-    /// This holder has said that it has room, and the others were sent the write on its word.
+    /// This replica has said that it has room, and the others were sent the write on its word.
     Expected,
     /// Goes to this layer, and not to the top one. Only nodes may send it, and its fence names the
     /// transfer's generation instead of the disk's.
@@ -64,7 +70,7 @@ pub enum WriteKind {
 /// What a read looks at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
-    Disk(Fence),
+    Disk(FencingToken),
     /// A sealed layer never changes, so it is read under no generation.
     Sealed(LayerId),
     /// A sealed layer without those below it.
@@ -76,7 +82,7 @@ pub enum Target {
     },
 }
 
-/// The steps of a merge, from coarse to fine.
+/// The steps of a resync, from coarse to fine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// How do the objects from `first` to `last`, all of one slot, differ from this digest?

@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use paddock_types::{
-    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, Mark, NodeId,
-    ObjectId, ObjectIndex, Position, SlotId, Stamp, Version,
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Digest, DiskId, Epoch, Generation, NodeId,
+    ObjectId, ObjectIndex, Position, SlotId, Stamp, Version, Watermark,
 };
 use paddock_wire::{
-    Answer, Ask, Fence, Query, RUNS, Reply, Request, RequestId, Target, WireError, WriteKind,
+    FencingToken, Query, RUNS, Reply, ReplyBody, Request, RequestBody, RequestId, Target, WireError,
+    WriteKind,
 };
 
-const FENCE: Fence = Fence { disk: DiskId(7), generation: Generation(300) };
+const FENCE: FencingToken = FencingToken { disk: DiskId(7), generation: Generation(300) };
 
 fn blocks() -> Blocks {
     let version =
@@ -24,48 +25,48 @@ fn blocks() -> Blocks {
 fn requests() -> impl Iterator<Item = Request> {
     let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
     let asks = [
-        Ask::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
-        Ask::Room {
+        RequestBody::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
+        RequestBody::Room {
             fence: FENCE,
             index,
             versions: Blocks { data: Bytes::new(), ..blocks() },
             kind: WriteKind::Ordinary,
             allowance: None,
         },
-        Ask::Read { target: Target::Disk(FENCE), index, range, with_data: true },
-        Ask::MergedFrom {
+        RequestBody::Read { target: Target::Disk(FENCE), index, range, with_data: true },
+        RequestBody::ResyncedFrom {
             source: NodeId(3),
             since: Epoch(2),
             slots: vec![SlotId(70_000)],
             held_at: Epoch(4),
         },
-        Ask::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
-        Ask::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
-        Ask::Merge(Query::Summary {
+        RequestBody::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
+        RequestBody::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
+        RequestBody::Resync(Query::Summary {
             first: object,
             last: ObjectId { index, ..object },
             digest: Digest::EMPTY,
         }),
-        Ask::Merge(Query::Blocks { object, range, with_data: true }),
+        RequestBody::Resync(Query::Blocks { object, range, with_data: true }),
     ];
     asks.into_iter().map(|ask| Request { id: RequestId(1), epoch: Epoch(2), position: Position(400), ask })
 }
 
 fn replies() -> impl Iterator<Item = Reply> {
     let answers = [
-        Answer::Done,
-        Answer::Merged(vec![SlotId(70_000)]),
-        Answer::Blocks(blocks()),
-        Answer::Unmerged(blocks()),
-        Answer::Uncompared(blocks()),
-        Answer::Runs(Box::new([Digest::from_bits(5); RUNS])),
+        ReplyBody::Done,
+        ReplyBody::Resynced(vec![SlotId(70_000)]),
+        ReplyBody::Blocks(blocks()),
+        ReplyBody::NotResynced(blocks()),
+        ReplyBody::Uncompared(blocks()),
+        ReplyBody::Runs(Box::new([Digest::from_bits(5); RUNS])),
     ];
     answers.into_iter().map(|answer| Reply {
         id: RequestId(1),
         epoch: Epoch(2),
         position: Position(400),
         answer,
-        mark: Mark::default(),
+        watermark: Watermark::default(),
     })
 }
 
@@ -110,18 +111,18 @@ fn a_mangled_frame_is_refused_or_well_formed() {
         }
         let frame = Bytes::from(frame);
         match Request::decode(frame.clone()).map(|request| request.ask) {
-            Ok(Ask::Write { blocks, .. }) => {
+            Ok(RequestBody::Write { blocks, .. }) => {
                 assert!(blocks.range().is_valid());
                 assert!(blocks.iter().all(|(_, version, data)| version.has_data() == data.is_some()));
                 accepted += 1;
             }
-            Ok(Ask::Read { range, .. } | Ask::Merge(Query::Blocks { range, .. })) => {
+            Ok(RequestBody::Read { range, .. } | RequestBody::Resync(Query::Blocks { range, .. })) => {
                 assert!(range.is_valid())
             }
             _ => {}
         }
         if let Ok(Reply {
-            answer: Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks),
+            answer: ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks),
             ..
         }) = Reply::decode(frame)
         {

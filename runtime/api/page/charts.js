@@ -38,10 +38,10 @@ export function record({ status, guests: { reads, writes, latency_seconds } }) {
 
 export function drawCharts() {
   for (const [name, chart] of Object.entries(CHARTS)) {
-    const holder = document.getElementById(name);
-    if (!plots.has(name)) plots.set(name, new uPlot(options(chart), [], holder));
+    const container = document.getElementById(name);
+    if (!plots.has(name)) plots.set(name, new uPlot(options(chart), [], container));
     const lines = chart.series.map((_, line) => samples.map((sample) => sample[name]?.[line] ?? null));
-    plots.get(name).setSize({ width: holder.clientWidth, height: HEIGHT });
+    plots.get(name).setSize({ width: container.clientWidth, height: HEIGHT });
     plots.get(name).setData([samples.map((sample) => sample.time), ...lines]);
   }
 }

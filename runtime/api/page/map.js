@@ -44,7 +44,7 @@ function build(zones, isDense) {
 function paint(node) {
   const cell = cells.get(node.name);
   cell.className = `node ${node.state}`;
-  cell.classList.toggle("seat", Boolean(node.seat));
+  cell.classList.toggle("voter", Boolean(node.voter));
   cell.classList.toggle("leaving", node.intent !== "serve");
   cell.style.setProperty("--full", `${(100 * node.used_bytes) / (node.capacity_bytes || 1)}%`);
   cell.ariaLabel = describe(node);
@@ -56,7 +56,7 @@ function describe(node) {
     node.state.replace("_", " "),
     { drain: "draining", remove: "being removed" }[node.intent],
     node.reservation_left_seconds !== null && "reserved for maintenance",
-    node.seat && `${node.seat} seat`,
+    node.voter && `${node.voter} voter`,
     node.address,
     `weight ${node.weight}`,
     count(node.slots, "slot"),

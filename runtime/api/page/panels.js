@@ -44,16 +44,16 @@ function bar(tone, share, left, right) {
   return element("li", tone, row(left, right), gauge);
 }
 
-function figures({ epoch, nodes, slots, seats, disks, used_bytes, capacity_bytes }) {
+function figures({ epoch, nodes, slots, voters, disks, used_bytes, capacity_bytes }) {
   const figure = (name, value, rest = "") =>
     element("div", "", element("dt", "", name), element("dd", "", element("b", "", value), quiet(` ${rest}`)));
-  const voting = seats.filter(({ seat }) => seat === "leading" || seat === "voting").length;
+  const voting = voters.filter(({ voter }) => voter === "leading" || voter === "voting").length;
   return [
     figure("Nodes up", number(nodes.up), `of ${number(sum(Object.values(nodes), Number))}`),
     figure("Slots with three copies", number(slots.in_use - slots.degraded), `of ${number(slots.in_use)}`),
     figure("Disks", number(disks)),
     figure("Space used", size(used_bytes), `of ${size(capacity_bytes)}`),
-    figure("Seats voting", voting, `of ${seats.length}`),
+    figure("Voters voting", voting, `of ${voters.length}`),
     figure("Epoch", number(epoch)),
   ];
 }

@@ -1,4 +1,4 @@
-//! The admin API: versioned HTTP and JSON on each node's port, for holders of an admin credential.
+//! The admin API: versioned HTTP and JSON on each node's port, for replicas of an admin credential.
 //!
 //! Any node answers, and only once it has applied every change that was made before the request.
 //! A request that changes something may carry an `Idempotency-Key`: repeated with the same key, at
@@ -19,7 +19,7 @@ pub use web::Relay;
 pub const USUAL_SOCKET: &str = "/run/paddock/nbd.sock";
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
-/// On every answer: the seats' addresses, with spaces between.
+/// On every answer: the voters' addresses, with spaces between.
 const NODES_HEADER: &str = "paddock-nodes";
 /// The most disks that one request may create.
 const DISK_BATCH: usize = 1000;

@@ -18,7 +18,7 @@ use crate::{CredentialError, Fingerprint, Identity, secret, tls};
 pub struct Credential {
     identity: Identity,
     key: PrivatePkcs8KeyDer<'static>,
-    /// The holder's certificate, then the authority's.
+    /// The subject's certificate, then the authority's.
     pub(crate) chain: Arc<CertifiedKey>,
     pub(crate) roots: Arc<RootCertStore>,
 }

@@ -1,4 +1,4 @@
-//! What a certificate says about its holder.
+//! What a certificate says about its subject.
 
 use std::fmt;
 use std::time::{Duration, SystemTime};
@@ -20,7 +20,7 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// Stores data, may hold a seat, and is a gateway too.
+    /// Stores data, may hold a voter, and is a gateway too.
     Node,
     /// Attaches disks, reads and writes them, and nothing else.
     Gateway,
@@ -28,9 +28,9 @@ pub enum Role {
     Admin,
 }
 
-/// When the holder was invited, in microseconds since 1970.
+/// When the subject was invited, in microseconds since 1970.
 ///
-/// Renewal keeps it. So revoking a holder's serials up to now also covers every renewal that a thief has
+/// Renewal keeps it. So revoking a subject's serials up to now also covers every renewal that a thief has
 /// made, and every token that is still about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Serial(pub u64);
@@ -53,8 +53,8 @@ impl Identity {
     }
 
     /// The name under which the cluster's state records a revocation.
-    pub fn holder(&self) -> String {
-        self.role.holder(&self.name)
+    pub fn subject(&self) -> String {
+        self.role.subject(&self.name)
     }
 
     /// `None` for an admin, who follows no events.
@@ -82,14 +82,14 @@ impl Role {
         }
     }
 
-    /// See [`Identity::holder`].
-    pub fn holder(self, name: &str) -> String {
+    /// See [`Identity::subject`].
+    pub fn subject(self, name: &str) -> String {
         format!("{self}/{name}")
     }
 
-    /// Undoes [`Self::holder`].
-    pub fn of_holder(holder: &str) -> Option<(Self, &str)> {
-        let (role, name) = holder.split_once('/')?;
+    /// Undoes [`Self::subject`].
+    pub fn of_subject(subject: &str) -> Option<(Self, &str)> {
+        let (role, name) = subject.split_once('/')?;
         Some((Self::named(role)?, name))
     }
 

@@ -60,7 +60,7 @@ fn a_reloaded_authority_grants_what_was_asked_and_only_to_the_key_that_asked() {
     assert!(Application::new().unwrap().complete(grant.clone()).is_err());
     let credential = application.complete(grant).unwrap();
     assert_eq!(
-        (credential.identity().holder().as_str(), credential.identity().serial),
+        (credential.identity().subject().as_str(), credential.identity().serial),
         ("gateway/g1", Serial(7))
     );
     assert_eq!(credential.authority(), first.fingerprint());

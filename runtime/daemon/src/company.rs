@@ -1,7 +1,7 @@
-//! The founder's note that it has had company (R3).
+//! The founder's note that it has had company (voter-recovery rule).
 //!
-//! A founder has no contacts. If its data folder were put back to when it was the only seat, nothing would keep it from
-//! beginning a second history. So it notes the other seats' addresses outside that folder, and takes them for contacts.
+//! A founder has no contacts. If its data folder were put back to when it was the only voter, nothing would keep it from
+//! beginning a second history. So it notes the other voters' addresses outside that folder, and takes them for contacts.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -22,7 +22,7 @@ impl Company {
     pub(crate) fn of(credential: &Credential, credential_file: &Path) -> Self {
         let beside = || credential_file.parent().unwrap_or(Path::new("")).to_owned();
         let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
-        Self(folder.join(format!("seats-{:.16}", credential.authority().to_string())))
+        Self(folder.join(format!("voters-{:.16}", credential.authority().to_string())))
     }
 
     pub(crate) fn contacts(&self) -> Vec<SocketAddr> {
@@ -30,11 +30,11 @@ impl Company {
         text.lines().filter_map(|line| line.parse().ok()).collect()
     }
 
-    /// Notes the seats once there are several.
+    /// Notes the voters once there are several.
     pub(crate) async fn note(self, views: Arc<Views>) {
-        let view = views.until(|view| view.seats().len() > 1).await;
-        let seats = view.seats().filter_map(|seat| view.member(seat));
-        let text: String = seats.map(|member| member.address.clone() + "\n").collect();
+        let view = views.until(|view| view.voters().len() > 1).await;
+        let voters = view.voters().filter_map(|voter| view.member(voter));
+        let text: String = voters.map(|member| member.address.clone() + "\n").collect();
         tokio::task::spawn_blocking(move || {
             if let Err(error) = durable::replace(&self.0, text) {
                 warn!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_group::{Census, Control, Exit, Message, Output, Unencoded};
+use paddock_consensus::{Control, Exit, Message, Output, QuorumStatus, Unencoded};
 use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_types::{NodeId, Peer, Position, Time};
@@ -15,7 +15,7 @@ use tracing::{debug, info, warn};
 
 use crate::DaemonError;
 use crate::log_thread::LogJob;
-use crate::shared::{Input, Shared, ToControl, ToData, ToPulse};
+use crate::shared::{Input, Shared, ToControl, ToData, ToLiveness};
 use crate::turns::Turns;
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
@@ -32,10 +32,10 @@ pub(crate) struct ControlThread {
     /// `None` on a gateway, which keeps no file.
     log: Option<mpsc::Sender<LogJob>>,
     orders: BTreeMap<ProposalId, Vec<oneshot::Sender<(Position, Outcome)>>>,
-    /// Who waits for the census that is under way.
-    census: Vec<oneshot::Sender<Arc<Census>>>,
+    /// Who waits for the quorum status that is under way.
+    quorum_status: Vec<oneshot::Sender<Arc<QuorumStatus>>>,
     /// Who asked after it began, and so waits for the next.
-    next_census: Vec<oneshot::Sender<Arc<Census>>>,
+    next_quorum_status: Vec<oneshot::Sender<Arc<QuorumStatus>>>,
 }
 
 impl ControlThread {
@@ -55,8 +55,8 @@ impl ControlThread {
             frames: Frames::default(),
             log,
             orders: BTreeMap::new(),
-            census: Vec::new(),
-            next_census: Vec::new(),
+            quorum_status: Vec::new(),
+            next_quorum_status: Vec::new(),
         })
     }
 
@@ -99,17 +99,17 @@ impl ControlThread {
             }
             ToControl::Return { found, lost } => {
                 debug!("asks for an epoch, to arrive");
-                self.control.request_return(now, found, lost);
+                self.control.request_rejoin(now, found, lost);
             }
             ToControl::Offer(entries) => self.control.offer(now, &entries),
             ToControl::Behind { position, hint } => self.control.behind(now, position, hint),
-            ToControl::Census(answer) => self.next_census.push(answer),
+            ToControl::QuorumStatus(answer) => self.next_quorum_status.push(answer),
             ToControl::Epochs(answer) => _ = answer.send(self.control.epochs()),
             ToControl::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
             ToControl::Vouch => self.control.vouch(now),
             ToControl::Goodbye => {
                 debug!("asks for an epoch, to leave");
-                self.control.goodbye(now, self.shared.reports().store.map(|store| store.mark));
+                self.control.goodbye(now, self.shared.reports().store.map(|store| store.watermark));
             }
         }
     }
@@ -130,9 +130,9 @@ impl ControlThread {
     fn act(&mut self) -> Option<Exit> {
         loop {
             let now = self.shared.clock.now();
-            if self.census.is_empty() && !self.next_census.is_empty() {
-                self.census = mem::take(&mut self.next_census);
-                self.control.request_census(now);
+            if self.quorum_status.is_empty() && !self.next_quorum_status.is_empty() {
+                self.quorum_status = mem::take(&mut self.next_quorum_status);
+                self.control.request_quorum_status(now);
             }
             match self.control.poll(now)? {
                 Output::Send { to, message } => {
@@ -151,14 +151,14 @@ impl ControlThread {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                Output::Returned { epoch, forfeited } => {
+                Output::Rejoined { epoch, forfeited } => {
                     let data = self.shared.data.as_ref().expect("only a node returns");
-                    data.mailbox().post(ToData::Input(Input::Returned { epoch, forfeited }));
+                    data.mailbox().post(ToData::Input(Input::Rejoined { epoch, forfeited }));
                 }
-                Output::Census(census) => {
-                    self.census.drain(..).for_each(|answer| _ = answer.send(census.clone()))
+                Output::QuorumStatus(quorum_status) => {
+                    self.quorum_status.drain(..).for_each(|answer| _ = answer.send(quorum_status.clone()))
                 }
-                Output::Pulse(notice) => self.shared.pulse.mailbox.post(ToPulse::Notice(notice)),
+                Output::Liveness(notice) => self.shared.liveness.mailbox.post(ToLiveness::Notice(notice)),
                 Output::Exit(exit) => return Some(exit),
             }
         }
@@ -216,7 +216,7 @@ impl ControlThread {
     }
 }
 
-/// Encodes messages outside the links' buffers. A seat sends the same large entry to a hundred followers,
+/// Encodes messages outside the links' buffers. A voter sends the same large entry to a hundred followers,
 /// and should neither hold a hundred copies nor be left with a hundred large buffers.
 #[derive(Default)]
 struct Frames {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tracing::info;
 
 use crate::Handle;
-use crate::shared::{DataPath, Shared, ToControl, ToData, ToPulse};
+use crate::shared::{DataPath, Shared, ToControl, ToData, ToLiveness};
 
 const ADMIN_BACKLOG: usize = 256;
 /// Less than the listener allows a whole enrolment.
@@ -54,7 +54,7 @@ impl Doors for NodeDoors {
         let accepted = Box::new(accepted);
         match lane {
             Lane::Control => self.shared.control.mailbox.offer(ToControl::Link(accepted)),
-            Lane::Pulse => self.shared.pulse.mailbox.offer(ToPulse::Link(accepted)),
+            Lane::Liveness => self.shared.liveness.mailbox.offer(ToLiveness::Link(accepted)),
             Lane::Data => self.data.mailbox().offer(ToData::Link(accepted)),
         }
     }
@@ -135,7 +135,7 @@ fn check_token<'a>(
         _ if invitation.role == Role::Gateway && view.member_named(name).is_some() => {
             Err(Refusal::NameOfNode(name.to_owned()))
         }
-        _ if view.is_revoked(&invitation.role.holder(name), invitation.serial.0) => Err(Refusal::Revoked),
+        _ if view.is_revoked(&invitation.role.subject(name), invitation.serial.0) => Err(Refusal::Revoked),
         _ => Ok(invitation),
     }
 }

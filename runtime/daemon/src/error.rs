@@ -31,7 +31,7 @@ pub enum DaemonError {
     #[error("refusing to found a cluster in {0}: it already holds a node's data")]
     FolderNotEmpty(PathBuf),
     #[error("cannot read the event log {path}: {source}")]
-    Log { path: PathBuf, source: paddock_group::FormatError },
+    Log { path: PathBuf, source: paddock_consensus::FormatError },
     #[error(transparent)]
     Store(#[from] paddock_device::FileError),
     #[error("the store's device failed, so the node stops: {0}")]
@@ -41,7 +41,7 @@ pub enum DaemonError {
     #[error(transparent)]
     Gateway(#[from] crate::GatewayError),
     #[error(transparent)]
-    Expelled(paddock_group::Exit),
+    Expelled(paddock_consensus::Exit),
     #[error(
         "the cluster uses {0}, which this program does not understand\n  next:  upgrade Paddock on this host"
     )]

@@ -32,7 +32,7 @@ pub fn init(name: &str, node: &NodeConfig, settings: Settings) -> Result<(), Dae
     if [LOG, STORE].iter().any(|name| node.data.join(name).exists()) {
         return Err(DaemonError::FolderNotEmpty(node.data.clone()));
     }
-    let genesis = paddock_group::genesis(settings, NodeId::of(name));
+    let genesis = paddock_consensus::genesis(settings, NodeId::of(name));
     folder.open_log()?.replace(&genesis).map_err(DaemonError::file(folder.log_path()))
 }
 
@@ -50,7 +50,7 @@ pub fn store_in(data: &Path) -> PathBuf {
 pub fn recorded_view(data: &Path) -> Result<Option<Arc<View>>, DaemonError> {
     let path = data.join(LOG);
     let log = Folder::lock(data)?.open_log()?;
-    paddock_group::recorded_view(log.contents()).map_err(|source| DaemonError::Log { path, source })
+    paddock_consensus::recorded_view(log.contents()).map_err(|source| DaemonError::Log { path, source })
 }
 
 /// What a node keeps in its data folder.

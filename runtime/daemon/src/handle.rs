@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use hyper::http::request::Parts;
 use mio::Registry;
+use paddock_consensus::QuorumStatus;
 use paddock_credentials::{Authority, Identity, Usher};
-use paddock_group::Census;
 use paddock_membership::{Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
 use paddock_net::{Directory, Lane, Links};
 use paddock_replica::ScrubProgress;
@@ -102,9 +102,9 @@ impl Handle {
         self.0.control.mailbox.offer(ToControl::Behind { position, hint: Some(hint) });
     }
 
-    /// What the seats know, from a census that began after this call. Its times are of [`Self::clock`].
-    pub async fn census(&self) -> Result<Arc<Census>, Unavailable> {
-        self.ask(ToControl::Census).await
+    /// What the voters know, from a quorum status that began after this call. Its times are of [`Self::clock`].
+    pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
+        self.ask(ToControl::QuorumStatus).await
     }
 
     /// This process's own record of the latest epochs.
@@ -112,7 +112,7 @@ impl Handle {
         self.ask(ToControl::Epochs).await
     }
 
-    /// The operator's word that the disks of the waiting seats are not old (R3).
+    /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule).
     pub fn vouch(&self) {
         self.0.control.mailbox.offer(ToControl::Vouch);
     }
@@ -135,7 +135,7 @@ impl Handle {
 
     /// For registering metrics. Their names get the prefix `paddock_`.
     pub fn metrics(&self) -> MutexGuard<'_, prometheus_client::registry::Registry> {
-        self.0.metrics.lock().expect("no holder panics")
+        self.0.metrics.lock().expect("no replica panics")
     }
 
     pub fn metrics_address(&self) -> Option<SocketAddr> {

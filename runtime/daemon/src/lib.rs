@@ -4,7 +4,7 @@
 //! |-----------|-----------------------------------------|---------|
 //! | main      | the port, admin API, metrics, signals   |         |
 //! | `control` | the group layer; `log` writes its file  | control |
-//! | `pulse`   | heartbeats and the lease                | pulse   |
+//! | `liveness`   | heartbeats and the lease                | liveness   |
 //! | `data`    | the replica and its store               | data    |
 //! | workers   | gateways and their NBD clients          | data    |
 //!
@@ -24,6 +24,7 @@ mod exposition;
 mod folder;
 mod gateway;
 mod handle;
+mod liveness;
 mod log_thread;
 mod logging;
 mod mailbox;
@@ -31,7 +32,6 @@ mod meter;
 mod metrics;
 mod pages;
 mod process;
-mod pulse;
 mod renewal;
 mod shared;
 mod systemd;

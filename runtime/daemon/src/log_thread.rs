@@ -4,8 +4,8 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
+use paddock_consensus::Write;
 use paddock_device::is_no_space;
-use paddock_group::Write;
 use tokio::sync::oneshot;
 use tracing::warn;
 

@@ -34,11 +34,11 @@ impl<T> Mailbox<T> {
     }
 
     pub(crate) fn take(&self) -> Vec<T> {
-        mem::take(&mut self.mail.lock().expect("no holder panics"))
+        mem::take(&mut self.mail.lock().expect("no replica panics"))
     }
 
     fn push(&self, item: T, limit: usize) {
-        let mut mail = self.mail.lock().expect("no holder panics");
+        let mut mail = self.mail.lock().expect("no replica panics");
         let waiting = mail.len();
         if waiting < limit {
             mail.push(item);

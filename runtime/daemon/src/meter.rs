@@ -25,7 +25,9 @@ impl Meter {
             };
             self.rates = Rates {
                 operations_per_second: rate(|report| report.gateway.operations),
-                merged_bytes_per_second: rate(|report| report.store.map_or(0, |store| store.merged_bytes)),
+                resynced_bytes_per_second: rate(|report| {
+                    report.store.map_or(0, |store| store.resynced_bytes)
+                }),
                 catch_up_bytes_per_second: rate(|report| {
                     report.store.map_or(0, |store| store.catch_up_bytes)
                 }),

@@ -16,7 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use paddock_membership::{MemberState, StoreReport, View};
-use paddock_replica::{Counters, MergeBytes};
+use paddock_replica::{Counters, ResyncBytes};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::info::Info;
@@ -90,7 +90,7 @@ async fn answer(
 
 fn scrape(shared: &Shared) -> Response<Bytes> {
     let mut body = String::new();
-    text::encode(&mut body, &shared.metrics.lock().expect("no holder panics"))
+    text::encode(&mut body, &shared.metrics.lock().expect("no replica panics"))
         .expect("a string takes any text");
     let mut response = Response::new(body.into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(OPEN_METRICS));
@@ -158,8 +158,8 @@ fn of_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) 
     out.counter("stale_epoch_refusals", "Requests refused for their epoch", stale_epoch_refusals)?;
     out.counter("damaged_blocks", "Blocks that failed their checksum", damaged_blocks)?;
     out.counter("scrubbed_bytes", "Data that scrubs have checked", counters.scrubbed_bytes)?;
-    let MergeBytes { catch_up, repair, moves } = counters.merge_received_bytes;
-    let help = "All that merges received, digests and stamps included";
+    let ResyncBytes { catch_up, repair, moves } = counters.resync_received_bytes;
+    let help = "All that resyncs received, digests and stamps included";
     let by_reason = [("catch_up", catch_up), ("repair", repair), ("move", moves)];
-    out.counters("merge_received_bytes", help, "reason", by_reason)
+    out.counters("resync_received_bytes", help, "reason", by_reason)
 }

@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use paddock_consensus::{Control, Liveness, Tuning};
 use paddock_credentials::{Authority, Credential, Role};
-use paddock_group::{Control, Pulse, Tuning};
 use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
 use paddock_types::Position;
@@ -23,8 +23,8 @@ use crate::ending::Ending;
 use crate::event_log::EventLog;
 use crate::folder::Folder;
 use crate::gateway::Gateways;
+use crate::liveness::LivenessThread;
 use crate::log_thread::{self, LogJob};
-use crate::pulse::PulseThread;
 use crate::shared::{DataPath, Shared, ToControl};
 use crate::turns::Turns;
 use crate::views::Views;
@@ -141,7 +141,7 @@ impl<'a> Process<'a> {
             views.install(view.clone());
         }
         let source = self.config.source.or(node.as_ref().map(|node| node.config.address.ip()));
-        let (control_turns, pulse_turns) = (Turns::new(self.clock)?, Turns::new(self.clock)?);
+        let (control_turns, liveness_turns) = (Turns::new(self.clock)?, Turns::new(self.clock)?);
         let shared = Arc::new_cyclic(|shared| Shared {
             name: group.name.clone(),
             session: group.session,
@@ -151,7 +151,7 @@ impl<'a> Process<'a> {
             authority: node.as_mut().and_then(|node| node.authority.take()),
             views,
             control: control_turns.thread(),
-            pulse: pulse_turns.thread(),
+            liveness: liveness_turns.thread(),
             data: node.as_ref().map(|node| node.data.clone()),
             workers: Mutex::default(),
             reports: Mutex::default(),
@@ -168,8 +168,9 @@ impl<'a> Process<'a> {
             node.zip(log).map(|(node, log)| self.start_log(shared.clone(), node.folder, log)).transpose()?;
         let control = ControlThread::new(shared.clone(), control, control_turns, log)?;
         self.ending.spawner.spawn("control", || control.run())?;
-        let pulse = PulseThread::new(shared.clone(), Pulse::new(&group, self.clock.now()), pulse_turns)?;
-        self.ending.spawner.spawn("pulse", || pulse.run())?;
+        let liveness =
+            LivenessThread::new(shared.clone(), Liveness::new(&group, self.clock.now()), liveness_turns)?;
+        self.ending.spawner.spawn("liveness", || liveness.run())?;
         if let Some(company) = company {
             tokio::spawn(company.note(shared.views.clone()));
         }
@@ -180,13 +181,13 @@ impl<'a> Process<'a> {
         Ok(shared)
     }
 
-    fn group_config(&self, node: Option<&NodeConfig>, contacts: &[SocketAddr]) -> paddock_group::Config {
-        let role = node.map_or(paddock_group::Role::Gateway, |node| paddock_group::Role::Node {
+    fn group_config(&self, node: Option<&NodeConfig>, contacts: &[SocketAddr]) -> paddock_consensus::Config {
+        let role = node.map_or(paddock_consensus::Role::Gateway, |node| paddock_consensus::Role::Node {
             zone: node.zone.clone().unwrap_or_default(),
             weight: node.weight,
             address: node.address.to_string(),
         });
-        paddock_group::Config {
+        paddock_consensus::Config {
             name: self.credential.identity().name.clone(),
             role,
             session: Session(rand::random()),
@@ -197,7 +198,7 @@ impl<'a> Process<'a> {
 
     fn recover_control(
         &self,
-        group: &paddock_group::Config,
+        group: &paddock_consensus::Config,
         log: Option<&EventLog>,
     ) -> Result<Control, DaemonError> {
         let contents = log.map(EventLog::contents).unwrap_or_default();
@@ -241,7 +242,7 @@ impl<'a> Process<'a> {
             tokio::join!(
                 admin,
                 announce(handle),
-                gateways.adopt_wards(handle),
+                gateways.start_background_jobs(handle),
                 gateways.watch_exits(handle),
                 systemd::feed_watchdog(|| handle.0.longest_turn())
             );

@@ -25,7 +25,9 @@ pub(crate) async fn follow(path: PathBuf, mut current: Arc<Credential>, endpoint
         let old = current.identity();
         match Credential::load(&path) {
             Ok(new) if new == *current => {}
-            Ok(new) if new.authority() != current.authority() || new.identity().holder() != old.holder() => {
+            Ok(new)
+                if new.authority() != current.authority() || new.identity().subject() != old.subject() =>
+            {
                 warn!("keeping the old credential: the new one is not for {old} of this cluster");
             }
             Ok(new) => {

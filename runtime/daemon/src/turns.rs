@@ -1,4 +1,4 @@
-//! What the control, pulse and data threads have in common: sleep, wake, and show that they do.
+//! What the control, liveness and data threads have in common: sleep, wake, and show that they do.
 
 use std::io;
 use std::sync::Arc;

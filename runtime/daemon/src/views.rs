@@ -36,7 +36,7 @@ struct Subscriber {
 impl Views {
     pub(crate) fn install(&self, view: Arc<View>) {
         self.latest.send_replace(Some(view));
-        let mut subscribers = self.subscribers.lock().expect("no holder panics");
+        let mut subscribers = self.subscribers.lock().expect("no replica panics");
         subscribers.retain(|subscriber| subscriber.strong_count() > 0);
         for subscriber in subscribers.iter().filter_map(Weak::upgrade) {
             if !subscriber.changed.swap(true, Ordering::AcqRel) {
@@ -46,7 +46,7 @@ impl Views {
     }
 
     pub(crate) fn saw_begin(&self, epoch: Epoch) {
-        let mut began = self.began.lock().expect("no holder panics");
+        let mut began = self.began.lock().expect("no replica panics");
         began.insert(epoch, SystemTime::now());
         if began.len() > TIMED_EPOCHS {
             began.pop_first();
@@ -54,7 +54,7 @@ impl Views {
     }
 
     pub(crate) fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
-        self.began.lock().expect("no holder panics").get(&epoch).copied()
+        self.began.lock().expect("no replica panics").get(&epoch).copied()
     }
 
     /// `None` until a process without a log has heard from the cluster.
@@ -74,7 +74,7 @@ impl Views {
 
     pub(crate) fn subscribe(self: &Arc<Self>, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
         let subscriber = Arc::new(Subscriber { changed: AtomicBool::new(false), wake: Box::new(wake) });
-        self.subscribers.lock().expect("no holder panics").push(Arc::downgrade(&subscriber));
+        self.subscribers.lock().expect("no replica panics").push(Arc::downgrade(&subscriber));
         // The subscriber may have looked at the view a moment ago, and missed one since.
         subscriber.changed.store(true, Ordering::Release);
         (subscriber.wake)();
@@ -88,7 +88,7 @@ impl Directory for Views {
     }
 
     fn is_revoked(&self, identity: &Identity) -> bool {
-        self.latest().is_some_and(|view| view.is_revoked(&identity.holder(), identity.serial.0))
+        self.latest().is_some_and(|view| view.is_revoked(&identity.subject(), identity.serial.0))
     }
 }
 

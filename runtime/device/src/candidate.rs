@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-/// Partition tables, file systems, RAID and volume managers all leave their marks this near an end.
+/// Partition tables, file systems, RAID and volume managers all leave their watermarks this near an end.
 const END_BYTES: usize = 1 << 20;
 /// Enough for a store's own records and a little data.
 const LEAST_BYTES: u64 = 256 << 20;

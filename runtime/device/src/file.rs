@@ -109,7 +109,7 @@ impl StoreFile {
 
     /// `None` if there is no overflow area.
     fn with_overflow<T>(&self, act: impl FnOnce(&mut Overflow<File>) -> T) -> Option<T> {
-        let mut guard = self.overflow.lock().expect("no holder panics");
+        let mut guard = self.overflow.lock().expect("no replica panics");
         let overflow = guard.as_mut()?;
         let result = act(overflow);
         self.is_overflowing.store(overflow.is_in_use(), Ordering::Release);
@@ -131,7 +131,7 @@ impl StoreFile {
 
     /// Creates the overflow area if it is missing, and brings it as close to this size as the file system allows.
     pub(crate) fn resize_overflow(&self, wanted_bytes: u64) -> io::Result<()> {
-        let mut overflow = self.overflow.lock().expect("no holder panics");
+        let mut overflow = self.overflow.lock().expect("no replica panics");
         if overflow.is_none() && wanted_bytes > 0 {
             let mut options = OpenOptions::new();
             let file = options.read(true).write(true).create(true).mode(0o600).open(&self.overflow_path)?;

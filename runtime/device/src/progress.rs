@@ -1,4 +1,4 @@
-//! Lets another thread see that the device hangs, so that heartbeats can stop (R2), and how long it takes otherwise.
+//! Lets another thread see that the device hangs, so that heartbeats can stop (lease rule), and how long it takes otherwise.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -230,13 +230,13 @@ fn a_lost_overflow_file_shows_as_damage_or_as_an_old_drive_as_root() {
             drop(Loop::open(&path, settings(CAPACITY), None));
         }
         let inspect = || Inspection::open(StoreFile::open_read_only(&path).unwrap());
-        let before = inspect().unwrap().mark();
+        let before = inspect().unwrap().watermark();
         fs::remove_file(StoreFile::overflow_path(&path)).unwrap();
         fs::remove_file(mount.0.path().join("stranger")).unwrap();
 
         drop(Loop::open(&path, settings(CAPACITY), None));
         let mut store = inspect().unwrap();
-        let is_old = store.mark().store != before.store || store.mark().commits < before.commits;
+        let is_old = store.watermark().store != before.store || store.watermark().commits < before.commits;
         let mut is_noticed = is_old || *store.lost() != Losses::None;
         let may_lack_writes = is_noticed;
         for index in 0..120 {

@@ -14,21 +14,21 @@ const MIB: usize = 1 << 20;
 pub enum Lane {
     /// Events and their ordering.
     Control,
-    /// Heartbeats (R2).
-    Pulse,
-    /// Guest I/O and merges.
+    /// Heartbeats (lease rule).
+    Liveness,
+    /// Guest I/O and resyncs.
     Data,
 }
 
 impl Lane {
-    pub(crate) const ALL: [Self; 3] = [Self::Control, Self::Pulse, Self::Data];
+    pub(crate) const ALL: [Self; 3] = [Self::Control, Self::Liveness, Self::Data];
 
     /// The name under which TLS agrees on the lane (ALPN). It ends in the version of the lane's frames,
     /// so two processes that share no version never exchange a frame.
     pub fn protocol(self) -> &'static [u8] {
         match self {
             Self::Control => b"paddock/control/1",
-            Self::Pulse => b"paddock/pulse/1",
+            Self::Liveness => b"paddock/pulse/1",
             Self::Data => b"paddock/data/1",
         }
     }
@@ -37,7 +37,7 @@ impl Lane {
     pub(crate) fn most_links(self, peer: Peer) -> usize {
         match (self, peer) {
             // It has two at most, beside those that an earlier process has left.
-            (Self::Control | Self::Pulse, Peer::Gateway(_)) => 16,
+            (Self::Control | Self::Liveness, Peer::Gateway(_)) => 16,
             // More than a gateway has threads.
             _ => 128,
         }
@@ -47,7 +47,7 @@ impl Lane {
     pub(crate) fn gateway_share(self) -> Share {
         match self {
             Self::Control => Share { reads: 1, frames: 8 },
-            Self::Pulse => Share { reads: 1, frames: 16 },
+            Self::Liveness => Share { reads: 1, frames: 16 },
             Self::Data => Share { reads: 8, frames: 1024 },
         }
     }
@@ -57,7 +57,7 @@ impl Lane {
         match self {
             // One batch of proposals.
             Self::Control => 260 * KIB,
-            Self::Pulse => 4 * KIB,
+            Self::Liveness => 4 * KIB,
             Self::Data => MAX_FRAME_BYTES,
         }
     }
@@ -66,7 +66,7 @@ impl Lane {
     pub(crate) fn max_queued_bytes(self) -> usize {
         match self {
             Self::Control => 64 * MIB,
-            Self::Pulse => 4 * MIB,
+            Self::Liveness => 4 * MIB,
             Self::Data => 128 * MIB,
         }
     }
@@ -76,7 +76,7 @@ impl Lane {
     pub(crate) fn patience(self) -> Duration {
         match self {
             Self::Control => Duration::from_secs(3),
-            Self::Pulse | Self::Data => Duration::from_millis(1500),
+            Self::Liveness | Self::Data => Duration::from_millis(1500),
         }
     }
 }

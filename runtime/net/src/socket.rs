@@ -9,7 +9,7 @@ use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::Lane;
 
-/// After a cold start every process dials the same few seats at once.
+/// After a cold start every process dials the same few voters at once.
 const BACKLOG: i32 = 4096;
 /// Clears away links whose other end vanished while nothing was being sent.
 const KEEPALIVE: Duration = Duration::from_secs(20);

@@ -16,7 +16,7 @@ pub struct DirtyLog {
 
 impl DirtyLog {
     /// Call this after writing. Each range is a start and a length in bytes.
-    pub(crate) fn mark(&self, ranges: impl IntoIterator<Item = (GuestAddress, u32)>) {
+    pub(crate) fn watermark(&self, ranges: impl IntoIterator<Item = (GuestAddress, u32)>) {
         let Some(bits) = self.bits.as_ref().filter(|_| self.is_wanted) else { return };
         for (GuestAddress(start), bytes) in ranges {
             for page in start / PAGE_BYTES..start.saturating_add(bytes.into()).div_ceil(PAGE_BYTES) {

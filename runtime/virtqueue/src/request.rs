@@ -133,7 +133,7 @@ impl Request {
     /// Logs only what it writes. A guest can offer gigabytes of room for an answer of one byte.
     fn put<P: AsRef<[u8]>>(&self, offset: u64, pieces: &[P], log: &DirtyLog) -> Result<(), QueueError> {
         let bytes = self.chain.writable.write(offset, pieces)?;
-        log.mark(self.chain.writable.ranges(offset, bytes));
+        log.watermark(self.chain.writable.ranges(offset, bytes));
         Ok(())
     }
 }

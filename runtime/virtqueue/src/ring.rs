@@ -171,7 +171,7 @@ impl Ring {
         }
         if published > 0 {
             // Flags, an index and an event, around eight bytes for each request.
-            log.mark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
+            log.watermark([(GuestAddress(self.queue.used_ring()), 6 + 8 * u32::from(self.queue.size()))]);
             self.owes_interrupt |= self.queue.needs_notification(memory.as_ref())?;
         }
         Ok(published)

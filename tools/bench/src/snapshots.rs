@@ -77,7 +77,7 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
 
 impl Args {
     fn read_chain(&self, dir: &Path) -> Result<Vec<Pair>, Error> {
-        // On three nodes, both disks have the same holders.
+        // On three nodes, both disks have the same replicas.
         let (paddock, disks) = self.filled(dir, 3, 2)?;
         let mut writer = Client::open(&disks[1], interrupt::PATIENCE)?;
         for number in 0..self.snapshots {

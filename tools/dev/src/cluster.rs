@@ -7,7 +7,7 @@ use paddock_api::{AdminConfig, Client};
 use rustix::process::Signal;
 
 use crate::error::cannot;
-use crate::process::{Census, Run};
+use crate::process::{QuorumStatus, Run};
 use crate::subnet::Subnet;
 use crate::{Error, Manifest, Options, Process, provision};
 
@@ -194,9 +194,9 @@ impl Cluster {
         let _lock = self.lock()?;
         let saved = self.manifest()?;
         let mut manifest = saved.clone();
-        let census = Census::take();
+        let quorum_status = QuorumStatus::take();
         for process in manifest.processes_mut() {
-            record(process, census.find(process).as_ref());
+            record(process, quorum_status.find(process).as_ref());
         }
         // Saved even if the change fails part way: whatever it launched must be on record.
         let outcome = change(&mut manifest);

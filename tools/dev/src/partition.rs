@@ -52,7 +52,7 @@ impl Partition {
         )?;
         writeln!(input, "list table {table}\ndescribe ip version")?;
 
-        // The listing shows that the rules are in force. The description only marks the end.
+        // The listing shows that the rules are in force. The description only watermarks the end.
         let mut in_force = false;
         for line in BufReader::new(partition.nft.stdout.as_mut().expect("piped above")).lines() {
             let line = line?;

@@ -30,9 +30,9 @@ pub(crate) struct Run {
 
 /// The machine's processes at one moment, by their arguments. The program's path is left out, since
 /// someone may have started a node with another build.
-pub(crate) struct Census(BTreeMap<Vec<u8>, i32>);
+pub(crate) struct QuorumStatus(BTreeMap<Vec<u8>, i32>);
 
-impl Census {
+impl QuorumStatus {
     pub(crate) fn take() -> Self {
         let arguments_of = |entry: io::Result<fs::DirEntry>| {
             let entry = entry.ok()?;

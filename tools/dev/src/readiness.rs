@@ -20,7 +20,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(100);
 type Readiness = Result<(), String>;
 
 impl Cluster {
-    /// Waits until I/O works: every node that was launched has joined or returned, the seats vote,
+    /// Waits until I/O works: every node that was launched has joined or returned, the voters vote,
     /// and every gateway is known and listens. Data may still be catching up or moving.
     pub fn await_service(&self) -> Result<(), Error> {
         let began = Instant::now();
@@ -91,9 +91,9 @@ impl Members {
 
 /// After a restart the state still calls every node Up, so they must also have been heard anew.
 fn is_serving(status: &Status, waited: Duration) -> bool {
-    let seats_are_ready =
-        status.exceptions.iter().all(|exception| exception.code != Exception::SEATS_HEALING);
-    status.quorum && seats_are_ready && status.was_heard_within(waited)
+    let voters_are_ready =
+        status.exceptions.iter().all(|exception| exception.code != Exception::VOTERS_HEALING);
+    status.quorum && voters_are_ready && status.was_heard_within(waited)
 }
 
 fn listen(processes: &[&Process]) -> Readiness {

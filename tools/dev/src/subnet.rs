@@ -16,7 +16,7 @@ const NODE_HOSTS: usize = HOSTS - 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Subnet(u32);
 
-/// Keeps others from choosing a subnet on which nothing listens yet. The kernel ends it with its holder.
+/// Keeps others from choosing a subnet on which nothing listens yet. The kernel ends it with its replica.
 #[derive(Debug)]
 pub(crate) struct Claim {
     pub(crate) subnet: Subnet,

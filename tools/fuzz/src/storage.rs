@@ -13,9 +13,9 @@ use paddock_membership::{
 use paddock_replica::{self as replica, Caller, Replica};
 use paddock_store::{MemoryDevice, Owner, Store};
 use paddock_types::{
-    BLOCK_BYTES, DiskId, GatewayId, Losses, Mark, NodeId, OBJECT_BYTES, Peer, StoreId, Time,
+    BLOCK_BYTES, DiskId, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
 };
-use paddock_wire::{Answer, Reply, Request};
+use paddock_wire::{Reply, ReplyBody, Request};
 
 pub(crate) const NODES: [&str; 3] = ["n1", "n2", "n3"];
 /// The host that is broken into. It has the disks `own` and `copy`.
@@ -26,7 +26,7 @@ pub(crate) const BYSTANDER: &str = "g2";
 pub(crate) const SECRET: u8 = 0x5e;
 pub(crate) const DISK_BYTES: u64 = OBJECT_BYTES + 8 * BLOCK_BYTES as u64;
 
-/// Each node has one of its own too, which folds and flattens layers.
+/// Each node has one of its own too, which coalesces and flattens layers.
 const GATEWAYS: [&str; 5] = [ATTACKER, BYSTANDER, NODES[0], NODES[1], NODES[2]];
 const FIRST_NODE_GATEWAY: usize = 2;
 /// Links below this are the nodes' own.
@@ -42,10 +42,10 @@ pub(crate) struct Cluster {
     /// To injected requests.
     pub(crate) replies: Vec<Reply>,
     /// Replaces the next answer that one node gives to another.
-    pub(crate) forged_answer: Option<Answer>,
+    pub(crate) forged_answer: Option<ReplyBody>,
     /// Gateways' requests to this node are lost.
     pub(crate) unreachable: Option<usize>,
-    /// The nodes' own gateways do nothing. A fold would otherwise be over before anybody could meddle with it.
+    /// The nodes' own gateways do nothing. A coalesce would otherwise be over before anybody could meddle with it.
     pub(crate) are_transfers_paused: bool,
     now: Time,
     nodes: Vec<Node>,
@@ -138,7 +138,7 @@ impl Cluster {
         self.gateways.iter_mut().flatten().for_each(|gateway| gateway.install(self.now, self.view.clone()));
         for (node, gateway) in self.nodes.iter().zip(self.gateways[FIRST_NODE_GATEWAY..].iter_mut().flatten())
         {
-            self.view.wards_of(node.id).for_each(|disk| gateway.adopt(self.now, &disk.name));
+            self.view.disks_to_attach_at(node.id).for_each(|disk| gateway.adopt(self.now, &disk.name));
             self.view.transfers_of(node.id).for_each(|disk| gateway.transfer(self.now, disk.id));
         }
         applied.outcomes.remove(0).1
@@ -348,8 +348,8 @@ impl Cluster {
 }
 
 /// A node's join or return, in a zone of its own.
-pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Mark, lost: Losses) -> Event {
-    let follows = state.member_named(name).map(|(_, member)| member.return_epoch);
+pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Watermark, lost: Losses) -> Event {
+    let follows = state.member_named(name).map(|(_, member)| member.rejoin_epoch);
     let (name, zone, address) = (name.to_owned(), String::new(), name.to_owned());
     Event::Arrive(Box::new(Arrival {
         name,

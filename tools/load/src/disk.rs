@@ -15,9 +15,9 @@ use crate::start::{Options, StartError};
 use crate::violation::{Anomaly, Violation};
 use crate::workload::{Area, Mix};
 
-const SWEEP_BYTES: u64 = 256 << 10;
-/// A sweep has no schedule to keep, and thousands of disks sweep at once.
-const SWEEP_DEPTH: usize = 4;
+const CONSISTENCY_CHECK_BYTES: u64 = 256 << 10;
+/// A consistency check has no schedule to keep, and thousands of disks consistency check at once.
+const CONSISTENCY_CHECK_DEPTH: usize = 4;
 const MAX_BACKLOG: usize = 1 << 22;
 const STALL: Duration = Duration::from_secs(1);
 
@@ -29,7 +29,7 @@ pub(crate) struct Disk {
     backlog: VecDeque<Instant>,
     /// Operations that a lost connection left unanswered.
     replays: Vec<(Request, Ticket)>,
-    /// Where a sweep goes on, until it is through.
+    /// Where a consistency check goes on, until it is through.
     cursor: Option<u64>,
 }
 
@@ -103,13 +103,15 @@ impl Disk {
             self.record.waited(now.saturating_duration_since(due), tally);
         }
         let patience = self.options.patience;
-        let sweep_is_stuck =
+        let consistency_check_is_stuck =
             self.cursor.is_some() && self.oldest_due().is_some_and(|due| now > due + patience);
         match self.link {
             Link::Down { since } | Link::Opening { since, .. } if now > since + patience => {
                 self.give_up(nbd::Error::Late(patience), tally);
             }
-            Link::Open { .. } if sweep_is_stuck => self.give_up(nbd::Error::Late(patience), tally),
+            Link::Open { .. } if consistency_check_is_stuck => {
+                self.give_up(nbd::Error::Late(patience), tally)
+            }
             Link::Down { since } => match Connection::dial(&self.record.uri, registry, token) {
                 Ok(connection) => self.link = Link::Opening { since, connection },
                 // The listener's queue is full.
@@ -176,13 +178,15 @@ impl Disk {
 
     fn next_operation(&mut self, job: &Job, rng: &mut SmallRng) -> Option<(Instant, Command, Range<u64>)> {
         let Link::Open { area, connection } = &self.link else { return None };
-        let depth = if self.cursor.is_some() { SWEEP_DEPTH } else { self.options.depth };
+        let depth = if self.cursor.is_some() { CONSISTENCY_CHECK_DEPTH } else { self.options.depth };
         if connection.in_flight().len() >= depth {
             return None;
         }
         let (command, bytes) = match job {
-            Job::Fill => (Command::Write, area.next(self.cursor?, SWEEP_BYTES)),
-            Job::ReadBack => (Command::Read, self.record.history.next_written(self.cursor?, SWEEP_BYTES)),
+            Job::Fill => (Command::Write, area.next(self.cursor?, CONSISTENCY_CHECK_BYTES)),
+            Job::ReadBack => {
+                (Command::Read, self.record.history.next_written(self.cursor?, CONSISTENCY_CHECK_BYTES))
+            }
             Job::Mixed(mix) => {
                 self.backlog.front()?;
                 let can_zero = connection.export().is_some_and(|export| export.can_zero);

@@ -134,7 +134,7 @@ impl Crew {
         thread::spawn(move || {
             match schedule {
                 Some(schedule) => worker.run(&schedule, &team),
-                None => worker.sweep(),
+                None => worker.consistency_check(),
             }
             worker.close()
         })

@@ -15,7 +15,7 @@ pub struct Options {
     /// After losing a connection, dial again and repeat what was unanswered, as QEMU does with
     /// `reconnect-delay`. Otherwise the disk drops out of this load with an error.
     pub reconnect: bool,
-    /// How long to wait for an export to open, for a sweep's answer, and for the last answers.
+    /// How long to wait for an export to open, for a consistency check's answer, and for the last answers.
     pub patience: Duration,
     /// Let a write be in flight together with other operations on its sectors. NBD itself does not
     /// promise that each sector then behaves as a register; Paddock does.

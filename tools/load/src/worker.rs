@@ -114,8 +114,8 @@ impl Worker {
         self.disks.iter_mut().find_map(Disk::take_failure).map_or(Ok(()), Err)
     }
 
-    /// Goes on until every sweep is through.
-    pub(crate) fn sweep(&mut self) {
+    /// Goes on until every consistency check is through.
+    pub(crate) fn consistency_check(&mut self) {
         while !self.disks.iter().all(Disk::is_idle) && !self.is_told_to_stop() {
             self.turn_until_tended(None);
         }

@@ -27,15 +27,15 @@ pub(crate) struct Weather {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
     Control,
-    Pulse,
+    Liveness,
     /// Requests of gateways, and their replies.
     Guest,
     /// Requests of replicas, and their replies.
-    Merge,
+    Resync,
 }
 
 impl Lane {
-    pub(crate) const ALL: &[Self] = &[Self::Control, Self::Pulse, Self::Guest, Self::Merge];
+    pub(crate) const ALL: &[Self] = &[Self::Control, Self::Liveness, Self::Guest, Self::Resync];
 }
 
 /// Drops or delays what some hosts send to some others.

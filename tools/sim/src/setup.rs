@@ -37,7 +37,7 @@ pub(crate) struct Setup {
 /// The bounds and timers of the cores.
 #[derive(Clone, Debug, Default)]
 pub struct Tunings {
-    pub group: paddock_group::Tuning,
+    pub group: paddock_consensus::Tuning,
     pub replica: paddock_replica::Tuning,
     pub gateway: paddock_gateway::Tuning,
 }
@@ -68,7 +68,7 @@ impl Setup {
     pub(crate) fn draw(dice: &mut Dice, features: &Features) -> Self {
         let mut setup = Self::draw_plain(dice);
         if features.has(Feature::Duel) {
-            // Enough seats that events are still ordered while two holders hear nothing.
+            // Enough voters that events are still ordered while two replicas hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (dice.pick(&[4, 5, 5]), 0, 2);
         }
         if features.has(Feature::SmallScheduler) {
@@ -181,23 +181,23 @@ impl Tunings {
             resend: lease / dice.pick(&[1, 3]),
             busy_bytes_per_second: dice.pick(&[1 << 20, 96 << 20]),
             notice_delay: lease / dice.pick(&[4, 100]),
-            patrol_step: lease / 2,
-            patrol_rest: lease * dice.pick(&[2, 8]),
+            anti_entropy_step: lease / 2,
+            anti_entropy_rest: lease * dice.pick(&[2, 8]),
             scrub_rest: lease * dice.pick(&[5, 1000, 1000]),
             reclaim_delay: lease / dice.pick(&[1, 10]),
             ..Default::default()
         };
-        let steward = paddock_membership::Tuning {
+        let balancer = paddock_membership::Tuning {
             tick: lease / 4,
             pace: lease / dice.pick(&[2, 20]),
             settle: lease / dice.pick(&[2, 20]),
             settle_at_most: lease * 2,
-            mark_interval: lease / dice.pick(&[1, 4]),
+            watermark_interval: lease / dice.pick(&[1, 4]),
             moves_into_node: dice.pick(&[1, 3, 128]),
             moves_in_all: dice.pick(&[4, 4096]),
             slice: dice.pick(&[3, 4096]),
         };
-        let group = paddock_group::Tuning {
+        let group = paddock_consensus::Tuning {
             log_entries: dice.pick(&[4, 16, 8192]),
             log_bytes: dice.pick(&[2 << 10, 2 << 20]),
             batch_bytes: dice.pick(&[400, 256 << 10]),
@@ -205,8 +205,8 @@ impl Tunings {
             epoch_gap: lease / dice.pick(&[10, 100]),
             join_gap: lease / 10,
             pledge: lease / 4,
-            steward,
-            ..paddock_group::Tuning::default()
+            balancer,
+            ..paddock_consensus::Tuning::default()
         };
         Self { group, replica, gateway }
     }

@@ -38,7 +38,7 @@ pub enum Work {
     RequestsUnderLimits,
     RequestsThatGaveWay,
     Opens,
-    Sweeps,
+    ConsistencyChecks,
     Epochs,
     Returns,
     Departures,
@@ -47,12 +47,12 @@ pub enum Work {
     Handovers,
     HandoverBatches,
     SlotsRebuilt,
-    SeatChanges,
+    VoterChanges,
     Messages,
     StaleRequests,
     CopiesAudited,
-    /// Runs in which I/O was shown to finish beside a holder that hung and was never reported.
-    HungHolderTrials,
+    /// Runs in which I/O was shown to finish beside a replica that hung and was never reported.
+    HungReplicaTrials,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
     /// Waits of the calm that went on for longer than usual, because the seed's bounds made the work slow.
@@ -61,20 +61,20 @@ pub enum Work {
     FullStoreTrials,
     /// Runs in which a read had to wait for that, as the limits of promise 4 say.
     StallsForRoom,
-    /// Runs that stalled as R3 says, until the operator vouched for the disks.
+    /// Runs that stalled as the voter-recovery rule says, until the operator vouched for the disks.
     StallsForVouching,
-    /// Runs that stalled as R12 says, until the operator accepted the loss.
+    /// Runs that stalled as the no-silent-loss rule says, until the operator accepted the loss.
     StallsForLoss,
-    /// A node came back with an old drive and was trusted, because no voter knew a mark that would have shown it.
+    /// A node came back with an old drive and was trusted, because no voter knew a watermark that would have shown it.
     UnnoticedRollbacks,
-    /// Runs in which the trial beside a hung replica stalled as R10 says: an unverified copy needed that replica.
+    /// Runs in which the trial beside a hung replica stalled as the rejoin rule says: an unverified copy needed that replica.
     StallsForVerification,
     /// Runs in which a gateway that had seen a rollback waited for a replica that was gone, until it was restarted.
     StallsForGatewayRestart,
     Snapshots,
     SnapshotsRestored,
     Clones,
-    /// Folds and flattenings.
+    /// Coalesces and flattenings.
     Transfers,
     Migrations,
     /// An operator attached a disk to one gateway, detached it, or freed it.
@@ -132,8 +132,8 @@ pub enum Fault {
     ExhaustedDrive,
     Wipe,
     Rollback,
-    /// A wipe or rollback that takes a seat's log with it. It counts as one of those too.
-    OldSeatDisk,
+    /// A wipe or rollback that takes a voter's log with it. It counts as one of those too.
+    OldVoterDisk,
     /// A loss before the last one was made good, which is beyond what the design survives.
     SecondLoss,
     /// A node vanishes for good.
@@ -142,7 +142,7 @@ pub enum Fault {
     GatewayCrash,
     /// The guest goes to another gateway while the old one still runs, and still has a guest.
     Takeover,
-    /// A write can reach only some of its holders.
+    /// A write can reach only some of its replicas.
     StrandedWrite,
     JoinStorm,
     Removal,

@@ -54,13 +54,13 @@ impl Trace {
     }
 }
 
-/// The members, seats and moves in a line.
+/// The members, voters and moves in a line.
 pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {
-        let seat = if state.is_seat(node) { "*" } else { "" };
+        let voter = if state.is_voter(node) { "*" } else { "" };
         let distrust = if state.distrusted_slots(node).next().is_some() { "?" } else { "" };
-        let _ = write!(line, " {}{seat}{distrust}={:?}", member.name, member.state);
+        let _ = write!(line, " {}{voter}{distrust}={:?}", member.name, member.state);
     }
     line
 }

@@ -109,9 +109,14 @@ fn every_promise_holds_through_every_kind_of_fault() {
     for fault in Fault::iter() {
         assert!(totals.faults.contains_key(&fault), "no run had {fault:?}");
     }
-    for work in
-        [Work::Reads, Work::Writes, Work::Sweeps, Work::Handovers, Work::SlotsRebuilt, Work::HungHolderTrials]
-    {
+    for work in [
+        Work::Reads,
+        Work::Writes,
+        Work::ConsistencyChecks,
+        Work::Handovers,
+        Work::SlotsRebuilt,
+        Work::HungReplicaTrials,
+    ] {
         assert!(totals.work[&work] > SEEDS / 4, "too few {work:?}");
     }
 }

@@ -133,14 +133,14 @@ impl Cluster {
     }
 
     fn addresses(&self) -> Vec<String> {
-        let seats = self.nodes.iter().filter(|node| node.seat.is_some() && node.name != self.me.name);
-        seats.map(|node| node.address.clone()).collect()
+        let voters = self.nodes.iter().filter(|node| node.voter.is_some() && node.name != self.me.name);
+        voters.map(|node| node.address.clone()).collect()
     }
 
     fn follow(&self) -> Outcome {
-        let has_returned =
-            |node: &Node| node.name == self.me.name && node.return_epoch > self.me.return_epoch;
-        recovery::await_node(&self.client, has_returned)?;
+        let has_rejoined =
+            |node: &Node| node.name == self.me.name && node.rejoin_epoch > self.me.rejoin_epoch;
+        recovery::await_node(&self.client, has_rejoined)?;
         recovery::follow(&self.client).map(drop)
     }
 }

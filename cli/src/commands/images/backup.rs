@@ -85,7 +85,7 @@ impl Copier<'_> {
             )
             .next(format!("if it is a copy of {source}@{from}: paddock disk snapshot {name} {from}")));
         }
-        // After a gateway that did not drain, some blocks count as changed although they hold the same bytes (R8).
+        // After a gateway that did not drain, some blocks count as changed although they hold the same bytes (unclean-disk rule).
         let suspects = self.map(name, Map::ChangedSince(from), disk.size)?;
         let digest = |export: &str| self.digest(export, Check::Replaced, &suspects);
         if !suspects.is_empty() && digest(name)? != digest(&format!("{name}@{from}"))? {

@@ -95,7 +95,7 @@ impl Roll {
         if is_new {
             self.await_whole(client, bar)?;
             let nodes = client.nodes()?.into_iter().filter(|node| names.contains(&node.name));
-            progress.wave = nodes.map(|node| (node.name, node.return_epoch)).collect();
+            progress.wave = nodes.map(|node| (node.name, node.rejoin_epoch)).collect();
             progress.save(path)?;
         }
         client.begin_maintenance(&self.terms.reservation(names))?;
@@ -166,7 +166,7 @@ impl Roll {
 
 impl Progress {
     fn not_yet_back(&self, client: &Client) -> Outcome<Vec<Node>> {
-        let is_as_before = |node: &Node| self.wave.get(&node.name) == Some(&node.return_epoch);
+        let is_as_before = |node: &Node| self.wave.get(&node.name) == Some(&node.rejoin_epoch);
         Ok(client.nodes()?.into_iter().filter(is_as_before).collect())
     }
 

@@ -67,8 +67,8 @@ fn cluster_with_a_probe() -> (Rig, Client, [String; 3]) {
     let mut probe = rig.client("probe");
     probe.write(0, &OLD).unwrap();
     rig.settle();
-    let holders = rig.holders("probe", 0).try_into().unwrap();
-    (rig, probe, holders)
+    let replicas = rig.replicas("probe", 0).try_into().unwrap();
+    (rig, probe, replicas)
 }
 
 /// Has a write acknowledged just before `black_out`, and then puts the node's store back to before that write.
@@ -83,7 +83,7 @@ fn lose_a_write(rig: &Rig, probe: &mut Client, node: &str, black_out: impl FnOnc
     fs::rename(copy, store).unwrap();
 }
 
-/// If the voters happened to log the mark just before the blackout, the node is rebuilding instead, and waits as well.
+/// If the voters happened to log the watermark just before the blackout, the node is rebuilding instead, and waits as well.
 fn await_report(rig: &Rig, code: &str) {
     rig.until_status("status says what waits", |status| {
         let says = |code| status.exceptions.iter().any(|exception| exception.code == code);

@@ -15,7 +15,7 @@ use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links};
 use paddock_types::{
     BlockRange, Blocks, Content, DiskId, Epoch, Generation, NodeId, ObjectIndex, Position, Stamp, Version,
 };
-use paddock_wire::{Answer, Ask, Fence, Refusal, Reply, Request, RequestId};
+use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use super::{DISKS, NEW, OLD, crowded};
 use crate::rig::{self, PATIENCE, Rig, keeps_writing};
@@ -92,35 +92,36 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
     rig.start(&["n9"]).unwrap();
     rig.settle();
     let epoch = rig.status().epoch;
-    let holders = rig.holders("probe", 0);
+    let replicas = rig.replicas("probe", 0);
 
     // With the gateway's own credential and generation, and a stamp above any, only the epoch is wrong.
     let generation = Generation(rig.json::<Disk>("disk info probe").generation);
     let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
     let blocks = Blocks::uniform(BlockRange::new(0, 1), version, Bytes::from_static(&NEW));
-    let fence = Fence { disk: DiskId(1), generation };
-    let ask = Ask::Write { fence, index: ObjectIndex(0), blocks, kind: paddock_wire::WriteKind::Ordinary };
-    let write_under = |epoch, holder: &str| {
+    let fence = FencingToken { disk: DiskId(1), generation };
+    let ask =
+        RequestBody::Write { fence, index: ObjectIndex(0), blocks, kind: paddock_wire::WriteKind::Ordinary };
+    let write_under = |epoch, replica: &str| {
         let request = Request {
             id: RequestId(1),
             epoch: Epoch(epoch),
             position: Position(generation.0),
             ask: ask.clone(),
         };
-        rig.ask_as("g1", holder, &request)
+        rig.ask_as("g1", replica, &request)
     };
 
-    for holder in &holders {
-        rig::until("the holder has the epoch", || rig.metric(holder, "paddock_epoch") == epoch);
-        let refusals = rig.metric(holder, STALE_REFUSALS);
-        let answer = write_under(old_epoch, holder);
-        assert!(matches!(answer, Answer::Refused(Refusal::Stale(_))), "{answer:?}");
-        rig::until("the refusal is counted", || rig.metric(holder, STALE_REFUSALS) == refusals + 1);
+    for replica in &replicas {
+        rig::until("the replica has the epoch", || rig.metric(replica, "paddock_epoch") == epoch);
+        let refusals = rig.metric(replica, STALE_REFUSALS);
+        let answer = write_under(old_epoch, replica);
+        assert!(matches!(answer, ReplyBody::Refused(Refusal::Stale(_))), "{answer:?}");
+        rig::until("the refusal is counted", || rig.metric(replica, STALE_REFUSALS) == refusals + 1);
     }
     assert_eq!(guest.read(0, 4096).unwrap(), OLD);
 
     // The same write under the current epoch does land, so nothing else kept it out.
-    assert!(holders.iter().all(|holder| write_under(epoch, holder) == Answer::Done));
+    assert!(replicas.iter().all(|replica| write_under(epoch, replica) == ReplyBody::Done));
     assert_eq!(guest.read(0, 4096).unwrap(), NEW);
 }
 
@@ -142,7 +143,7 @@ impl Rig {
     }
 
     /// Sends one request to a node, on a new connection that shows the credential of `sender`.
-    fn ask_as(&self, sender: &str, node: &str, request: &Request) -> Answer {
+    fn ask_as(&self, sender: &str, node: &str, request: &Request) -> ReplyBody {
         let credential = Credential::load(&self.config(sender).credential).unwrap();
         let directory = Arc::new(OneNode(self.config(node).node.unwrap().address));
         let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(8));

@@ -113,7 +113,7 @@ fn a_cluster_split_three_ways_agrees_on_one_history_afterwards() {
     let load = disks.start(&crowded()).unwrap();
     keeps_writing(&load);
 
-    // The gateway still reaches everyone, but no side has a majority of the seats.
+    // The gateway still reaches everyone, but no side has a majority of the voters.
     let [z1, z2, z3] = ["z1", "z2", "z3"].map(|zone| rig.addresses(&rig.zone(zone)));
     let partitions = [(&z1, &z2), (&z2, &z3), (&z3, &z1)].map(|(a, b)| Partition::between(a, b).unwrap());
     rig::until("the leases have run out", || load.report().longest_stall > rig::options().lease);

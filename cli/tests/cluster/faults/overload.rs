@@ -1,4 +1,4 @@
-//! A busy machine is not a dead one (R2).
+//! A busy machine is not a dead one (lease rule).
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;

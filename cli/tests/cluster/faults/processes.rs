@@ -95,7 +95,7 @@ fn a_guest_that_reconnects_sees_no_error_when_the_whole_cluster_restarts() {
     rig.read_back_from_every_pair(&mut disks);
 }
 
-/// Promise 6, where it is hardest to keep: writes that reached one holder only, and a dead writer.
+/// Promise 6, where it is hardest to keep: writes that reached one replica only, and a dead writer.
 #[test]
 fn reads_agree_about_writes_that_a_killed_gateway_left_on_a_minority() {
     let rig = Rig::new();
@@ -121,7 +121,7 @@ fn reads_agree_about_writes_that_a_killed_gateway_left_on_a_minority() {
     rig.read_back_from_every_pair(&mut disks);
 }
 
-/// Unlike a planned wave, this often takes two holders of a block at once, or the seats' majority.
+/// Unlike a planned wave, this often takes two replicas of a block at once, or the voters' majority.
 #[test]
 fn faults_at_random_cost_time_but_never_a_right_answer() {
     let mut rng = SmallRng::seed_from_u64(1);

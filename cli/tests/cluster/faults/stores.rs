@@ -15,7 +15,7 @@ use rustix::fs::{SeekFrom, seek};
 use super::{DISKS, NEW, OLD, crowded};
 use crate::rig::{self, MOVED_BYTES, PATIENCE, Rig, keeps_writing, succeed, until};
 
-const REPAIR_BYTES: &str = r#"paddock_merge_received_bytes_total{reason="repair"}"#;
+const REPAIR_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
 
 #[test]
 fn a_wiped_founder_is_rebuilt_and_founds_no_second_cluster() {
@@ -37,19 +37,19 @@ fn a_wiped_founder_is_rebuilt_and_founds_no_second_cluster() {
 }
 
 #[test]
-fn an_overwrite_in_order_outlasts_the_death_of_all_its_holders_wherever_it_has_come_to() {
+fn an_overwrite_in_order_outlasts_the_death_of_all_its_replicas_wherever_it_has_come_to() {
     const MIB: usize = 1 << 20;
     let rig = Rig::new();
     rig.run("disk create stream 8M");
     let (mut client, mut expected) = (rig.client("stream"), vec![0; 8 * MIB]);
-    let (holders, mut random) = (rig.holders("stream", 0), SmallRng::seed_from_u64(1));
+    let (replicas, mut random) = (rig.replicas("stream", 0), SmallRng::seed_from_u64(1));
     for mebibytes in [8, 8 + 1, 8 + 3, 8 + 4] {
         for at in (0..mebibytes).map(|nth| nth % 8 * MIB) {
             random.fill_bytes(&mut expected[at..at + MIB]);
             client.write(at as u64, &expected[at..at + MIB]).unwrap();
         }
-        rig.kill(&holders).unwrap();
-        rig.start(&holders).unwrap();
+        rig.kill(&replicas).unwrap();
+        rig.start(&replicas).unwrap();
         assert!(client.read(0, 8 << 20).unwrap() == expected, "after {mebibytes} MiB");
         rig.settle();
     }
@@ -57,23 +57,23 @@ fn an_overwrite_in_order_outlasts_the_death_of_all_its_holders_wherever_it_has_c
 
 #[test]
 fn a_wiped_node_does_not_vouch_for_what_it_forgot() {
-    a_holder_forgets_a_write(|rig, node| rig.wipe(&[node]).unwrap());
+    a_replica_forgets_a_write(|rig, node| rig.wipe(&[node]).unwrap());
 }
 
 #[test]
 fn a_node_given_an_old_copy_of_its_folder_does_not_vouch_for_what_it_forgot() {
-    a_holder_forgets_a_write(Rig::restore);
+    a_replica_forgets_a_write(Rig::restore);
 }
 
-/// Two holders have a write. One forgets it and the other is frozen, so that the two that
+/// Two replicas have a write. One forgets it and the other is frozen, so that the two that
 /// answer agree on the old value. The read must wait.
-fn a_holder_forgets_a_write(forget: fn(&Rig, &str)) {
+fn a_replica_forgets_a_write(forget: fn(&Rig, &str)) {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);
     rig.run("disk create probe 4M");
     let mut probe = rig.client("probe");
     probe.write(0, &OLD).unwrap();
-    let [forgetful, frozen, absent] = rig.holders("probe", 0).try_into().unwrap();
+    let [forgetful, frozen, absent] = rig.replicas("probe", 0).try_into().unwrap();
     let load = disks.start(&crowded()).unwrap();
     rig.back_up(&forgetful);
 
@@ -128,23 +128,23 @@ fn scrub_finds_flipped_bytes_and_repairs_them() {
     let mut disks = rig.filled_disks(DISKS);
     let data = rig.write_noise("probe");
     let load = disks.start(&crowded()).unwrap();
-    let holders = rig.holders("probe", 0);
+    let replicas = rig.replicas("probe", 0);
     let blocks: Vec<&[u8]> = data.chunks(4096).collect();
 
     // Block 7 is left with one good copy.
-    rig.damage(&holders[0], &[blocks[0], blocks[7]]);
-    rig.damage(&holders[1], &[blocks[7], blocks[100]]);
+    rig.damage(&replicas[0], &[blocks[0], blocks[7]]);
+    rig.damage(&replicas[1], &[blocks[7], blocks[100]]);
     let scrub: serde_json::Value = rig.json("scrub");
     assert!(scrub["damaged_blocks"].as_u64() > Some(0), "{scrub}");
 
     // Nothing has read the probe, so only the scrub can have brought these back.
-    for holder in &holders {
+    for replica in &replicas {
         let is_whole =
-            || [0, 7, 100].iter().all(|&block| !find(&rig.store(holder), blocks[block]).is_empty());
+            || [0, 7, 100].iter().all(|&block| !find(&rig.store(replica), blocks[block]).is_empty());
         until("the store has the right bytes again", is_whole);
     }
     load.stop().assert_clean();
-    rig.kill(&holders[2..]).unwrap();
+    rig.kill(&replicas[2..]).unwrap();
     assert!(rig.client("probe").read(0, 1 << 20).unwrap() == data);
     disks.read_back().unwrap().assert_clean();
 }
@@ -169,10 +169,10 @@ fn damaged_bytes_are_never_returned_as_data() {
     let rig = Rig::new();
     let data = rig.write_noise("probe");
     let blocks: Vec<&[u8]> = data.chunks(4096).collect();
-    // Each of the first three blocks keeps one good copy, each on another holder. The fourth keeps none.
-    for (spared, holder) in rig.holders("probe", 0).iter().enumerate() {
+    // Each of the first three blocks keeps one good copy, each on another replica. The fourth keeps none.
+    for (spared, replica) in rig.replicas("probe", 0).iter().enumerate() {
         let victims: Vec<_> = (0..4).filter(|&block| block != spared).map(|block| blocks[block]).collect();
-        rig.damage(holder, &victims);
+        rig.damage(replica, &victims);
     }
 
     let mut probe = rig.client("probe");
@@ -184,21 +184,21 @@ fn damaged_bytes_are_never_returned_as_data() {
 }
 
 #[test]
-fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_fold_until_it_is_overwritten() {
+fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_coalesce_until_it_is_overwritten() {
     let rig = Rig::new();
     let before = rig.write_noise("probe");
     rig.run("disk snapshot probe daily");
     let lost = Vec::from_iter(before[..4096].iter().map(|byte| !byte));
     rig.client("probe").write(8192, &lost).unwrap();
     rig.settle();
-    rig.holders("probe", 0).iter().for_each(|holder| rig.damage(holder, &[&lost]));
+    rig.replicas("probe", 0).iter().for_each(|replica| rig.damage(replica, &[&lost]));
     let complaint = String::from_utf8(rig.attempt("scrub").stderr).unwrap();
     assert!(complaint.contains("not repaired: 3"), "{complaint}");
 
     let is_named = || rig.run("status").contains("no good copy is left of 1 block: probe at byte 8192");
     until("status names the block", is_named);
     rig.run("disk remove probe@daily --yes");
-    until("the snapshot is folded away", || rig.run("epochs --node n1").contains("folded a layer"));
+    until("the snapshot is coalesced away", || rig.run("epochs --node n1").contains("coalesced a layer"));
     until("status names the block again", is_named);
     let mut probe = rig.client("probe");
     let answer = probe.read(8192, 4096).map(|_| "data");
@@ -242,7 +242,7 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
 #[test]
 fn writes_that_a_full_cluster_refused_do_not_use_up_the_room_that_reads_need() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 << 20, ..rig::options() });
-    // With one roomy holder, every refused write still lands on that one.
+    // With one roomy replica, every refused write still lands on that one.
     let path = rig.dir().join("n1/node.toml");
     let mut config = Config::load(&path).unwrap();
     config.node.as_mut().unwrap().capacity_bytes = 1 << 30;
@@ -288,15 +288,15 @@ impl Rig {
         fs::rename(backup(self.dir()), self.folder(node)).unwrap();
     }
 
-    /// Creates a disk with 1 MiB that occurs nowhere else, and waits until all three holders have it.
+    /// Creates a disk with 1 MiB that occurs nowhere else, and waits until all three replicas have it.
     fn write_noise(&self, disk: &str) -> Vec<u8> {
         let mut data = vec![0; 1 << 20];
         SmallRng::seed_from_u64(1).fill_bytes(&mut data);
         self.run(&format!("disk create {disk} 4M"));
         self.client(disk).write(0, &data).unwrap();
-        for holder in self.holders(disk, 0) {
-            until("the holder has the data", || {
-                !find(&self.store(&holder), &data[data.len() - 4096..]).is_empty()
+        for replica in self.replicas(disk, 0) {
+            until("the replica has the data", || {
+                !find(&self.store(&replica), &data[data.len() - 4096..]).is_empty()
             });
         }
         data

@@ -79,7 +79,7 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     for (disk, _) in DISKS {
         until("the disk has moved", || {
             let disk: Disk = rig.json(&format!("disk info {disk}"));
-            disk.attached_to.as_deref() == Some(to) && disk.migrating_to.is_none() && !disk.unswept
+            disk.attached_to.as_deref() == Some(to) && disk.migrating_to.is_none() && !disk.unclean
         });
     }
     destination.guest.keeps_working();

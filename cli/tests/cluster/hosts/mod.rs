@@ -2,10 +2,10 @@
 
 mod daemon;
 mod rogue;
-mod seats;
 mod security;
 mod setup;
 mod storage;
+mod voters;
 
 use std::fs::{self, File};
 use std::io::Write;

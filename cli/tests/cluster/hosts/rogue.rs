@@ -10,15 +10,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::{Events, Poll};
 use paddock_api::types::Location;
+use paddock_consensus::{Config, Control, Message, Output, Tuning};
 use paddock_credentials::{Authority, Identity, Role};
-use paddock_group::{Config, Control, Message, Output, Tuning};
 use paddock_membership::{Attachment, Command, Event, Format, Session, View};
 use paddock_net::{Directory, Endpoint, Lane, LinkEvent, Links, Loss};
 use paddock_types::{
     BlockRange, Digest, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, SlotId,
     Time,
 };
-use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Reply, Request, RequestId, Summary, Target};
+use paddock_wire::{
+    FencingToken, Query, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId, Summary, Target,
+};
 
 use super::Site;
 use crate::rig::PATIENCE;
@@ -73,15 +75,18 @@ fn a_gateway_cannot_detach_a_disk_that_another_holds() {
 }
 
 #[test]
-fn a_gateway_cannot_read_by_way_of_a_merge() {
+fn a_gateway_cannot_read_by_way_of_a_resync() {
     let site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.client("n1", "web-1").write(0, b"private").unwrap();
     let (object, request) = first_of_slot(&site, "web-1");
     let request = request(Query::Runs { object });
 
-    assert!(matches!(Rogue::new(&site, Role::Node, Lane::Data).ask(&request), Answer::Runs(_)));
-    assert_eq!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(Refusal::Invalid));
+    assert!(matches!(Rogue::new(&site, Role::Node, Lane::Data).ask(&request), ReplyBody::Runs(_)));
+    assert_eq!(
+        Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request),
+        ReplyBody::Refused(Refusal::Invalid)
+    );
 }
 
 #[test]
@@ -95,19 +100,19 @@ fn a_gateway_cannot_read_or_take_a_disk_that_is_attached_to_another() {
     let view = Rogue::new(&site, Role::Gateway, Lane::Control).propose(|_| Event::Barrier);
     let disk = view.disk_named("web-1").unwrap();
     let (fence, layer) =
-        (Fence { disk: disk.id, generation: disk.generation }, disk.history.snapshots[0].layer);
+        (FencingToken { disk: disk.id, generation: disk.generation }, disk.history.snapshots[0].layer);
     let index = ObjectIndex(0);
-    let read = |target| Ask::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
-    let is_answered = |ask: &Ask| {
+    let read = |target| RequestBody::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
+    let is_answered = |ask: &RequestBody| {
         let request =
             Request { id: RequestId(1), epoch: view.epoch(), position: Position(0), ask: ask.clone() };
-        !matches!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), Answer::Refused(_))
+        !matches!(Rogue::new(&site, Role::Gateway, Lane::Data).ask(&request), ReplyBody::Refused(_))
     };
     let asks = [
         read(Target::Disk(fence)),
         read(Target::Sealed(layer)),
         read(Target::Layer(layer)),
-        Ask::Survey { fence, slot: disk.slot_of(index), from: index },
+        RequestBody::Survey { fence, slot: disk.slot_of(index), from: index },
     ];
     assert!(asks.iter().all(is_answered), "a disk that is open to anyone");
 
@@ -131,14 +136,15 @@ fn a_gateway_s_credential_under_a_node_s_name_has_none_of_that_node_s_rights() {
     site.run("wait --timeout 120s");
     let view = Rogue::new(&site, Role::Gateway, Lane::Control).propose(|_| Event::Barrier);
     let disk = view.disk_named("web-1").unwrap();
-    let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
-    let ask = Ask::Read { target, index: ObjectIndex(0), range: BlockRange::new(0, 1), with_data: true };
+    let target = Target::Disk(FencingToken { disk: disk.id, generation: disk.generation });
+    let ask =
+        RequestBody::Read { target, index: ObjectIndex(0), range: BlockRange::new(0, 1), with_data: true };
     let read = Request { id: RequestId(1), epoch: view.epoch(), position: Position(0), ask };
 
-    assert!(matches!(Rogue::named(&site, Role::Node, "n3", Lane::Data).ask(&read), Answer::Blocks(_)));
+    assert!(matches!(Rogue::named(&site, Role::Node, "n3", Lane::Data).ask(&read), ReplyBody::Blocks(_)));
     for name in ["n2", "n3"] {
         let answer = Rogue::named(&site, Role::Gateway, name, Lane::Data).ask(&read);
-        assert_eq!(answer, Answer::Refused(Refusal::Invalid), "{name}");
+        assert_eq!(answer, ReplyBody::Refused(Refusal::Invalid), "{name}");
     }
 }
 
@@ -151,7 +157,7 @@ fn a_flood_of_large_reads_on_one_link_takes_bounded_memory() {
     let (first, request) = first_of_slot(&site, "web-1");
     let last = ObjectId { layer: LayerId(u64::MAX), ..first };
     let summary = request(Query::Summary { first, last, digest: Digest::EMPTY });
-    let Answer::Summary(Summary::Objects(parts)) = Rogue::new(&site, Role::Node, Lane::Data).ask(&summary)
+    let ReplyBody::Summary(Summary::Objects(parts)) = Rogue::new(&site, Role::Node, Lane::Data).ask(&summary)
     else {
         panic!("n1 does not list the object");
     };
@@ -174,7 +180,7 @@ fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
     let site = Site::with_nodes(3);
     let epoch = site.status().epoch;
 
-    for lane in [Lane::Control, Lane::Pulse, Lane::Data] {
+    for lane in [Lane::Control, Lane::Liveness, Lane::Data] {
         let mut rogue = Rogue::new(&site, Role::Gateway, lane);
         rogue.links.tell(Peer::Node(NodeId::of("n1")), Some(site.founder), |_| vec![0xff; 100].into());
         while !rogue.turn().iter().any(|event| matches!(event, LinkEvent::Lost { loss: Loss::HungUp, .. })) {}
@@ -187,11 +193,12 @@ fn nonsense_on_any_lane_gets_a_hang_up_and_harms_no_node() {
 #[test]
 fn a_stale_request_that_claims_the_last_position_is_refused_and_harms_no_node() {
     let site = Site::with_nodes(3);
-    let ping = Request { id: RequestId(1), epoch: Epoch(0), position: Position(u64::MAX), ask: Ask::Ping };
+    let ping =
+        Request { id: RequestId(1), epoch: Epoch(0), position: Position(u64::MAX), ask: RequestBody::Ping };
 
     let answer = Rogue::new(&site, Role::Gateway, Lane::Data).ask(&ping);
 
-    assert_eq!(answer, Answer::Refused(Refusal::Stale(Vec::new())));
+    assert_eq!(answer, ReplyBody::Refused(Refusal::Stale(Vec::new())));
 }
 
 /// The lowest object id in the slot of the disk's first byte, and a way to ask about it under the current epoch.
@@ -199,7 +206,7 @@ fn first_of_slot(site: &Site, disk: &str) -> (ObjectId, impl Fn(Query) -> Reques
     let location: Location =
         serde_json::from_str(&site.run(&format!("disk locate {disk} 0 --json"))).unwrap();
     let (epoch, position) = (Epoch(location.epoch), Position(0));
-    let request = move |query| Request { id: RequestId(1), epoch, position, ask: Ask::Merge(query) };
+    let request = move |query| Request { id: RequestId(1), epoch, position, ask: RequestBody::Resync(query) };
     (ObjectId { slot: SlotId(location.slot), ..ObjectId::default() }, request)
 }
 
@@ -244,7 +251,7 @@ impl Rogue {
         std::iter::from_fn(|| self.links.poll()).collect()
     }
 
-    fn ask(mut self, request: &Request) -> Answer {
+    fn ask(mut self, request: &Request) -> ReplyBody {
         self.links.contact(self.contact, |head| request.encode(head));
         loop {
             if let Some(LinkEvent::Reply { frame, .. }) = self.turn().pop() {
@@ -256,7 +263,7 @@ impl Rogue {
     /// Speaks as a node would, whatever its credential, until barriers sent with and after the event are ordered.
     fn propose(mut self, word: impl FnOnce(&View) -> Event) -> Arc<View> {
         let role =
-            paddock_group::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
+            paddock_consensus::Role::Node { zone: String::new(), weight: 1, address: "127.0.0.1:1".into() };
         let contacts = vec![self.contact.to_string()];
         let session = Session(rand::random());
         let config = Config { name: "rogue".into(), role, session, contacts, tuning: Tuning::default() };

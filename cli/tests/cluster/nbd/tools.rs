@@ -148,7 +148,7 @@ fn nbdinfo(arguments: &str) -> Value {
 
 /// Checks the offset and length of everything that is not a hole, as libnbd and QEMU each see it.
 ///
-/// A hole may pass for data until its third holder has the zeroing too. Data may never pass for a hole.
+/// A hole may pass for data until its third replica has the zeroing too. Data may never pass for a hole.
 #[track_caller]
 fn assert_data_extents(rig: &Rig, disk: &str, expected: &[(u64, u64)]) {
     let extents = |map: Value, start: &str, is_data: fn(&Value) -> bool| -> Vec<_> {

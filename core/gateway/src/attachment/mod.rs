@@ -10,16 +10,16 @@ use std::mem;
 
 use paddock_membership::{Attachment, Disk, Event};
 use paddock_types::Time;
-use paddock_wire::Fence;
+use paddock_wire::FencingToken;
 
 use self::stage::{Role, Stage};
+use crate::background_jobs::BackgroundJobs;
 use crate::claimant::Demand;
 use crate::context::Context;
 use crate::operations::Owner;
 use crate::piece::Piece;
 use crate::proposals::Proposals;
 use crate::subject::Subject;
-use crate::upkeep::Upkeep;
 
 /// How many leases a caretaker leaves a disk to the process that took it back.
 const BACKOFF_LEASES: u32 = 4;
@@ -40,7 +40,7 @@ pub(crate) struct Attached {
     /// Clients that a new one replaces are not barred yet, and could reconnect to find its writes.
     pub awaits_bar: bool,
     /// The attachment was asked for to run background jobs, and is kept until they are done.
-    is_adopted: bool,
+    is_background: bool,
     backoff: Option<Backoff>,
     /// A stalled operation keeps the drain from ending, so a snapshot holds back no I/O for now.
     is_drain_postponed: bool,
@@ -48,29 +48,29 @@ pub(crate) struct Attached {
     pub deferred: Vec<(Piece, Owner)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
     fenced_through: u64,
-    pub upkeep: Upkeep,
+    pub background_jobs: BackgroundJobs,
     proposals: Proposals,
-    /// The knocks to answer, and when.
-    knocked: Option<(u64, Time)>,
+    /// The probes to answer, and when.
+    probed: Option<(u64, Time)>,
 }
 
 impl Attached {
     pub(crate) fn new(name: String) -> Self {
-        let (demand, deferred, upkeep, proposals) = Default::default();
+        let (demand, deferred, background_jobs, proposals) = Default::default();
         let stage = Stage::Detached(Role::Outsider);
         Self {
             name,
             stage,
             demand,
             awaits_bar: false,
-            is_adopted: false,
+            is_background: false,
             backoff: None,
             is_drain_postponed: false,
             deferred,
             fenced_through: 0,
-            upkeep,
+            background_jobs,
             proposals,
-            knocked: None,
+            probed: None,
         }
     }
 
@@ -104,11 +104,11 @@ impl Attached {
 
     /// Whether no write of the host's clients can start any more, unless they submit another.
     pub(crate) fn has_drained_for_clients(&self) -> bool {
-        self.deferred.is_empty() && (self.is_adopted || !self.stage.may_write())
+        self.deferred.is_empty() && (self.is_background || !self.stage.may_write())
     }
 
     /// Asks for a new generation, unless this one is over.
-    pub(crate) fn renew(&mut self, fence: Fence) {
+    pub(crate) fn renew(&mut self, fence: FencingToken) {
         if self.stage.may_write() && self.subject() == Some(Subject::Disk(fence)) {
             self.stage = Stage::Renewing(fence);
         }
@@ -130,7 +130,7 @@ impl Attached {
     /// Whether the gateway can stop without a word: background jobs may be given up at any point, and an
     /// attempt that nobody waits for may never be ordered.
     pub(crate) fn is_dispensable(&self) -> bool {
-        self.demand == Demand::None && (self.is_adopted || self.stage.role().is_some())
+        self.demand == Demand::None && (self.is_background || self.stage.role().is_some())
     }
 
     /// Whether a piece of guest I/O may start now, if none is deferred before it.
@@ -151,7 +151,7 @@ impl Attached {
     pub(crate) fn has_leisure(&self, cx: &Context, disk: &Disk) -> bool {
         self.stage.may_write()
             && !cx.view.is_switching_over(disk)
-            && (self.is_adopted || self.demand != Demand::None)
+            && (self.is_background || self.demand != Demand::None)
     }
 
     /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
@@ -162,23 +162,23 @@ impl Attached {
         if disk.is_none() {
             self.demand = Demand::None;
         }
-        let holder = disk.and_then(|disk| disk.attachment);
-        if self.backoff.is_some_and(|it| holder != Some(it.replaced_by) || it.until <= cx.now) {
+        let replica = disk.and_then(|disk| disk.attachment);
+        if self.backoff.is_some_and(|it| replica != Some(it.replaced_by) || it.until <= cx.now) {
             self.backoff = None;
         }
         if matches!(self.stage, Stage::Detached(_)) {
-            if self.is_adopted
-                && let Some(replaced_by) = holder
+            if self.is_background
+                && let Some(replaced_by) = replica
                 && disk.is_some_and(|disk| disk.ownership.is_owned_by(replaced_by))
             {
                 let until = cx.now + cx.view.settings().lease * BACKOFF_LEASES;
                 self.backoff = Some(Backoff { replaced_by, until });
             }
-            self.is_adopted = false;
+            self.is_background = false;
         }
         let has_changed = self.subject() != earlier;
         if has_changed {
-            self.knocked = None;
+            self.probed = None;
             // An attachment that was ordered before the host's claim was refused, and can now succeed.
             self.proposals.forget();
         }
@@ -193,16 +193,16 @@ impl Attached {
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
         };
         let event = match self.stage {
-            Stage::Renewing(Fence { disk, generation }) => {
+            Stage::Renewing(FencingToken { disk, generation }) => {
                 Some(Event::Attach { disk, to: cx.me, replaces: generation })
             }
-            Stage::Sealing(Fence { disk, generation }) => Some(Event::Drained { disk, generation }),
-            Stage::Detaching(Fence { disk, generation }) => Some(Event::Detach { disk, generation }),
+            Stage::Sealing(FencingToken { disk, generation }) => Some(Event::Quiesced { disk, generation }),
+            Stage::Detaching(FencingToken { disk, generation }) => Some(Event::Detach { disk, generation }),
             _ => event,
         };
         let switch_over = self.switch_over(cx, disk);
         self.proposals.want(cx, event.into_iter().chain(switch_over));
-        let answer_at = self.knocked.map(|(_, at)| at).filter(|&at| at > cx.now);
+        let answer_at = self.probed.map(|(_, at)| at).filter(|&at| at > cx.now);
         self.proposals.deadline().into_iter().chain(answer_at).chain(self.backoff.map(|it| it.until)).min()
     }
 
@@ -215,9 +215,9 @@ impl Attached {
         };
         let event = if is_for_clients {
             Event::Attach { disk: disk.id, to, replaces }
-        } else if self.backoff.is_none() && cx.view.is_ward_of(disk, to.gateway) {
-            self.is_adopted = true;
-            Event::Adopt { disk: disk.id, to, replaces }
+        } else if self.backoff.is_none() && cx.view.is_to_attach_at(disk, to.gateway) {
+            self.is_background = true;
+            Event::AttachInBackground { disk: disk.id, to, replaces }
         } else {
             return None;
         };
@@ -233,9 +233,9 @@ impl Attached {
         is_wanted.then_some(Event::SwitchOver { disk: disk.id, by: cx.me, since: claim.since })
     }
 
-    fn serve(&mut self, cx: &mut Context, disk: &Disk, fence: Fence, drained: bool) -> Option<Event> {
+    fn serve(&mut self, cx: &mut Context, disk: &Disk, fence: FencingToken, drained: bool) -> Option<Event> {
         let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
-        let is_needed = is_for_clients || (self.is_adopted && cx.view.needs_caretaker(disk));
+        let is_needed = is_for_clients || (self.is_background && cx.view.needs_caretaker(disk));
         let must_go = !is_needed || cx.view.is_switching_over(disk);
         self.stage = match (must_go, may_seal(disk), drained) {
             (false, false, _) => Stage::Serving(fence),
@@ -246,20 +246,20 @@ impl Attached {
         if !self.stage.may_write() {
             return None;
         }
-        self.answer_knocks(cx, disk).or_else(|| self.upkeep.notice(disk))
+        self.answer_probes(cx, disk).or_else(|| self.background_jobs.notice(disk))
     }
 
-    fn answer_knocks(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
+    fn answer_probes(&mut self, cx: &Context, disk: &Disk) -> Option<Event> {
         // The answer waits a little: a client that moves to another gateway opens there as it closes here.
         let has_clients = self.demand == Demand::Open;
-        if self.knocked.is_some_and(|(knocks, _)| knocks <= disk.kept || !has_clients) {
-            self.knocked = None;
+        if self.probed.is_some_and(|(probes, _)| probes <= disk.probes_answered || !has_clients) {
+            self.probed = None;
         }
-        if disk.knocks > disk.kept && has_clients {
-            self.knocked.get_or_insert((disk.knocks, cx.now + cx.tuning.patience));
+        if disk.probes > disk.probes_answered && has_clients {
+            self.probed.get_or_insert((disk.probes, cx.now + cx.tuning.patience));
         }
-        let (knocks, _) = self.knocked.filter(|&(_, at)| at <= cx.now)?;
-        Some(Event::Keep { disk: disk.id, generation: disk.generation, knocks })
+        let (probes, _) = self.probed.filter(|&(_, at)| at <= cx.now)?;
+        Some(Event::ConfirmOwner { disk: disk.id, generation: disk.generation, probes })
     }
 
     fn has_guests(&self) -> bool {
@@ -267,7 +267,7 @@ impl Attached {
     }
 }
 
-/// The guest is paused for the drain only, and not for the sweep, which may take long.
+/// The guest is paused for the drain only, and not for the consistency check, which may take long.
 fn may_seal(disk: &Disk) -> bool {
-    disk.history.needs_seal() && !disk.unswept
+    disk.history.needs_seal() && !disk.unclean
 }

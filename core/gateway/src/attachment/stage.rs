@@ -10,7 +10,7 @@
 
 use paddock_membership::{Attachment, Disk};
 use paddock_types::Generation;
-use paddock_wire::Fence;
+use paddock_wire::FencingToken;
 
 use crate::subject::Subject;
 
@@ -19,14 +19,14 @@ pub(super) enum Stage {
     Detached(Role),
     /// Proposed to replace this generation. Until the view is past it, the event may still be ordered.
     Attaching(Role, Generation),
-    Serving(Fence),
-    /// Proposed to attach anew: a write must fail (R5).
-    Renewing(Fence),
+    Serving(FencingToken),
+    /// Proposed to attach anew: a write must fail (quorum-write rule).
+    Renewing(FencingToken),
     /// Something is to be proposed as soon as the last operation has ended.
-    Draining(Fence),
+    Draining(FencingToken),
     /// Said that this generation has drained, and so must write nothing more in it.
-    Sealing(Fence),
-    Detaching(Fence),
+    Sealing(FencingToken),
+    Detaching(FencingToken),
 }
 
 /// What the gateway is to a disk that it has not attached.
@@ -34,9 +34,9 @@ pub(super) enum Stage {
 pub(super) enum Role {
     Outsider,
     /// The host owns the disk, but this process has not attached it. Its clients' I/O waits.
-    Owner(Fence),
+    Owner(FencingToken),
     /// The disk is migrating here, and may be read under its present generation.
-    Destination(Fence),
+    Destination(FencingToken),
 }
 
 impl Stage {
@@ -68,7 +68,7 @@ impl Stage {
 
     /// The stage that follows from what the view says of the disk.
     pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
-        let fence = Fence { disk: disk.id, generation: disk.generation };
+        let fence = FencingToken { disk: disk.id, generation: disk.generation };
         let is_mine = disk.attachment == Some(me);
         let role = if disk.ownership.is_owned_by(me) {
             Role::Owner(fence)

@@ -14,8 +14,8 @@ pub(crate) type Target = (DiskId, Option<SnapshotId>);
 pub(super) struct Opening {
     arrived: Time,
     serial: u64,
-    /// The generation that was knocked on for this connection, and the number of knocks before that.
-    knocked: Option<(Generation, u64)>,
+    /// The generation that was probed on for this connection, and the number of probes before that.
+    probed: Option<(Generation, u64)>,
 }
 
 enum Decision {
@@ -34,7 +34,7 @@ pub(crate) struct Answers {
 
 impl Opening {
     pub(super) fn new(arrived: Time, serial: u64) -> Self {
-        Self { arrived, serial, knocked: None }
+        Self { arrived, serial, probed: None }
     }
 
     /// A refusal waits a little, because a client may follow on the heels of the event that lets it in.
@@ -59,7 +59,7 @@ impl Claimant {
             if claim.is_some_and(|claim| claim.hold == Hold::Expired && !claim.clients.contains(&identity)) {
                 self.connections[index].is_successor = true;
             }
-            let knocked_before = opening.knocked;
+            let probed_before = opening.probed;
             match self.decide(cx, identity, &mut opening) {
                 Decision::Admit(..) if is_detaching => {
                     self.connections[index].state = ConnectionState::Opening(opening)
@@ -77,8 +77,8 @@ impl Claimant {
                     continue;
                 }
                 Decision::Wait(until) => {
-                    if opening.knocked != knocked_before {
-                        // A knock that was ordered before this connection came says nothing about it.
+                    if opening.probed != probed_before {
+                        // A probe that was ordered before this connection came says nothing about it.
                         self.proposals.forget();
                     }
                     answers.deadline = answers.deadline.into_iter().chain(until).min();
@@ -104,14 +104,14 @@ impl Claimant {
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
             Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
             None if let Some(rival) = self.rival_of(cx, identity) => {
-                Some(OpenError::InUse { name, holder: cx.view.host_name(rival.host()) })
+                Some(OpenError::InUse { name, owner: cx.view.host_name(rival.host()) })
             }
             None if self.client_list(cx).is_some_and(|list| list.clients.len() > Claim::MAX_CLIENTS) => {
                 return Decision::Refuse(OpenError::TooManyClients { name });
             }
             None => None,
         };
-        opening.knocked = None;
+        opening.probed = None;
         if let Some(error) = error {
             return opening.refuse_patiently(cx, error);
         }
@@ -128,35 +128,35 @@ impl Claimant {
         }
     }
 
-    /// The knock that a waiting connection needs, if one does.
-    pub(super) fn knock(&self, cx: &Context) -> Option<Event> {
+    /// The probe that a waiting connection needs, if one does.
+    pub(super) fn probe(&self, cx: &Context) -> Option<Event> {
         let disk = cx.view.disk_named(&self.name)?;
-        let is_unheard = |state: &ConnectionState| matches!(state, ConnectionState::Opening(it) if it.knocked == Some((disk.generation, disk.knocks)));
+        let is_unheard = |state: &ConnectionState| matches!(state, ConnectionState::Opening(it) if it.probed == Some((disk.generation, disk.probes)));
         let is_wanted = self.connections.iter().any(|connection| is_unheard(&connection.state));
-        is_wanted.then_some(Event::Knock { disk: disk.id, generation: disk.generation })
+        is_wanted.then_some(Event::ProbeOwner { disk: disk.id, generation: disk.generation })
     }
 }
 
 /// A client that moves between hosts opens here as it closes there, and the release may still be on its way.
-/// So a running owner is asked by a knock, and the connection is refused once the owner has answered that it
-/// keeps the disk. If the owner cannot answer, the ordered knock at least shows that this view is fresh.
+/// So a running owner is asked by a probe, and the connection is refused once the owner has answered that it
+/// keeps the disk. If the owner cannot answer, the ordered probe at least shows that this view is fresh.
 fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Opening) -> Decision {
-    let (name, holder) = (disk.name.clone(), cx.view.host_name(claim.host()));
+    let (name, owner) = (disk.name.clone(), cx.view.host_name(claim.host()));
     let error = match claim.hold {
-        Hold::Unneeded => OpenError::InUse { name, holder },
-        Hold::Running(_) | Hold::Expired => OpenError::Held { name, holder },
+        Hold::Unneeded => OpenError::InUse { name, owner },
+        Hold::Running(_) | Hold::Expired => OpenError::Held { name, owner },
     };
-    let before = match opening.knocked {
+    let before = match opening.probed {
         Some((generation, before)) if generation == disk.generation => before,
-        _ => disk.knocks,
+        _ => disk.probes,
     };
-    opening.knocked = Some((disk.generation, before));
+    opening.probed = Some((disk.generation, before));
     // An owner that is dead is reported gone within about a lease. One that sends only heartbeats is hung.
     let give_up_at = opening.arrived + cx.view.settings().lease * 3 + cx.tuning.patience;
     let can_answer = claim.hold == Hold::Unneeded && disk.ownership.is_owned_by(claim.by);
-    if cx.now >= give_up_at || (can_answer && disk.kept > before) {
+    if cx.now >= give_up_at || (can_answer && disk.probes_answered > before) {
         Decision::Refuse(error)
-    } else if !can_answer && disk.knocks > before {
+    } else if !can_answer && disk.probes > before {
         opening.refuse_patiently(cx, error)
     } else {
         Decision::Wait(Some(give_up_at))

@@ -200,7 +200,7 @@ impl Claimant {
 
     /// Proposes whatever brings the state into line with the connections. Returns when to do so again.
     ///
-    /// The disk is released only once `has_drained`, or its next owner would have to sweep it (R8).
+    /// The disk is released only once `has_drained`, or its next owner would have to consistency check it (unclean-disk rule).
     pub(crate) fn propose(&mut self, cx: &mut Context, has_drained: bool) -> Option<Time> {
         let list = self.client_list(cx).filter(|list| has_drained || !list.clients.is_empty());
         if let Some(list) = &list {
@@ -208,7 +208,7 @@ impl Claimant {
         }
         let mut events = Vec::from_iter(list.map(|list| Event::Clients(Box::new(list))));
         events.extend(self.closed_barred_clients(cx));
-        events.extend(self.knock(cx));
+        events.extend(self.probe(cx));
         self.proposals.want(cx, events);
         self.proposals.deadline()
     }
@@ -262,7 +262,7 @@ impl Claimant {
         let disk = cx.view.disk_named(&self.name)?;
         let rival = disk.ownership.rival_of(cx.me.gateway, client)?;
         // The state may still count a connection that has just closed.
-        let keeps_out = match cx.view.live_holder(disk) {
+        let keeps_out = match cx.view.connected_owner(disk) {
             Some(_) => self.open_connections().next().is_none(),
             None => rival.protects(),
         };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use paddock_membership::{Attachment, Entry, Event, GatewayReport, Limits, View};
 use paddock_types::{DiskId, NodeId, Position, Time};
-use paddock_wire::{Answer, Refusal, Reply, Request};
+use paddock_wire::{Refusal, Reply, ReplyBody, Request};
 
 use self::opening::Client;
 use self::requests::Ticket;
@@ -112,8 +112,8 @@ impl Gateway {
         }
     }
 
-    /// Takes a disk for its upkeep, if it still needs that and nobody else has it. Call this for each of
-    /// the node's [`wards`](paddock_membership::State::wards_of), after every install.
+    /// Takes a disk for its background jobs, if it still needs that and nobody else has it. Call this for each of
+    /// the node's [`wards`](paddock_membership::State::disks_to_attach_at), after every install.
     pub fn adopt(&mut self, now: Time, name: &str) {
         self.cx.now = now;
         if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
@@ -143,8 +143,8 @@ impl Gateway {
             self.links.install(&self.cx);
             self.disks
                 .values_mut()
-                .flat_map(|disk| &mut disk.upkeep.sweep)
-                .for_each(|sweep| sweep.end_round(&mut self.links));
+                .flat_map(|disk| &mut disk.background_jobs.consistency_check)
+                .for_each(|consistency_check| consistency_check.end_round(&mut self.links));
         }
         // Clients are fenced first, so that none of their requests starts again under a later claim.
         let has_news = |claimant: &Claimant| !claimant.is_steady() || claimant.has_news(&self.cx, &earlier);
@@ -153,7 +153,8 @@ impl Gateway {
             self.review_claim(&name);
         }
         let concerned = |(&id, attached): (&DiskId, &Attached)| {
-            let steady = attached.is_steady() && !(new_epoch && attached.upkeep.sweep.is_some());
+            let steady =
+                attached.is_steady() && !(new_epoch && attached.background_jobs.consistency_check.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
         };
         for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
@@ -167,7 +168,7 @@ impl Gateway {
 
     pub fn reply(&mut self, now: Time, from: NodeId, mut reply: Reply) {
         self.cx.now = now;
-        if let Answer::Refused(Refusal::Stale(entries)) = &mut reply.answer
+        if let ReplyBody::Refused(Refusal::Stale(entries)) = &mut reply.answer
             && reply.position > self.cx.view.position()
         {
             self.cx.out.extend((!entries.is_empty()).then(|| Output::Offer(mem::take(entries))));
@@ -181,16 +182,18 @@ impl Gateway {
         }
         let operation = self.links.receive(&mut self.cx, from, &reply);
         if self.cx.rollbacks.take_lifted() {
-            // Any quorum will do from now on, but not one made of answers from before that merge.
+            // Any quorum will do from now on, but not one made of answers from before that resync.
             self.operations.enter_epoch(&mut self.cx, &mut self.links);
         }
         let Some(id) = operation else { return };
-        match self.operations.swept_by(id) {
+        match self.operations.checked_by(id) {
             Some(disk) => {
-                if let Some(sweep) =
-                    self.disks.get_mut(&disk).and_then(|attached| attached.upkeep.sweep.as_mut())
+                if let Some(consistency_check) = self
+                    .disks
+                    .get_mut(&disk)
+                    .and_then(|attached| attached.background_jobs.consistency_check.as_mut())
                 {
-                    sweep.accept(&self.cx, from, reply);
+                    consistency_check.accept(&self.cx, from, reply);
                 }
                 self.tend(disk);
             }
@@ -249,7 +252,7 @@ impl Gateway {
         if let Some(news) = self.operations.news.pop_front() {
             self.hear(news);
         } else if let Some(id) = self.links.woken.pop_front() {
-            match self.operations.swept_by(id) {
+            match self.operations.checked_by(id) {
                 Some(disk) => self.tend(disk),
                 None => self.operations.wake(&mut self.cx, &mut self.links, id),
             }
@@ -302,9 +305,9 @@ impl Gateway {
             News::Ended { owner: Owner::Copier { copier, step }, subject, result } => {
                 self.transfer_step_ended(subject.disk(), copier, step, result)
             }
-            News::Ended { owner: Owner::Sweep, subject, result } => {
+            News::Ended { owner: Owner::ConsistencyCheck, subject, result } => {
                 if let Some(attached) = self.disks.get_mut(&subject.disk()) {
-                    attached.upkeep.rewrite_ended(&self.cx, subject, result.is_ok());
+                    attached.background_jobs.rewrite_ended(&self.cx, subject, result.is_ok());
                     self.tend(subject.disk());
                 }
             }

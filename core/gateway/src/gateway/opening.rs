@@ -3,7 +3,7 @@
 use paddock_membership::ClientIdentity;
 use paddock_types::Time;
 
-use super::reconnection::Liveness;
+use super::reconnection::Screening;
 use super::{Gateway, Output, limits_of};
 use crate::attachment::Attached;
 use crate::claimant::{Claimant, Demand, Target};
@@ -14,7 +14,7 @@ pub(super) struct Client {
     pub(super) export: String,
     /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once it is fenced.
     pub(super) target: Option<Target>,
-    pub(super) liveness: Liveness,
+    pub(super) screening: Screening,
 }
 
 impl Gateway {
@@ -25,7 +25,7 @@ impl Gateway {
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client { export: export.to_owned(), target: None, liveness: Liveness::default() },
+            Client { export: export.to_owned(), target: None, screening: Screening::default() },
         );
         let serial = self.cx.draw_serial();
         self.claimant(export).connect(now, serial, client, identity);

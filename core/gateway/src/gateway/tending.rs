@@ -1,10 +1,10 @@
-//! Keeps each disk's attachment, operations and upkeep in line with the view.
+//! Keeps each disk's attachment, operations and background jobs in line with the view.
 
 use std::sync::Arc;
 
 use paddock_membership::Disk;
 use paddock_types::{DiskId, Generation};
-use paddock_wire::Fence;
+use paddock_wire::FencingToken;
 
 use super::Gateway;
 use crate::IoError;
@@ -14,16 +14,16 @@ use crate::rollbacks::Rollbacks;
 use crate::subject::Subject;
 
 impl Gateway {
-    /// Brings one disk's attachment, operations and upkeep into line with the view.
+    /// Brings one disk's attachment, operations and background jobs into line with the view.
     pub(super) fn tend(&mut self, id: DiskId) {
         let Some(mut attached) = self.disks.remove(&id) else { return };
         let view = Arc::clone(&self.cx.view);
         if attached.observe(&self.cx, view.disk(id)) {
-            attached.upkeep.end_sweep(&mut self.links, &mut self.operations);
+            attached.background_jobs.end_consistency_check(&mut self.links, &mut self.operations);
             attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
         }
         for owner in attached.take_fenced(self.cx.me, view.disk(id)) {
-            let never_attached = Fence { disk: id, generation: Generation::default() };
+            let never_attached = FencingToken { disk: id, generation: Generation::default() };
             self.operations.fail(owner, Subject::Visit(never_attached), IoError::Fenced);
         }
         if let Some(disk) = view.disk(id) {
@@ -55,12 +55,12 @@ impl Gateway {
         }
     }
 
-    /// Lets the upkeep and the attachment each take a step, and notes when they want the next.
+    /// Lets the background jobs and the attachment each take a step, and notes when they want the next.
     fn advance(&mut self, attached: &mut Attached, disk: &Disk) {
-        let upkeep = attached
-            .has_leisure(&self.cx, disk)
-            .then(|| attached.upkeep.advance(&mut self.cx, &mut self.links, &mut self.operations, disk));
+        let background_jobs = attached.has_leisure(&self.cx, disk).then(|| {
+            attached.background_jobs.advance(&mut self.cx, &mut self.links, &mut self.operations, disk)
+        });
         let act = attached.act(&mut self.cx, disk, self.operations.has_drained(disk.id));
-        self.timers.extend(upkeep.flatten().into_iter().chain(act).map(|at| (at, disk.id)));
+        self.timers.extend(background_jobs.flatten().into_iter().chain(act).map(|at| (at, disk.id)));
     }
 }

@@ -1,4 +1,4 @@
-//! Gateways, and their attachments to disks (R5, R8).
+//! Gateways, and their attachments to disks (quorum-write and unclean-disk rules).
 
 use paddock_types::{DiskId, GatewayId, Generation, Position};
 
@@ -18,7 +18,7 @@ impl Change<'_> {
     }
 
     pub(super) fn adopt(&mut self, id: DiskId, to: Attachment, replaces: Generation) -> Outcome {
-        require(self.state.may_adopt(self.disk(id)?))?;
+        require(self.state.needs_background_attachment(self.disk(id)?))?;
         self.begin_generation(id, to, replaces)
     }
 
@@ -26,7 +26,7 @@ impl Change<'_> {
         let generation = self.generation();
         require(self.disk(id)?.generation == replaces && replaces != generation)?;
         let disk = self.disk_mut(id);
-        disk.unswept |= disk.attachment.is_some();
+        disk.unclean |= disk.attachment.is_some();
         (disk.generation, disk.attachment) = (generation, Some(to));
         Ok(())
     }
@@ -48,7 +48,7 @@ impl Change<'_> {
     pub(super) fn fence(&mut self, id: DiskId) {
         let generation = self.generation();
         let disk = self.disk_mut(id);
-        (disk.generation, disk.attachment, disk.unswept) = (generation, None, true);
+        (disk.generation, disk.attachment, disk.unclean) = (generation, None, true);
     }
 
     /// Applies a notice of the gateway that has the disk attached.
@@ -63,16 +63,16 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The voters take a notice only from the disk's holder. While there is none they take it from anybody,
-    /// so it must change nothing: a host that was just fenced could call the disk swept (R8).
+    /// The voters take a notice only from the disk's replica. While there is none they take it from anybody,
+    /// so it must change nothing: a host that was just fenced could call the disk clean (unclean-disk rule).
     pub(super) fn check_attached(&self, id: DiskId, generation: Generation) -> Outcome {
         let disk = self.disk(id)?;
         require(disk.generation == generation && disk.attachment.is_some())
     }
 
-    pub(super) fn knock(&mut self, id: DiskId, generation: Generation) -> Outcome {
+    pub(super) fn probe(&mut self, id: DiskId, generation: Generation) -> Outcome {
         require(self.disk(id)?.generation == generation)?;
-        self.disk_mut(id).knocks += 1;
+        self.disk_mut(id).probes += 1;
         Ok(())
     }
 

@@ -28,9 +28,9 @@ impl Change<'_> {
             top: LayerId(id),
             generation: Generation::default(),
             attachment: None,
-            unswept: false,
-            knocks: 0,
-            kept: 0,
+            unclean: false,
+            probes: 0,
+            probes_answered: 0,
             ownership: Ownership::Free,
             ownership_changed: self.state.position,
             last_owner_change: OwnerChange::Ordinary,
@@ -78,12 +78,12 @@ impl Change<'_> {
         }
         self.dispossess_all(id);
         let disk = self.state.disks.remove(id).ok_or(Refusal::NoSuchDisk)?;
-        self.state.upkeep.remove(&id);
+        self.state.background_jobs.remove(&id);
         for &layer in disk.history.sealed.iter().chain([&disk.top]) {
             self.state.layers.remove(layer);
         }
-        for (slot, holders) in self.state.slots.release(&disk.slots()) {
-            for node in holders {
+        for (slot, replicas) in self.state.slots.release(&disk.slots()) {
+            for node in replicas {
                 self.state.distrusted.remove(&(node, slot));
                 self.state.forget_verifiers(node, slot);
             }
@@ -95,9 +95,11 @@ impl Change<'_> {
     }
 
     /// A slot that comes into use is empty, so it starts at its target with nothing to copy.
-    fn acquire(&mut self, slots: &[SlotId], tenure: Epoch) {
+    fn acquire(&mut self, slots: &[SlotId], assignment: Epoch) {
         let placement = Arc::clone(self.state.placement());
-        self.state.slots.acquire(slots, tenure, |slot| placement.target(slot).expect("zones were counted"));
+        self.state
+            .slots
+            .acquire(slots, assignment, |slot| placement.target(slot).expect("zones were counted"));
     }
 
     fn check_size(&self, size: u64) -> Outcome {

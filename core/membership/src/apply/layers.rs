@@ -1,4 +1,4 @@
-//! Snapshots, clones, and the folding of layers that no snapshot names any more.
+//! Snapshots, clones, and the coalescing of layers that no snapshot names any more.
 //!
 //! Whatever takes a layer away, or lets it change under a reader, makes an epoch: every read under
 //! way then starts again, and finds the layers as they are now.
@@ -29,10 +29,10 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// The holder has drained, and waits for a new generation whether or not a seal is still wanted.
+    /// The owner has drained, and waits for a new generation whether or not a seal is still wanted.
     pub(super) fn drained(&mut self, id: DiskId, generation: Generation) -> Outcome {
         self.check_attached(id, generation)?;
-        require(generation != self.generation() && !self.disk(id)?.unswept)?;
+        require(generation != self.generation() && !self.disk(id)?.unclean)?;
         self.seal(id);
         self.review_layers(id);
         Ok(())
@@ -49,8 +49,8 @@ impl Change<'_> {
         self.dispossess_all(id);
         let (generation, top) = (self.generation(), self.new_layer(id, parent)?);
         let disk = self.disk_mut(id);
-        // What an undrained writer left goes with the old top, and so needs no sweep.
-        (disk.generation, disk.attachment, disk.unswept) = (generation, None, false);
+        // What an undrained writer left goes with the old top, and so needs no consistency check.
+        (disk.generation, disk.attachment, disk.unclean) = (generation, None, false);
         disk.history.sealed.push(disk.top);
         (disk.top, disk.history.pending) = (top, None);
         self.review_layers(id);
@@ -94,7 +94,7 @@ impl Change<'_> {
             }
             Origin::Layer(layer) => {
                 self.splice_out(id, layer);
-                self.causes.name(name, "folded a layer");
+                self.causes.name(name, "coalesced a layer");
             }
             Origin::Replicas(layer) => self.change_layer(layer, |layer| layer.unreconciled_since = None),
         }
@@ -108,23 +108,23 @@ impl Change<'_> {
             while let Some(unused) = self.hidden(id).into_iter().find(|(_, children)| children.is_empty()) {
                 self.splice_out(id, unused.0);
             }
-            self.plan_upkeep(id);
+            self.plan_background_jobs(id);
             let disk = self.disk_mut(id);
-            if !disk.history.needs_seal() || disk.attachment.is_some() || disk.unswept {
+            if !disk.history.needs_seal() || disk.attachment.is_some() || disk.unclean {
                 break;
             }
             self.seal(id);
         }
-        if self.disk_mut(id).history.needs_upkeep() {
-            self.state.upkeep.insert(id);
+        if self.disk_mut(id).history.needs_background_job() {
+            self.state.background_jobs.insert(id);
         } else {
-            self.state.upkeep.remove(&id);
+            self.state.background_jobs.remove(&id);
         }
     }
 
-    /// A hidden layer with one child is folded with it. The newer is copied into the older, because the older
+    /// A hidden layer with one child is coalesced with it. The newer is copied into the older, because the older
     /// is usually much larger: deleting the oldest of a week's daily snapshots copies one day's writes.
-    fn plan_upkeep(&mut self, id: DiskId) {
+    fn plan_background_jobs(&mut self, id: DiskId) {
         let disk = self.state.disk(id).expect("the event was checked to name a disk");
         let pairs: Vec<_> = self
             .hidden(id)
@@ -136,12 +136,12 @@ impl Change<'_> {
             .collect();
         let bottom = self.state.chain(disk.top).last().expect("a disk has a layer");
         let base = self.state.base(disk.top).filter(|_| disk.history.flattening);
-        let fold = pairs
+        let coalesce = pairs
             .iter()
             .find(|&&(newer, _)| newer != disk.top)
             .map(|&(newer, older)| (Origin::Layer(newer), older));
-        let copy = base.map(|base| (Origin::Base(base), bottom)).or(fold);
-        // A reconciliation waits for absent holders, so it comes last: folds and flattenings must not.
+        let copy = base.map(|base| (Origin::Base(base), bottom)).or(coalesce);
+        // A reconciliation waits for absent replicas, so it comes last: coalesces and flattenings must not.
         let is_unreconciled = |&layer: &LayerId| self.state.unreconciled_since([layer]).is_some();
         let unreconciled = disk.history.sealed.iter().copied().find(is_unreconciled);
         let wanted = copy.or(unreconciled.map(|layer| (Origin::Replicas(layer), layer)));
@@ -166,7 +166,7 @@ impl Change<'_> {
         self.change_layer(into, |layer| layer.unreconciled_since = since);
     }
 
-    /// Starts a generation with another top layer. The disk must be drained and swept (R8).
+    /// Starts a generation with another top layer. The disk must be drained and clean (unclean-disk rule).
     fn seal(&mut self, id: DiskId) {
         let sealed = self.generation();
         let disk = self.disk_mut(id);
@@ -183,7 +183,7 @@ impl Change<'_> {
             });
             top
         } else if disk.history.reopening {
-            // The hidden layer takes writes again, and the old top, now sealed, is folded into it.
+            // The hidden layer takes writes again, and the old top, now sealed, is coalesced into it.
             let hidden = self.parent(old).expect("only a layer on a hidden one is reopened");
             let name = self.disk_mut(id).name.clone();
             self.causes.name(name, "reopened a layer");
@@ -225,14 +225,15 @@ impl Change<'_> {
         let history = &mut self.disk_mut(id).history;
         history.sealed.retain(|&sealed| sealed != layer);
         for snapshot in history.snapshots.iter_mut().filter(|snapshot| snapshot.layer == layer) {
-            snapshot.layer = parent.expect("a named layer is folded only into its parent");
+            snapshot.layer = parent.expect("a named layer is coalesced only into its parent");
         }
         // A clone that is being flattened from this layer must go on from the one that replaces it.
         let from_layer =
             |disk: &&Disk| disk.history.transfer.is_some_and(|transfer| transfer.from == Origin::Base(layer));
-        let clones = self.state.upkeep.iter().filter_map(|&disk| self.state.disk(disk)).filter(from_layer);
+        let clones =
+            self.state.background_jobs.iter().filter_map(|&disk| self.state.disk(disk)).filter(from_layer);
         for clone in Vec::from_iter(clones.map(|clone| clone.id)) {
-            self.plan_upkeep(clone);
+            self.plan_background_jobs(clone);
         }
     }
 

@@ -1,11 +1,11 @@
-//! Distrust and unverified copies (R10), and the operator's last resort when too little is trusted (R12).
+//! Distrust and unverified copies (rejoin rule), and the operator's last resort when too little is trusted (no-silent-loss rule).
 
-use paddock_types::{Epoch, Losses, Mark, NodeId, SlotId};
+use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 
 use super::{Change, Outcome, any, require};
 use crate::safety::two_of;
-use crate::verification::OwnMark;
-use crate::{Holder, Refusal, Step};
+use crate::verification::OwnWatermark;
+use crate::{AssignedReplica, Refusal, Step};
 
 impl Change<'_> {
     pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
@@ -28,10 +28,10 @@ impl Change<'_> {
     /// Records which other copies of the slot the node can no longer verify, because it has lost data.
     ///
     /// They include those that are not unverified yet, since nodes return from a blackout in any order. A node that
-    /// counts as running may be dead already, or may lose power before a mark that covers the shared writes is logged.
+    /// counts as running may be dead already, or may lose power before a watermark that covers the shared writes is logged.
     fn note_lost_verifier(&mut self, verifier: NodeId, slot: SlotId) {
-        let holders = self.state.slots.nodes(slot).expect("the node holds the slot");
-        let others = || holders.into_iter().filter(|&other| other != verifier);
+        let replicas = self.state.slots.nodes(slot).expect("the node holds the slot");
+        let others = || replicas.into_iter().filter(|&other| other != verifier);
         for (node, third) in others().zip(others().rev()) {
             let state = &*self.state;
             let will_need_it = state.has_missed_writes_of(third, [node, verifier]);
@@ -41,14 +41,19 @@ impl Change<'_> {
         }
     }
 
-    pub(super) fn mark_after_loss(&mut self, node: NodeId, mark: Mark, epoch: Epoch) -> Outcome {
-        let member = self.current(node, mark.boot)?;
-        let is_news = member.is_news(mark);
-        require(is_news || member.mark.covers(mark))?;
+    pub(super) fn watermark_after_loss(
+        &mut self,
+        node: NodeId,
+        watermark: Watermark,
+        epoch: Epoch,
+    ) -> Outcome {
+        let member = self.current(node, watermark.boot)?;
+        let is_news = member.is_news(watermark);
+        require(is_news || member.watermark.covers(watermark))?;
         if is_news {
-            let own_mark = OwnMark { mark, replaced: member.heartbeat_mark() };
-            self.mark(node, mark)?;
-            self.state.members.update(node, |member| member.continuity.own_mark = Some(own_mark));
+            let own_watermark = OwnWatermark { watermark, replaced: member.heartbeat_watermark() };
+            self.watermark(node, watermark)?;
+            self.state.members.update(node, |member| member.continuity.own_watermark = Some(own_watermark));
         }
         self.waive_verification(node, epoch);
         Ok(())
@@ -58,29 +63,29 @@ impl Change<'_> {
     /// needs no verifier for those that it shared with a replica that had returned without its data by then.
     pub(super) fn waive_verification(&mut self, node: NodeId, epoch: Epoch) {
         let state = &*self.state;
-        let needless = state.unmarked_losses(node).filter(|&(_, by)| state.known(by).return_epoch <= epoch);
+        let needless = state.unmarked_losses(node).filter(|&(_, by)| state.known(by).rejoin_epoch <= epoch);
         for (slot, by) in Vec::from_iter(needless) {
             self.state.lost_verifiers.remove(&(slot, by, node));
         }
     }
 
     fn distrust_copy(&mut self, node: NodeId, slot: SlotId) {
-        self.state.distrusted.insert((node, slot), self.state.known(node).return_epoch);
-        // A rebuild merges from both other replicas, which includes any verifier.
+        self.state.distrusted.insert((node, slot), self.state.known(node).rejoin_epoch);
+        // A rebuild resyncs from both other replicas, which includes any verifier.
         self.state.forget_verifiers(node, slot);
     }
 
-    /// The node's drive cannot be checked. Where one replica missed writes, the node must merge from the other.
+    /// The node's drive cannot be checked. Where one replica missed writes, the node must resync from the other.
     pub(super) fn require_verification(&mut self, node: NodeId) {
         let state = &*self.state;
         let mut unverified = Vec::new();
-        for (slot, holders) in state.slots().filter(|(_, holders)| holders.contains(&node)) {
+        for (slot, replicas) in state.slots().filter(|(_, replicas)| replicas.contains(&node)) {
             // A slot that came into use in this very entry has had no writes, and the node will not catch up on it.
-            let is_new = state.slot(slot).and_then(|slot| slot.tenure(node)) == Some(self.epoch);
+            let is_new = state.slot(slot).and_then(|slot| slot.assignment(node)) == Some(self.epoch);
             if is_new || !state.trusts(node, slot) {
                 continue;
             }
-            let others = || holders.into_iter().filter(|&other| other != node);
+            let others = || replicas.into_iter().filter(|&other| other != node);
             for (verifier, third) in others().zip(others().rev()) {
                 if state.has_missed_writes_of(third, [node, verifier]) {
                     unverified.push((node, slot, verifier));
@@ -90,16 +95,16 @@ impl Change<'_> {
         self.state.unverified.extend(unverified);
     }
 
-    pub(super) fn rebuilt(&mut self, node: NodeId, return_epoch: Epoch, slots: &[SlotId]) -> Outcome {
-        self.current(node, return_epoch)?;
+    pub(super) fn rebuilt(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
+        self.current(node, rejoin_epoch)?;
         any(slots, |&slot| {
             if self.state.forget_verifiers(node, slot) {
                 self.causes.count("slot", "verified");
                 return Ok(());
             }
             require(self.state.distrusted.remove(&(node, slot)).is_some())?;
-            let holders = self.state.slots.nodes(slot).expect("only holders are distrusted");
-            if two_of(holders, |node| !self.state.is_out(node) && self.state.trusts(node, slot)) {
+            let replicas = self.state.slots.nodes(slot).expect("only replicas are distrusted");
+            if two_of(replicas, |node| !self.state.is_out(node) && self.state.trusts(node, slot)) {
                 self.state.loss_accepted.remove(&slot);
             }
             self.causes.count("slot", "rebuilt");
@@ -108,13 +113,13 @@ impl Change<'_> {
     }
 
     /// The data that the node lacks may be on either other replica alone, so both become its verifiers. The copy
-    /// then fills no newcomer, and the slot stalls if one of them is lost, as it would have before (promise 1).
-    pub(super) fn rebuilt_stamps(&mut self, node: NodeId, return_epoch: Epoch, slots: &[SlotId]) -> Outcome {
-        self.current(node, return_epoch)?;
+    /// then fills no incoming replica, and the slot stalls if one of them is lost, as it would have before (promise 1).
+    pub(super) fn rebuilt_stamps(&mut self, node: NodeId, rejoin_epoch: Epoch, slots: &[SlotId]) -> Outcome {
+        self.current(node, rejoin_epoch)?;
         any(slots, |&slot| {
-            let holders = self.state.slots.nodes(slot).into_iter().flatten();
-            let others = Vec::from_iter(holders.filter(|&other| other != node));
-            // A replica that has lost its data since the merge can no longer supply what is missing.
+            let replicas = self.state.slots.nodes(slot).into_iter().flatten();
+            let others = Vec::from_iter(replicas.filter(|&other| other != node));
+            // A replica that has lost its data since the resync can no longer supply what is missing.
             require(others.iter().all(|&other| self.state.trusts(other, slot)))?;
             require(self.state.distrusted.remove(&(node, slot)).is_some())?;
             self.state.unverified.extend(others.into_iter().map(|other| (node, slot, other)));
@@ -139,14 +144,18 @@ impl Change<'_> {
                 continue;
             }
             self.call_off(slot);
-            while let Some(Step { leaver, newcomer, .. }) = self.replacement(slot) {
-                self.replace(slot, leaver, Holder { node: newcomer, tenure: self.epoch });
-                self.distrust_copy(newcomer, slot);
+            while let Some(Step { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
+                self.replace(
+                    slot,
+                    outgoing_replica,
+                    AssignedReplica { node: incoming_replica, assignment: self.epoch },
+                );
+                self.distrust_copy(incoming_replica, slot);
             }
             self.state.loss_accepted.insert(slot);
         }
         // Guests must not carry on as if their writes were still there, and the copies that are left
-        // may disagree, as after any attachment that did not drain (R8).
+        // may disagree, as after any attachment that did not drain (unclean-disk rule).
         for disk in self.state.disks_using(&lost).iter().map(|disk| disk.id).collect::<Vec<_>>() {
             self.dispossess_all(disk);
             self.fence(disk);
@@ -154,11 +163,15 @@ impl Change<'_> {
         Ok(())
     }
 
-    /// A running node of the target to put in place of a holder that is `Out`, if there are both.
+    /// A running node of the target to put in place of a replica that is `Out`, if there are both.
     fn replacement(&self, slot: SlotId) -> Option<Step> {
-        let (target, holders) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
-        let dead = holders.into_iter().filter(|&node| self.state.is_out(node));
-        dead.flat_map(|leaver| target.map(|newcomer| Step { slot, leaver, newcomer }))
-            .find(|&step| self.state.is_present(step.newcomer) && self.state.leads_to(target, holders, step))
+        let (target, replicas) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
+        let dead = replicas.into_iter().filter(|&node| self.state.is_out(node));
+        dead.flat_map(|outgoing_replica| {
+            target.map(|incoming_replica| Step { slot, outgoing_replica, incoming_replica })
+        })
+        .find(|&step| {
+            self.state.is_present(step.incoming_replica) && self.state.leads_to(target, replicas, step)
+        })
     }
 }

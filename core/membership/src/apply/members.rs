@@ -1,8 +1,8 @@
-//! A node's life: joining, leaving, returning (R10), and what the operator asks of it.
+//! A node's life: joining, leaving, returning (rejoin rule), and what the operator asks of it.
 
 use std::time::Duration;
 
-use paddock_types::{Epoch, GatewayId, Losses, Mark, NodeId};
+use paddock_types::{Epoch, GatewayId, Losses, NodeId, Watermark};
 
 use super::{Change, Outcome, check_name, require};
 use crate::{
@@ -19,18 +19,19 @@ impl Change<'_> {
         if member.name != arrival.name {
             return Err(Refusal::NameCollides { name: arrival.name.clone(), other: member.name.clone() });
         }
-        require(arrival.follows == Some(member.return_epoch))?;
+        require(arrival.follows == Some(member.rejoin_epoch))?;
         // A removed node that still holds slots may have the only copies left, so it is let back in.
         if member.intent == Intent::Remove && self.state.is_out(node) && self.state.held_by(node) == 0 {
-            if arrival.found.store == member.mark.store {
+            if arrival.found.store == member.watermark.store {
                 return Err(Refusal::Removed { name: arrival.name.clone() });
             }
             return self.join(node, arrival);
         }
         // Even the same process is checked, because its host may have been reverted together with its memory.
         let lost = if is_intact(arrival, member) { &arrival.lost } else { &Losses::All };
-        let is_checked =
-            arrival.session == member.session || arrival.is_remembered || member.continuity.has_final_mark;
+        let is_checked = arrival.session == member.session
+            || arrival.is_remembered
+            || member.continuity.has_final_watermark;
         // Both look at the member as it was before this return.
         self.distrust(node, lost);
         if is_checked {
@@ -54,8 +55,8 @@ impl Change<'_> {
             weight: arrival.weight,
             address: arrival.address.clone(),
             state: MemberState::Up,
-            return_epoch: self.epoch,
-            mark: arrival.found,
+            rejoin_epoch: self.epoch,
+            watermark: arrival.found,
             session: arrival.session,
             intent: Intent::Serve,
             absence: None,
@@ -71,13 +72,13 @@ impl Change<'_> {
     fn come_back(&mut self, node: NodeId, arrival: &Arrival, is_checked: bool, is_trusted: bool) {
         self.state.members.update(node, |member| {
             member.state = MemberState::CatchingUp;
-            member.return_epoch = self.epoch;
+            member.rejoin_epoch = self.epoch;
             member.address.clone_from(&arrival.address);
             member.session = arrival.session;
             // Even if it is lower: what the store once had is now accounted for by distrust.
-            member.mark = arrival.found;
+            member.watermark = arrival.found;
             member.continuity.marked_before = self.epoch;
-            member.continuity.record_return(self.epoch, arrival.found, is_trusted);
+            member.continuity.record_rejoin(self.epoch, arrival.found, is_trusted);
             // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
             if is_checked {
                 member.continuity.behind_since.get_or_insert(self.epoch);
@@ -90,20 +91,21 @@ impl Change<'_> {
     pub(super) fn leave(
         &mut self,
         node: NodeId,
-        return_epoch: Epoch,
+        rejoin_epoch: Epoch,
         cause: Departure,
-        mark: Option<Mark>,
+        watermark: Option<Watermark>,
     ) -> Outcome {
-        require(self.current(node, return_epoch)?.state.is_present())?;
+        require(self.current(node, rejoin_epoch)?.state.is_present())?;
         self.state.members.update(node, |member| {
             // When an idle cluster is shut down node by node, the first to stop has missed nothing.
-            let was_idle = cause == Departure::Goodbye && mark == Some(member.mark);
+            let was_idle = cause == Departure::Goodbye && watermark == Some(member.watermark);
             member.continuity.idle_from = if was_idle { member.continuity.marked_before } else { self.epoch };
             member.continuity.behind_since.get_or_insert(self.epoch);
             member.state = MemberState::Away;
             member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
-            member.mark = mark.filter(|&mark| member.is_news(mark)).unwrap_or(member.mark);
-            member.continuity.has_final_mark = mark == Some(member.mark);
+            member.watermark =
+                watermark.filter(|&watermark| member.is_news(watermark)).unwrap_or(member.watermark);
+            member.continuity.has_final_watermark = watermark == Some(member.watermark);
         });
         // Removing a node that has only just died must end its grace, as removing it a lease later would.
         if self.member(node)?.intent == Intent::Remove {
@@ -114,27 +116,28 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn caught_up(&mut self, node: NodeId, return_epoch: Epoch) -> Outcome {
-        require(self.current(node, return_epoch)?.state == MemberState::CatchingUp)?;
-        let raises_mark = self.state.format() >= Format::ACCESS;
+    pub(super) fn caught_up(&mut self, node: NodeId, rejoin_epoch: Epoch) -> Outcome {
+        require(self.current(node, rejoin_epoch)?.state == MemberState::CatchingUp)?;
+        let raises_watermark = self.state.format() >= Format::ACCESS;
         self.state.members.update(node, |member| {
             (member.state, member.absence) = (MemberState::Up, None);
             member.continuity.behind_since = None;
-            // A store records its return before it merges. So once a node is seen to be up, not even a cold
+            // A store records its return before it resyncs. So once a node is seen to be up, not even a cold
             // start can take a copy from before its restart for the store itself.
-            if raises_mark {
-                member.mark = member.mark.max(Mark { boot: return_epoch, commits: 0, ..member.mark });
+            if raises_watermark {
+                member.watermark =
+                    member.watermark.max(Watermark { boot: rejoin_epoch, commits: 0, ..member.watermark });
             }
         });
         self.cause(node, "caught up");
         Ok(())
     }
 
-    pub(super) fn mark(&mut self, node: NodeId, mark: Mark) -> Outcome {
-        require(self.member(node)?.is_news(mark))?;
-        self.state
-            .members
-            .update(node, |member| (member.mark, member.continuity.marked_before) = (mark, self.epoch));
+    pub(super) fn watermark(&mut self, node: NodeId, watermark: Watermark) -> Outcome {
+        require(self.member(node)?.is_news(watermark))?;
+        self.state.members.update(node, |member| {
+            (member.watermark, member.continuity.marked_before) = (watermark, self.epoch)
+        });
         Ok(())
     }
 
@@ -229,9 +232,9 @@ impl Change<'_> {
     }
 
     /// The member, unless it has returned since the event was meant for it.
-    pub(super) fn current(&self, node: NodeId, return_epoch: Epoch) -> Result<&Member, Refusal> {
+    pub(super) fn current(&self, node: NodeId, rejoin_epoch: Epoch) -> Result<&Member, Refusal> {
         let member = self.member(node)?;
-        require(member.return_epoch == return_epoch).map(|()| member)
+        require(member.rejoin_epoch == rejoin_epoch).map(|()| member)
     }
 
     pub(super) fn cause(&mut self, node: NodeId, deed: &'static str) {
@@ -239,13 +242,14 @@ impl Change<'_> {
     }
 }
 
-/// Whether the store still has everything that it is known to have had (R10).
+/// Whether the store still has everything that it is known to have had (rejoin rule).
 fn is_intact(arrival: &Arrival, member: &Member) -> bool {
-    // A store serves only after its arrival is logged, so a mark of any other store says nothing.
+    // A store serves only after its arrival is logged, so a watermark of any other store says nothing.
     // One from before the latest return was judged then, and must not count against the node twice.
-    let heard =
-        arrival.heard.filter(|heard| heard.store == member.mark.store && heard.boot >= member.return_epoch);
-    arrival.found.covers(member.mark) && heard.is_none_or(|heard| arrival.found.covers(heard))
+    let heard = arrival
+        .heard
+        .filter(|heard| heard.store == member.watermark.store && heard.boot >= member.rejoin_epoch);
+    arrival.found.covers(member.watermark) && heard.is_none_or(|heard| arrival.found.covers(heard))
 }
 
 fn check_weight(weight: u32) -> Outcome {

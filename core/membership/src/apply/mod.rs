@@ -40,7 +40,7 @@ pub struct Applied {
 impl State {
     /// # Panics
     /// Unless the entry is the next one. After a gap this node would place objects where no other
-    /// node looks for them (R1).
+    /// node looks for them (in-order-log rule).
     pub fn apply(&mut self, entry: &Entry) -> Applied {
         assert_eq!(entry.position, self.position.next(), "entry applied out of order");
         self.position = entry.position;
@@ -63,7 +63,7 @@ impl State {
     pub(crate) fn supposing(&self, command: &Command) -> Result<Self, Refusal> {
         self.imagine(|change| {
             change.command(command)?;
-            // A shorter grace may be used up already, which the steward would say within a second.
+            // A shorter grace may be used up already, which the balancer would say within a second.
             for (node, member) in self.members() {
                 if let Some(Absence { since, used }) = member.absence {
                     _ = change.grace_used(Used { node, since, used });
@@ -97,18 +97,24 @@ impl Change<'_> {
     fn event(&mut self, id: ProposalId, event: &Event) -> Outcome {
         match *event {
             Event::Arrive(ref arrival) => self.arrive(arrival),
-            Event::Leave { node, return_epoch, cause, mark } => self.leave(node, return_epoch, cause, mark),
-            Event::CaughtUp { node, return_epoch } => self.caught_up(node, return_epoch),
-            Event::Marks(ref marks) => any(marks, |&(node, mark)| self.mark(node, mark)),
-            Event::MarkAfterLoss { node, mark, epoch } => self.mark_after_loss(node, mark, epoch),
+            Event::Leave { node, rejoin_epoch, cause, watermark } => {
+                self.leave(node, rejoin_epoch, cause, watermark)
+            }
+            Event::CaughtUp { node, rejoin_epoch } => self.caught_up(node, rejoin_epoch),
+            Event::Watermarks(ref watermarks) => {
+                any(watermarks, |&(node, watermark)| self.watermark(node, watermark))
+            }
+            Event::WatermarkAfterLoss { node, watermark, epoch } => {
+                self.watermark_after_loss(node, watermark, epoch)
+            }
             Event::GraceUsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
             Event::ReservationUsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
             Event::Retire { node } => self.retire(node),
-            Event::RebuiltStamps { node, return_epoch, ref slots } => {
-                self.rebuilt_stamps(node, return_epoch, slots)
+            Event::RebuiltStamps { node, rejoin_epoch, ref slots } => {
+                self.rebuilt_stamps(node, rejoin_epoch, slots)
             }
-            Event::Rebuilt { node, return_epoch, ref slots } => self.rebuilt(node, return_epoch, slots),
-            Event::Filled { node, return_epoch, ref moves } => self.filled(node, return_epoch, moves),
+            Event::Rebuilt { node, rejoin_epoch, ref slots } => self.rebuilt(node, rejoin_epoch, slots),
+            Event::Filled { node, rejoin_epoch, ref moves } => self.filled(node, rejoin_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),
             Event::GatewayHello { ref name, session } => {
                 self.check_gateway_name(name)?;
@@ -117,13 +123,15 @@ impl Change<'_> {
             Event::GatewayGone { gateway, since } => self.gateway_gone(gateway, since),
             Event::Attach { disk, to, replaces } => self.attach(disk, to, replaces),
             Event::Detach { disk, generation } => self.detach(disk, generation),
-            Event::Swept { disk, generation } => self.notice(disk, generation, |disk| disk.unswept = false),
-            Event::Knock { disk, generation } => self.knock(disk, generation),
-            Event::Keep { disk, generation, knocks } => {
-                self.notice(disk, generation, |disk| disk.kept = disk.kept.max(knocks.min(disk.knocks)))
+            Event::MarkedClean { disk, generation } => {
+                self.notice(disk, generation, |disk| disk.unclean = false)
             }
-            Event::Adopt { disk, to, replaces } => self.adopt(disk, to, replaces),
-            Event::Drained { disk, generation } => self.drained(disk, generation),
+            Event::ProbeOwner { disk, generation } => self.probe(disk, generation),
+            Event::ConfirmOwner { disk, generation, probes } => self.notice(disk, generation, |disk| {
+                disk.probes_answered = disk.probes_answered.max(probes.min(disk.probes))
+            }),
+            Event::AttachInBackground { disk, to, replaces } => self.adopt(disk, to, replaces),
+            Event::Quiesced { disk, generation } => self.drained(disk, generation),
             Event::Transferred { disk, transfer } => self.transferred(disk, transfer),
             Event::SwitchOver { disk, by, since } => self.request_switch_over(disk, by, since),
             Event::Clients(ref list) => self.list_clients(list),
@@ -136,9 +144,9 @@ impl Change<'_> {
             Event::RaiseFormat(format) => {
                 require(format > self.state.format()).map(|()| self.state.settings.format = format)
             }
-            Event::Seat(node) => require(self.state.seats.insert(node).is_none()),
-            Event::Unseat(node) => {
-                require(self.state.seats.len() > 1 && self.state.seats.remove(&node).is_some())
+            Event::AddVoter(node) => require(self.state.voters.insert(node).is_none()),
+            Event::RemoveVoter(node) => {
+                require(self.state.voters.len() > 1 && self.state.voters.remove(&node).is_some())
             }
             Event::Command(ref command) => self.state.outcomes.get(id).cloned().unwrap_or_else(|| {
                 let outcome = self.command(command);
@@ -177,8 +185,8 @@ impl Change<'_> {
             Command::PauseRecovery(paused) => self.state.settings.recovery.paused = paused,
             Command::CapRecovery(cap) => self.state.settings.recovery.cap_bytes_per_second = cap,
             Command::AcceptLoss { ref slots } => self.accept_loss(slots)?,
-            Command::Revoke { ref holder, through } => {
-                let highest = self.state.revoked.entry(holder.clone()).or_default();
+            Command::Revoke { ref subject, through } => {
+                let highest = self.state.revoked.entry(subject.clone()).or_default();
                 *highest = through.max(*highest);
             }
             Command::WithdrawTokens { from, through } => {

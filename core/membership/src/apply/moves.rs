@@ -1,13 +1,13 @@
-//! Moves (R11): opened, filled, then handed over or called off.
+//! Moves (joint-quorum rule): opened, filled, then handed over or called off.
 
 use std::collections::BTreeMap;
 
 use paddock_types::{Epoch, NodeId, SlotId};
 
 use super::{Change, Outcome, any, require};
-use crate::{Holder, Move, Rebalance, Refusal, Step};
+use crate::{AssignedReplica, Move, Rebalance, Refusal, Step};
 
-/// The bound of R11. The steward stays far below it when slots are large.
+/// The bound of the joint-quorum rule. The balancer stays far below it when slots are large.
 pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
 
 impl Change<'_> {
@@ -20,39 +20,51 @@ impl Change<'_> {
         });
         let mut incoming = BTreeMap::new();
         for (_, moving) in self.state.moves() {
-            *incoming.entry(moving.newcomer).or_default() += 1;
+            *incoming.entry(moving.incoming_replica).or_default() += 1;
         }
-        let opened = any(&steps.open, |&step| self.open(step, incoming.entry(step.newcomer).or_default()));
+        let opened =
+            any(&steps.open, |&step| self.open(step, incoming.entry(step.incoming_replica).or_default()));
         handed_over.or(called_off).or(opened)
     }
 
-    fn open(&mut self, step @ Step { slot, leaver, newcomer }: Step, incoming: &mut usize) -> Outcome {
-        let holders = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
+    fn open(
+        &mut self,
+        step @ Step { slot, outgoing_replica, incoming_replica }: Step,
+        incoming: &mut usize,
+    ) -> Outcome {
+        let replicas = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
         require(!self.state.settings.recovery.paused && *incoming < MAX_MOVES_INTO_NODE)?;
         require(self.state.slots.moving(slot).is_none())?;
-        require(self.state.is_wanted(step) && self.state.may_open(holders, step))?;
-        self.state.slots.set_move(slot, Some(Move { epoch: self.epoch, leaver, newcomer, filled: false }));
+        require(self.state.is_wanted(step) && self.state.may_open(replicas, step))?;
+        self.state.slots.set_move(
+            slot,
+            Some(Move { epoch: self.epoch, outgoing_replica, incoming_replica, filled: false }),
+        );
         self.causes.count("move", "opened");
         *incoming += 1;
         Ok(())
     }
 
-    pub(super) fn filled(&mut self, node: NodeId, return_epoch: Epoch, moves: &[(SlotId, Epoch)]) -> Outcome {
-        self.current(node, return_epoch)?;
+    pub(super) fn filled(&mut self, node: NodeId, rejoin_epoch: Epoch, moves: &[(SlotId, Epoch)]) -> Outcome {
+        self.current(node, rejoin_epoch)?;
         any(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            require(moving.newcomer == node && !moving.filled)?;
+            require(moving.incoming_replica == node && !moving.filled)?;
             self.state.slots.set_move(slot, Some(Move { filled: true, ..moving }));
             Ok(())
         })
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
-        let Move { leaver, newcomer, filled, .. } = self.named_move(slot, epoch)?;
+        let Move { outgoing_replica, incoming_replica, filled, .. } = self.named_move(slot, epoch)?;
         require(filled)?;
-        if self.state.is_wanted(Step { slot, leaver, newcomer }) {
+        if self.state.is_wanted(Step { slot, outgoing_replica, incoming_replica }) {
             self.state.slots.set_move(slot, None);
-            self.replace(slot, leaver, Holder { node: newcomer, tenure: epoch });
+            self.replace(
+                slot,
+                outgoing_replica,
+                AssignedReplica { node: incoming_replica, assignment: epoch },
+            );
             self.causes.count("slot", "handed over");
         } else {
             self.call_off(slot);
@@ -60,14 +72,19 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {
-        self.state.slots.replace(slot, leaver, newcomer);
-        self.state.distrusted.remove(&(leaver, slot));
-        self.state.forget_verifiers(leaver, slot);
-        // The newcomer was filled from two verified copies, so it has every write that the leaver acknowledged.
+    pub(super) fn replace(
+        &mut self,
+        slot: SlotId,
+        outgoing_replica: NodeId,
+        incoming_replica: AssignedReplica,
+    ) {
+        self.state.slots.replace(slot, outgoing_replica, incoming_replica);
+        self.state.distrusted.remove(&(outgoing_replica, slot));
+        self.state.forget_verifiers(outgoing_replica, slot);
+        // The incoming replica was filled from two verified copies, so it has every write that the outgoing replica acknowledged.
         for node in self.state.slots.nodes(slot).into_iter().flatten() {
-            if self.state.unverified.remove(&(node, slot, leaver)).is_some() {
-                self.state.unverified.insert((node, slot, newcomer.node));
+            if self.state.unverified.remove(&(node, slot, outgoing_replica)).is_some() {
+                self.state.unverified.insert((node, slot, incoming_replica.node));
             }
         }
         if self.state.crowded.contains(&slot) && !self.state.is_crowded(slot) {
@@ -75,7 +92,7 @@ impl Change<'_> {
         }
     }
 
-    /// Always safe: every acknowledged write is on two of the old holders too.
+    /// Always safe: every acknowledged write is on two of the old replicas too.
     pub(super) fn call_off(&mut self, slot: SlotId) {
         if self.state.slots.moving(slot).is_some() {
             self.state.slots.set_move(slot, None);
@@ -85,7 +102,7 @@ impl Change<'_> {
 
     /// Done at every departure and every return, so a notice is only ever about one run of one store.
     pub(super) fn call_off_moves_into(&mut self, node: NodeId) {
-        let into_node = self.state.moves().filter(|(_, moving)| moving.newcomer == node);
+        let into_node = self.state.moves().filter(|(_, moving)| moving.incoming_replica == node);
         for (slot, _) in into_node.collect::<Vec<_>>() {
             self.call_off(slot);
         }

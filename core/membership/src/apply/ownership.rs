@@ -70,7 +70,7 @@ impl Change<'_> {
                 self.end_migration(id);
             }
         } else if disk.ownership.claim_of(host).is_some() {
-            if self.state.live_holder(disk).is_none()
+            if self.state.connected_owner(disk).is_none()
                 && let Some(rival) =
                     list.clients.iter().find_map(|&client| disk.ownership.rival_of(host, client))
             {

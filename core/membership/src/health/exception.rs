@@ -61,7 +61,7 @@ codes! {
     Rebuilding = "REBUILDING", Degraded, "paddock wait; stop no node in another zone until then";
     CatchingUp = "CATCHING_UP", Degraded, "paddock wait";
     WritesMissed = "WRITES_MISSED", Degraded, "nothing if it passes; if not, look for a slow or full node";
-    BlocksLost = "BLOCKS_LOST", Warning, "start any absent holder; otherwise restore the files there from a backup";
+    BlocksLost = "BLOCKS_LOST", Warning, "start any absent replica; otherwise restore the files there from a backup";
     RecoveryHeld = "RECOVERY_HELD", Warning, "add nodes, or remove disks";
     NearFull = "NEAR_FULL", Warning, "add nodes, or remove disks";
     TooFewZones = "TOO_FEW_ZONES", Warning, "add or start a node in another zone";
@@ -116,12 +116,12 @@ impl Found<'_> {
         self.note(Code::DisksStalled, slots.stalled > 0, || {
             format!("stalled: {}", list(&health.stalled_disks))
         });
-        // Only a gateway knows that a holder missed its write, so it is believed, and named in case it lies.
+        // Only a gateway knows that a replica missed its write, so it is believed, and named in case it lies.
         let names = |ids: BTreeSet<_>| Vec::from_iter(ids.into_iter().map(|id| self.state.host_name(id)));
         let (owing, unheard) =
             (names(hints::senders(self.state, reports)), names(hints::unheard(self.state, reports)));
         self.note(Code::WritesMissed, findings.behind > 0 && health.nodes.catching_up == 0, || {
-            let mut message = format!("a running holder is behind in up to {}", some(findings.behind));
+            let mut message = format!("a running replica is behind in up to {}", some(findings.behind));
             if !unheard.is_empty() {
                 message += &format!(", or more, since the leader does not hear {}", list(&unheard));
             }
@@ -139,7 +139,7 @@ impl Found<'_> {
         self.note(Code::Rebalancing, slots.moving > 0, || format!("{} to move", some(slots.moving)));
     }
 
-    /// Names the drives that may be old, and the replicas that reads wait for because of that (R10).
+    /// Names the drives that may be old, and the replicas that reads wait for because of that (rejoin rule).
     fn in_drives(&mut self, reports: &Reports) {
         let state = self.state;
         let (mut unverified, mut awaited) = (BTreeSet::new(), BTreeSet::new());

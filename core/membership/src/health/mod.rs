@@ -66,13 +66,13 @@ pub struct NodeCounts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotCounts {
     pub in_use: usize,
-    /// With a holder that is absent, catching up, not trusted, or known to lack a write.
+    /// With a replica that is absent, catching up, not trusted, or known to lack a write.
     pub degraded: usize,
     /// Not yet at their target, whether or not a move is open.
     pub moving: usize,
     /// With too few usable copies to serve. They count as degraded too.
     pub stalled: usize,
-    /// Stalled, and no absent node's return would help (R12).
+    /// Stalled, and no absent node's return would help (no-silent-loss rule).
     pub lost: usize,
 }
 
@@ -126,7 +126,7 @@ impl Health {
 
     /// Until nothing is left to copy. `None` if nothing is left, or nothing is being copied.
     pub fn eta(&self) -> Option<Duration> {
-        let seconds = self.bytes_to_move.checked_div(self.rates.merged_bytes_per_second);
+        let seconds = self.bytes_to_move.checked_div(self.rates.resynced_bytes_per_second);
         seconds.filter(|_| self.bytes_to_move > 0).map(Duration::from_secs)
     }
 
@@ -149,21 +149,21 @@ impl Health {
         let not_up = state.members().filter(|(_, member)| member.state != MemberState::Up);
         let not_up: BTreeSet<_> = not_up.map(|(node, _)| node).collect();
         let mut stalled = Vec::new();
-        for (slot, holders) in state.slots() {
+        for (slot, replicas) in state.slots() {
             self.slots.in_use += 1;
             let is_whole = |node| state.trusts(node, slot) && state.is_verified(node, slot);
-            if holders.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
+            if replicas.iter().any(|&node| not_up.contains(&node) || !is_whole(node)) {
                 self.slots.degraded += 1;
                 stalled.extend(state.is_stalled(slot).then_some(slot));
             }
-            let target = state.placement().target(slot).unwrap_or(holders);
-            let newcomers = target.iter().filter(|node| !holders.contains(node));
-            let copies = newcomers.clone().count();
+            let target = state.placement().target(slot).unwrap_or(replicas);
+            let incoming_replicas = target.iter().filter(|node| !replicas.contains(node));
+            let copies = incoming_replicas.clone().count();
             if copies > 0 || state.slots.moving(slot).is_some() {
                 self.slots.moving += 1;
                 findings.copies_left += copies as u64;
-                findings.receivers.extend(newcomers);
-                findings.givers.extend(holders.iter().filter(|node| !target.contains(node)));
+                findings.receivers.extend(incoming_replicas);
+                findings.givers.extend(replicas.iter().filter(|node| !target.contains(node)));
             }
         }
         self.slots.stalled = stalled.len();

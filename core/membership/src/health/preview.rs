@@ -1,4 +1,4 @@
-use paddock_types::{Losses, Mark};
+use paddock_types::{Losses, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::space::Space;
@@ -36,7 +36,7 @@ impl Preview {
             address: String::new(),
             session: Session(0),
             follows: None,
-            found: Mark::default(),
+            found: Watermark::default(),
             heard: None,
             lost: Losses::None,
             is_remembered: false,
@@ -46,10 +46,10 @@ impl Preview {
 
     fn between(state: &State, after: &State, reports: &Reports) -> Self {
         let mut copies = 0;
-        for (slot, holders) in state.slots() {
-            let target = |state: &State| state.placement().target(slot).unwrap_or(holders);
-            let newcomers = target(after).into_iter().filter(|node| !holders.contains(node));
-            copies += newcomers.filter(|node| !target(state).contains(node)).count() as u64;
+        for (slot, replicas) in state.slots() {
+            let target = |state: &State| state.placement().target(slot).unwrap_or(replicas);
+            let incoming_replicas = target(after).into_iter().filter(|node| !replicas.contains(node));
+            copies += incoming_replicas.filter(|node| !target(state).contains(node)).count() as u64;
         }
         let space = Space::of(after, reports);
         Self { copies, bytes: copies.saturating_mul(space.slot_bytes), fits: !space.overcommitted }

@@ -65,9 +65,9 @@ fn placement_of(members: &ById) -> Arc<Placement> {
 }
 
 fn share_of(node: NodeId, member: &Member) -> Digest {
-    let Member { state, intent, weight, return_epoch, .. } = *member;
+    let Member { state, intent, weight, rejoin_epoch, .. } = *member;
     let zone = xxh3_64(member.zone.as_bytes());
-    share([node.0.into(), state as u64, intent as u64, zone, weight.into(), return_epoch.0])
+    share([node.0.into(), state as u64, intent as u64, zone, weight.into(), rejoin_epoch.0])
 }
 
 impl PartialEq for Members {

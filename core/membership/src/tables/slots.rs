@@ -1,4 +1,4 @@
-//! The holders of every slot in use, and the open moves.
+//! The replicas of every slot in use, and the open moves.
 
 use std::array;
 
@@ -6,15 +6,15 @@ use imbl::OrdMap;
 use paddock_types::{Digest, Epoch, NodeId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use super::rows::{Row, Rows, Tenure};
+use super::rows::{Assignment, Row, Rows};
 use super::share;
-use crate::{Holder, Move};
+use crate::{AssignedReplica, Move};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Slots {
     rows: Rows,
     moves: OrdMap<SlotId, Move>,
-    /// Of how many slots each node is an old holder.
+    /// Of how many slots each node is an old replica.
     held: OrdMap<NodeId, u32>,
     digest: Digest,
 }
@@ -36,8 +36,8 @@ impl Slots {
         self.rows.get(slot).map(|row| row.nodes)
     }
 
-    pub(crate) fn holders(&self, slot: SlotId) -> Option<[Holder; 3]> {
-        self.rows.get(slot).map(holders_in)
+    pub(crate) fn replicas(&self, slot: SlotId) -> Option<[AssignedReplica; 3]> {
+        self.rows.get(slot).map(replicas_in)
     }
 
     pub(crate) fn starting_at(&self, first: SlotId) -> impl Iterator<Item = (SlotId, [NodeId; 3])> {
@@ -46,18 +46,23 @@ impl Slots {
 
     pub(crate) fn changed_since(&self, earlier: &Self) -> Vec<SlotId> {
         let near = self.rows.near_changes_since(&earlier.rows);
-        near.filter(|&slot| self.holders(slot) != earlier.holders(slot)).collect()
+        near.filter(|&slot| self.replicas(slot) != earlier.replicas(slot)).collect()
     }
 
-    /// Adds a user to each slot. Its first brings a slot into use, with the holders that `first` names.
-    pub(crate) fn acquire(&mut self, slots: &[SlotId], tenure: Epoch, first: impl Fn(SlotId) -> [NodeId; 3]) {
+    /// Adds a user to each slot. Its first brings a slot into use, with the replicas that `first` names.
+    pub(crate) fn acquire(
+        &mut self,
+        slots: &[SlotId],
+        assignment: Epoch,
+        first: impl Fn(SlotId) -> [NodeId; 3],
+    ) {
         let unused = self.rows.change_users(slots, |users| {
             *users += 1;
             true
         });
         for slot in unused {
-            let row = Row { users: 1, nodes: first(slot), tenures: [Tenure::since(tenure); 3] };
-            holders_in(&row).into_iter().for_each(|holder| self.count_in(slot, holder));
+            let row = Row { users: 1, nodes: first(slot), assignments: [Assignment::since(assignment); 3] };
+            replicas_in(&row).into_iter().for_each(|replica| self.count_in(slot, replica));
             self.rows.set(slot, row);
         }
     }
@@ -72,31 +77,41 @@ impl Slots {
         let forget = |slot| {
             let row = *self.rows.get(slot).expect("a disk's slots are in use");
             self.rows.set(slot, Row { users: 0, ..row });
-            holders_in(&row).into_iter().for_each(|holder| self.count_out(slot, holder));
+            replicas_in(&row).into_iter().for_each(|replica| self.count_out(slot, replica));
             self.set_move(slot, None);
             (slot, row.nodes)
         };
         unshared.into_iter().map(forget).collect()
     }
 
-    pub(crate) fn replace(&mut self, slot: SlotId, leaver: NodeId, newcomer: Holder) {
+    pub(crate) fn replace(
+        &mut self,
+        slot: SlotId,
+        outgoing_replica: NodeId,
+        incoming_replica: AssignedReplica,
+    ) {
         let mut row = *self.rows.get(slot).expect("only slots in use change hands");
-        assert!(!row.nodes.contains(&newcomer.node), "a node would hold two copies of slot {slot}");
-        let i = row.nodes.iter().position(|&node| node == leaver).expect("the leaver is an old holder");
-        self.count_out(slot, holders_in(&row)[i]);
-        self.count_in(slot, newcomer);
-        (row.nodes[i], row.tenures[i]) = (newcomer.node, Tenure::since(newcomer.tenure));
+        assert!(!row.nodes.contains(&incoming_replica.node), "a node would hold two copies of slot {slot}");
+        let i = row
+            .nodes
+            .iter()
+            .position(|&node| node == outgoing_replica)
+            .expect("the outgoing replica is an old replica");
+        self.count_out(slot, replicas_in(&row)[i]);
+        self.count_in(slot, incoming_replica);
+        (row.nodes[i], row.assignments[i]) =
+            (incoming_replica.node, Assignment::since(incoming_replica.assignment));
         self.rows.set(slot, row);
     }
 
-    fn count_in(&mut self, slot: SlotId, holder: Holder) {
-        self.digest += share_of(slot, holder);
-        *self.held.entry(holder.node).or_insert(0) += 1;
+    fn count_in(&mut self, slot: SlotId, replica: AssignedReplica) {
+        self.digest += share_of(slot, replica);
+        *self.held.entry(replica.node).or_insert(0) += 1;
     }
 
-    fn count_out(&mut self, slot: SlotId, holder: Holder) {
-        self.digest -= share_of(slot, holder);
-        self.held[&holder.node] -= 1;
+    fn count_out(&mut self, slot: SlotId, replica: AssignedReplica) {
+        self.digest -= share_of(slot, replica);
+        self.held[&replica.node] -= 1;
     }
 
     pub(crate) fn moving(&self, slot: SlotId) -> Option<Move> {
@@ -109,8 +124,8 @@ impl Slots {
 
     pub(crate) fn set_move(&mut self, slot: SlotId, moving: Option<Move>) {
         let share_of = |moving: Option<Move>| {
-            moving.map_or(Digest::EMPTY, |Move { epoch, leaver, newcomer, .. }| {
-                share([slot.0.into(), epoch.0, leaver.0.into(), newcomer.0.into()])
+            moving.map_or(Digest::EMPTY, |Move { epoch, outgoing_replica, incoming_replica, .. }| {
+                share([slot.0.into(), epoch.0, outgoing_replica.0.into(), incoming_replica.0.into()])
             })
         };
         let before = match moving {
@@ -121,10 +136,10 @@ impl Slots {
     }
 }
 
-fn holders_in(row: &Row) -> [Holder; 3] {
-    array::from_fn(|i| Holder { node: row.nodes[i], tenure: row.tenures[i].epoch() })
+fn replicas_in(row: &Row) -> [AssignedReplica; 3] {
+    array::from_fn(|i| AssignedReplica { node: row.nodes[i], assignment: row.assignments[i].epoch() })
 }
 
-fn share_of(slot: SlotId, holder: Holder) -> Digest {
-    share([slot.0.into(), holder.node.0.into(), holder.tenure.0])
+fn share_of(slot: SlotId, replica: AssignedReplica) -> Digest {
+    share([slot.0.into(), replica.node.0.into(), replica.assignment.0])
 }

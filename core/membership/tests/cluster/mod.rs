@@ -1,4 +1,4 @@
-//! A cluster without processes: the state, a steward on a virtual clock, and nodes that do as told.
+//! A cluster without processes: the state, a balancer on a virtual clock, and nodes that do as told.
 #![allow(dead_code, unreachable_pub, reason = "each test file uses its own part")]
 
 use std::collections::BTreeMap;
@@ -20,12 +20,12 @@ pub fn id(name: &str) -> NodeId {
 
 pub struct Cluster {
     pub state: State,
-    pub steward: Steward,
+    pub balancer: Balancer,
     pub now: Time,
     pub reports: Reports,
     /// Every entry so far, and what came of it.
     pub log: Vec<(Entry, Applied)>,
-    /// Whether newcomers fill their moves as time passes.
+    /// Whether incoming replicas fill their moves as time passes.
     pub fills: bool,
     proposals: u128,
 }
@@ -39,7 +39,7 @@ impl Cluster {
     pub fn founded_with(settings: Settings, nodes: usize, zones: usize) -> Self {
         let mut cluster = Self {
             state: State::genesis(settings),
-            steward: Steward::new(Tuning::default()),
+            balancer: Balancer::new(Tuning::default()),
             now: Time::ZERO,
             reports: Reports::new(),
             log: Vec::new(),
@@ -111,8 +111,8 @@ impl Cluster {
             weight: 1,
             address: format!("{name}:7400"),
             session: Session(self.proposals.try_into().unwrap()),
-            follows: self.state.member(id(name)).map(|member| member.return_epoch),
-            found: self.store(name).mark,
+            follows: self.state.member(id(name)).map(|member| member.rejoin_epoch),
+            found: self.store(name).watermark,
             heard: None,
             lost: Losses::None,
             is_remembered: true,
@@ -122,7 +122,7 @@ impl Cluster {
     pub fn arrive(&mut self, arrival: Arrival) -> Outcome {
         let name = arrival.name.clone();
         self.order(Event::Arrive(Box::new(arrival)))?;
-        self.store(&name).mark.boot = self.state.epoch();
+        self.store(&name).watermark.boot = self.state.epoch();
         Ok(())
     }
 
@@ -137,12 +137,12 @@ impl Cluster {
 
     pub fn wipe(&mut self, name: &str) {
         let store = self.store(name);
-        store.mark = Mark { store: StoreId(store.mark.store.0 + 1), ..Mark::default() };
+        store.watermark = Watermark { store: StoreId(store.watermark.store.0 + 1), ..Watermark::default() };
     }
 
     pub fn departure(&self, name: &str) -> Event {
-        let return_epoch = self.member(name).return_epoch;
-        Event::Leave { node: id(name), return_epoch, cause: Departure::Gone, mark: None }
+        let rejoin_epoch = self.member(name).rejoin_epoch;
+        Event::Leave { node: id(name), rejoin_epoch, cause: Departure::Gone, watermark: None }
     }
 
     pub fn stop(&mut self, name: &str) {
@@ -150,23 +150,23 @@ impl Cluster {
     }
 
     pub fn catch_up(&mut self, name: &str) {
-        self.order(Event::CaughtUp { node: id(name), return_epoch: self.member(name).return_epoch }).unwrap();
+        self.order(Event::CaughtUp { node: id(name), rejoin_epoch: self.member(name).rejoin_epoch }).unwrap();
     }
 
     pub fn rebuild(&mut self, name: &str) -> Outcome {
-        let (node, return_epoch) = (id(name), self.member(name).return_epoch);
-        self.order(Event::Rebuilt { node, return_epoch, slots: self.state.distrusted_slots(node).collect() })
+        let (node, rejoin_epoch) = (id(name), self.member(name).rejoin_epoch);
+        self.order(Event::Rebuilt { node, rejoin_epoch, slots: self.state.distrusted_slots(node).collect() })
     }
 
-    /// A notice from each newcomer, for all its moves.
+    /// A notice from each incoming replica, for all its moves.
     pub fn fill_notices(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.filled) {
-            unfilled.entry(moving.newcomer).or_default().push((slot, moving.epoch));
+            unfilled.entry(moving.incoming_replica).or_default().push((slot, moving.epoch));
         }
         let notice = |(node, moves)| Event::Filled {
             node,
-            return_epoch: self.state.member(node).unwrap().return_epoch,
+            rejoin_epoch: self.state.member(node).unwrap().rejoin_epoch,
             moves,
         };
         unfilled.into_iter().map(notice).collect()
@@ -219,19 +219,19 @@ impl Cluster {
     }
 
     pub fn elect(&mut self) {
-        self.steward = Steward::new(Tuning::default());
+        self.balancer = Balancer::new(Tuning::default());
     }
 
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         loop {
-            let mut events = self.steward.poll(self.now, &self.state, &self.reports);
+            let mut events = self.balancer.poll(self.now, &self.state, &self.reports);
             events.extend(if self.fills { self.fill_notices() } else { Vec::new() });
             if !events.is_empty() {
                 self.order_all(events);
             } else if self.now < end {
-                assert!(self.steward.deadline() > self.now, "the steward would spin");
-                self.now = self.steward.deadline().min(end);
+                assert!(self.balancer.deadline() > self.now, "the balancer would spin");
+                self.now = self.balancer.deadline().min(end);
             } else {
                 return;
             }

@@ -5,7 +5,7 @@ use paddock_store::{Op, Writer};
 use paddock_types::{
     Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Stamp, Version,
 };
-use paddock_wire::{Answer, Ask, Fence, Query, Refusal, Request, Target, WriteKind};
+use paddock_wire::{FencingToken, Query, Refusal, ReplyBody, Request, RequestBody, Target, WriteKind};
 use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
@@ -14,7 +14,7 @@ use crate::fence::{
     Halt, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
 };
 use crate::job::{Address, Admitted, Job, Shape};
-use crate::merge::{Merge, Readiness};
+use crate::resync::{Readiness, Resync};
 use crate::standing::Standing;
 
 const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
@@ -22,17 +22,17 @@ const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
 
 /// Hands the request to the store, or answers it at once.
 pub(super) fn admit(
-    Parts { cx, standing, merge }: &mut Parts,
+    Parts { cx, standing, resync }: &mut Parts,
     caller: Caller,
     request: &Request,
 ) -> Result<(), Halt> {
     check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
-    let merge = merge.as_deref_mut().ok_or(Halt::Wait)?;
+    let resync = resync.as_deref_mut().ok_or(Halt::Wait)?;
     check_capacity(cx, standing, caller.peer, &request.ask)?;
     let to = Address::of(caller, request);
     let Plan { slot, fence, shape, op } = match &request.ask {
-        Ask::Ping => {
+        RequestBody::Ping => {
             // The answer follows those to every earlier write, which tells the gateway which ones were lost.
             let (epoch, slot) = (request.epoch, SlotId::default());
             cx.submit(
@@ -41,17 +41,17 @@ pub(super) fn admit(
             );
             return Ok(());
         }
-        Ask::Missed { slots } => {
-            slots.iter().for_each(|&slot| merge.repair(cx, slot));
+        RequestBody::Missed { slots } => {
+            slots.iter().for_each(|&slot| resync.repair(cx, slot));
             reply(cx, to, request.epoch, cx.done());
             return Ok(());
         }
-        &Ask::MergedFrom { source, since, ref slots, held_at } => {
-            let merged = merge.merged_from(cx, source, since, held_at, slots);
-            reply(cx, to, request.epoch, Answer::Merged(merged));
+        &RequestBody::ResyncedFrom { source, since, ref slots, held_at } => {
+            let resynced = resync.resynced_from(cx, source, since, held_at, slots);
+            reply(cx, to, request.epoch, ReplyBody::Resynced(resynced));
             return Ok(());
         }
-        &Ask::Write { fence, index, ref blocks, kind } => {
+        &RequestBody::Write { fence, index, ref blocks, kind } => {
             let object = destination(cx, caller, request.position, (fence, index, blocks), kind)?;
             let allowance = match kind {
                 WriteKind::Ordinary => Allowance::Ordinary,
@@ -61,7 +61,7 @@ pub(super) fn admit(
             let op = Op::Write { object, blocks: blocks.clone(), allowance };
             Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
         }
-        &Ask::Room { fence, index, ref versions, kind, allowance } => {
+        &RequestBody::Room { fence, index, ref versions, kind, allowance } => {
             let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
             let (versions, until) = (versions.clone(), cx.now + cx.tuning.promise);
             let op = match allowance {
@@ -70,45 +70,47 @@ pub(super) fn admit(
             };
             Plan { slot: object.slot, fence: Some(fence), shape: Shape::Room, op }
         }
-        &Ask::Read { target, index, range, with_data } => {
+        &RequestBody::Read { target, index, range, with_data } => {
             check_reader(&cx.view, target, caller.peer, request.position)?;
-            plan_read(cx, merge, request.position, target, (index, range, with_data))?
+            plan_read(cx, resync, request.position, target, (index, range, with_data))?
         }
-        &Ask::Survey { fence, slot, from } => {
+        &RequestBody::Survey { fence, slot, from } => {
             let layer = check_generation(&cx.view, fence)?.top;
             check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
-            if !may_vouch(cx, slot)? || merge.is_behind(slot) {
+            if !may_vouch(cx, slot)? || resync.is_behind(slot) {
                 return Err(NOT_READY);
             }
             Plan { slot, fence: Some(fence), shape: Shape::Survey { layer, from }, op: Op::Barrier }
         }
-        Ask::Merge(_) | Ask::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => return Err(INVALID),
+        RequestBody::Resync(_) | RequestBody::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => {
+            return Err(INVALID);
+        }
         // Slots and layers come and go without an epoch, and both sides must mean the same ones.
-        Ask::Merge(_) | Ask::List { .. } if request.position > cx.view.position() => {
+        RequestBody::Resync(_) | RequestBody::List { .. } if request.position > cx.view.position() => {
             return Err(Halt::Behind);
         }
-        &Ask::List { layer, with_chain, slot, from } => {
+        &RequestBody::List { layer, with_chain, slot, from } => {
             if !may_vouch(cx, slot)? {
                 return Err(NOT_READY);
             }
             Plan { slot, fence: None, shape: Shape::List { layer, with_chain, from }, op: Op::Barrier }
         }
-        &Ask::Merge(query) => plan_query(cx, query)?,
+        &RequestBody::Resync(query) => plan_query(cx, query)?,
     };
-    cx.take_up(slot, cx.tenure(slot).ok_or(NOT_READY)?);
-    if let Shape::Stored | Shape::Blocks | Shape::Unmerged | Shape::Uncompared = shape {
+    cx.take_up(slot, cx.assignment(slot).ok_or(NOT_READY)?);
+    if let Shape::Stored | Shape::Blocks | Shape::NotResynced | Shape::Uncompared = shape {
         cx.guest_seen = Some(cx.now);
         *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
     }
     cx.counters.snapshot_reads +=
-        u64::from(matches!(request.ask, Ask::Read { target: Target::Sealed(_), .. }));
+        u64::from(matches!(request.ask, RequestBody::Read { target: Target::Sealed(_), .. }));
     let job = Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape });
     cx.submit_for(Writer::Gateway(caller.peer), job, op);
     Ok(())
 }
 
 /// Whether this node can take one more request from the peer now.
-fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &Ask) -> Result<(), Halt> {
+fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &RequestBody) -> Result<(), Halt> {
     if !standing.has_lease(cx) {
         return Err(Halt::Refuse(Refusal::NotServing));
     }
@@ -116,7 +118,9 @@ fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &Ask) 
         return Err(NOT_READY);
     }
     match ask {
-        Ask::Missed { slots } | Ask::MergedFrom { slots, .. } if !cx.accept_hints(peer, slots.len()) => {
+        RequestBody::Missed { slots } | RequestBody::ResyncedFrom { slots, .. }
+            if !cx.accept_hints(peer, slots.len()) =>
+        {
             Err(NOT_READY)
         }
         _ => Ok(()),
@@ -125,7 +129,7 @@ fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &Ask) 
 
 struct Plan {
     slot: SlotId,
-    fence: Option<Fence>,
+    fence: Option<FencingToken>,
     shape: Shape,
     op: Op,
 }
@@ -135,7 +139,7 @@ fn destination(
     cx: &Context,
     caller: Caller,
     sender: Position,
-    (fence, index, blocks): (Fence, ObjectIndex, &Blocks),
+    (fence, index, blocks): (FencingToken, ObjectIndex, &Blocks),
     kind: WriteKind,
 ) -> Result<ObjectId, Halt> {
     let (disk, layer) = match kind {
@@ -162,7 +166,7 @@ fn destination(
 
 fn plan_read(
     cx: &mut Context,
-    merge: &mut Merge,
+    resync: &mut Resync,
     sender: Position,
     target: Target,
     (index, range, with_data): (ObjectIndex, BlockRange, bool),
@@ -176,30 +180,30 @@ fn plan_read(
     let disk = lineage.and_then(|lineage| cx.view.disk_of(lineage));
     // A seal makes no epoch. Until this node has installed it, the disk's gateway can still change the layer here.
     let disk = disk.filter(|disk| fence.is_some() || disk.top != top).ok_or(unknown)?;
-    // A node that is catching up merges whatever object a read names, and remembers that it has.
+    // A node that is catching up resyncs whatever object a read names, and remembers that it has.
     if index.offset() >= disk.size {
         return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
     }
     let slot = disk.slot_of(index);
     if !may_vouch(cx, slot)? {
-        merge.note_waiting_read(slot);
+        resync.note_waiting_read(slot);
         return Err(NOT_READY);
     }
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
-    let shape = match merge.catch_up(cx, slot, &layers, index) {
-        Readiness::Merged if merge.is_compared(cx, slot) => Shape::Blocks,
-        Readiness::Merged => Shape::Uncompared,
-        Readiness::NoRoom if cx.speaks_of_room() => Shape::Unmerged,
-        Readiness::NoRoom | Readiness::Merging => return Err(Halt::Wait),
+    let shape = match resync.catch_up(cx, slot, &layers, index) {
+        Readiness::Resynced if resync.is_compared(cx, slot) => Shape::Blocks,
+        Readiness::Resynced => Shape::Uncompared,
+        Readiness::NoRoom if cx.speaks_of_room() => Shape::NotResynced,
+        Readiness::NoRoom | Readiness::Resyncing => return Err(Halt::Wait),
     };
     Ok(Plan { slot, fence, shape, op: Op::Read { slot, layers, index, range, with_data } })
 }
 
-/// A source is a trusted old holder. It need not have caught up, so two returning nodes can help each other.
+/// A source is a trusted old replica. It need not have caught up, so two returning nodes can help each other.
 fn plan_query(cx: &Context, query: Query) -> Result<Plan, Halt> {
     let (id, slot) = (query.slot(), holding(cx, query.slot())?);
-    if !slot.is_old_holder(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
+    if !slot.is_old_replica(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
         return Err(NOT_READY);
     }
     let op = match query {
@@ -210,11 +214,11 @@ fn plan_query(cx: &Context, query: Query) -> Result<Plan, Halt> {
     Ok(Plan { slot: id, fence: None, shape: Shape::Query(query), op })
 }
 
-/// A newcomer may always say what it has: its answer never counts among the two old ones.
+/// An incoming replica may always say what it has: its answer never counts among the two old ones.
 fn may_vouch(cx: &Context, slot: SlotId) -> Result<bool, Halt> {
-    Ok(!holding(cx, slot)?.is_old_holder(cx.me) || cx.view.trusts(cx.me, slot))
+    Ok(!holding(cx, slot)?.is_old_replica(cx.me) || cx.view.trusts(cx.me, slot))
 }
 
 fn holding(cx: &Context, slot: SlotId) -> Result<Slot, Halt> {
-    cx.view.slot(slot).filter(|slot| slot.tenure(cx.me).is_some()).ok_or(NOT_READY)
+    cx.view.slot(slot).filter(|slot| slot.assignment(cx.me).is_some()).ok_or(NOT_READY)
 }

@@ -1,22 +1,22 @@
-//! The way out: makes an answer of the store's result, if the fence still lets it be given (R7).
+//! The way out: makes an answer of the store's result, if the fence still lets it be given (write-barrier rule).
 
 use std::collections::BTreeSet;
 
 use paddock_store::{Done, OpError};
 use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId, whole_layer};
-use paddock_wire::{Answer, IndexPage, ObjectPage, Query, Refusal};
+use paddock_wire::{IndexPage, ObjectPage, Query, Refusal, ReplyBody};
 
 use super::Parts;
 use crate::context::{Context, StoreResult};
 use crate::fence::{Halt, check_epoch, check_generation};
 use crate::job::{Admitted, Shape};
-use crate::merge::compare;
+use crate::resync::compare;
 
 pub(super) fn conclude(
-    Parts { cx, merge, .. }: &mut Parts,
+    Parts { cx, resync, .. }: &mut Parts,
     admitted: &Admitted,
     result: StoreResult,
-) -> Result<Answer, Halt> {
+) -> Result<ReplyBody, Halt> {
     let done = result.map_err(|error| match error {
         OpError::Full => Halt::Refuse(Refusal::Full),
         OpError::AwaitsSpace => Halt::Refuse(Refusal::AwaitsSpace),
@@ -28,30 +28,34 @@ pub(super) fn conclude(
     }
     check_epoch(&cx.view, admitted.epoch)?;
     admitted.fence.map(|fence| check_generation(&cx.view, fence)).transpose()?;
-    let merge = merge.as_deref_mut().ok_or(Halt::Refuse(Refusal::NotServing))?;
-    // A peer's look at the versions finds nothing new. If it began a repair, two damaged holders would never stop.
+    let resync = resync.as_deref_mut().ok_or(Halt::Refuse(Refusal::NotServing))?;
+    // A peer's look at the versions finds nothing new. If it began a repair, two damaged replicas would never stop.
     let is_look =
         matches!(admitted.shape, Shape::Query(Query::Runs { .. } | Query::Blocks { with_data: false, .. }));
     if let (Done::Blocks(blocks), false) = (&done, is_look) {
-        merge.mend(cx, admitted.slot, blocks);
+        resync.mend(cx, admitted.slot, blocks);
     }
     Ok(match (admitted.shape, done) {
-        (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => Answer::Blocks(blocks),
-        (Shape::Unmerged, Done::Blocks(blocks)) => Answer::Unmerged(blocks),
-        (Shape::Uncompared, Done::Blocks(blocks)) => Answer::Uncompared(blocks),
+        (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => {
+            ReplyBody::Blocks(blocks)
+        }
+        (Shape::NotResynced, Done::Blocks(blocks)) => ReplyBody::NotResynced(blocks),
+        (Shape::Uncompared, Done::Blocks(blocks)) => ReplyBody::Uncompared(blocks),
         (Shape::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
-            Answer::Runs(compare::runs(object, &blocks))
+            ReplyBody::Runs(compare::runs(object, &blocks))
         }
         (Shape::Query(Query::Summary { first, last, digest }), Done::Ok) => {
-            Answer::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
+            ReplyBody::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
         }
-        (Shape::Survey { layer, from }, Done::Ok) => Answer::Objects(survey(cx, admitted.slot, layer, from)),
+        (Shape::Survey { layer, from }, Done::Ok) => {
+            ReplyBody::Objects(survey(cx, admitted.slot, layer, from))
+        }
         (Shape::List { layer, with_chain, from }, Done::Ok) => {
             // A layer that is gone has no objects, which must not pass for an empty one.
             cx.view.layer(layer).ok_or(Halt::Stale)?;
             let layers = cx.view.chain(layer).take(if with_chain { usize::MAX } else { 1 });
             let page = list(cx, admitted.slot, layers, from);
-            Answer::Listed { page, caught_up: !merge.is_behind(admitted.slot) }
+            ReplyBody::Listed { page, caught_up: !resync.is_behind(admitted.slot) }
         }
         (shape, done) => unreachable!("the store answered {shape:?} with {done:?}"),
     })

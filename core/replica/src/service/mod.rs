@@ -1,6 +1,6 @@
 //! Answers requests: admits each through the fence, has the store do it, and replies.
 //!
-//! R7 rests on two things. The store makes a read, or a barrier, wait for every write before it. And
+//! The write-barrier rule rests on two things. The store makes a read, or a barrier, wait for every write before it. And
 //! whatever says what the store holds passes the fence a second time, just before it is sent.
 
 mod admit;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use paddock_membership::Entry;
 use paddock_types::{Epoch, Peer, Position, Time};
-use paddock_wire::{Answer, Ask, Refusal, Reply, Request};
+use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody};
 
 use self::admit::admit;
 use self::conclude::conclude;
@@ -20,7 +20,7 @@ use crate::Output;
 use crate::context::{Context, StoreResult};
 use crate::fence::Halt;
 use crate::job::{Address, Admitted};
-use crate::merge::Merge;
+use crate::resync::Resync;
 use crate::shares::Shares;
 use crate::standing::Standing;
 
@@ -37,7 +37,7 @@ pub struct Caller {
 
 #[derive(Debug, Default)]
 pub(crate) struct Service {
-    /// Requests that wait for an event or a merge, oldest first.
+    /// Requests that wait for an event or a resync, oldest first.
     held: VecDeque<Held>,
     held_bytes: Shares,
     /// The position up to which each link has been sent entries, so that many refusals bring them once.
@@ -56,7 +56,7 @@ pub(crate) struct Parts<'a> {
     pub cx: &'a mut Context,
     pub standing: &'a Standing,
     /// `None` unless the node has returned.
-    pub merge: Option<&'a mut Merge>,
+    pub resync: Option<&'a mut Resync>,
 }
 
 impl Service {
@@ -117,7 +117,7 @@ impl Service {
             Halt::Behind | Halt::Wait => Refusal::NotReady,
             Halt::Refuse(refusal) => refusal,
         };
-        reply(cx, to, cx.view.epoch(), Answer::Refused(refusal));
+        reply(cx, to, cx.view.epoch(), ReplyBody::Refused(refusal));
     }
 
     fn news_for(&mut self, cx: &Context, to: Address) -> Vec<Arc<Entry>> {
@@ -136,23 +136,26 @@ impl Service {
 
 impl Address {
     fn of(caller: Caller, request: &Request) -> Self {
-        let position = (!matches!(request.ask, Ask::Merge(_))).then_some(request.position);
+        let position = (!matches!(request.ask, RequestBody::Resync(_))).then_some(request.position);
         Self { link: caller.link, peer: caller.peer, id: request.id, position }
     }
 }
 
-fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: Answer) {
-    let reply = Reply { id: to.id, epoch, position: cx.view.position(), answer, mark: cx.store.mark() };
+fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: ReplyBody) {
+    let reply =
+        Reply { id: to.id, epoch, position: cx.view.position(), answer, watermark: cx.store.watermark() };
     cx.out.push_back(Output::Reply { link: to.link, reply });
 }
 
 fn weight(request: &Request) -> usize {
     // A held request keeps the buffer that it arrived in, so even a small one weighs something.
     4096 + match &request.ask {
-        Ask::Write { blocks, .. } | Ask::Room { versions: blocks, .. } => {
+        RequestBody::Write { blocks, .. } | RequestBody::Room { versions: blocks, .. } => {
             blocks.data.len() + size_of_val(blocks.spans.as_slice())
         }
-        Ask::Missed { slots } | Ask::MergedFrom { slots, .. } => size_of_val(slots.as_slice()),
+        RequestBody::Missed { slots } | RequestBody::ResyncedFrom { slots, .. } => {
+            size_of_val(slots.as_slice())
+        }
         _ => 0,
     }
 }

@@ -16,7 +16,7 @@ const LEAST_SHARE_BYTES: u64 = 64 << 10;
 /// On whose behalf an operation is submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Writer {
-    /// The node itself, as when it merges.
+    /// The node itself, as when it resyncs.
     Local,
     /// A gateway, which may run on a node.
     Gateway(Peer),

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use bytes::BytesMut;
-use paddock_types::{Digest, Epoch, Fill, Losses, Mark, ObjectId, SlotId, Time, whole_slot};
+use paddock_types::{Digest, Epoch, Fill, Losses, ObjectId, SlotId, Time, Watermark, whole_slot};
 use slab::Slab;
 
 pub use self::admission::Writer;
@@ -57,7 +57,7 @@ pub struct Store {
     /// The bytes that each writer has taken from the reserve since that was last whole.
     drawn: BTreeMap<Writer, u64>,
     /// As of the operations submitted, which may still be in the queue.
-    tenures: BTreeMap<SlotId, Epoch>,
+    assignments: BTreeMap<SlotId, Epoch>,
     queue: Queue,
     chains: ChainCache,
     deliveries: Slab<Delivery>,
@@ -81,13 +81,13 @@ impl Store {
     }
 
     /// As of the operations submitted so far.
-    pub fn tenure(&self, slot: SlotId) -> Option<Epoch> {
-        self.tenures.get(&slot).copied()
+    pub fn assignment(&self, slot: SlotId) -> Option<Epoch> {
+        self.assignments.get(&slot).copied()
     }
 
-    /// The slots that have a tenure, in order, as of the operations submitted so far.
+    /// The slots that have an assignment, in order, as of the operations submitted so far.
     pub fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
-        self.tenures.iter().map(|(&slot, &tenure)| (slot, tenure))
+        self.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
     }
 
     /// In order, from memory. A write shows only once it is durable; a removal may show before.
@@ -105,9 +105,9 @@ impl Store {
     }
 
     /// Durable. Only submitted operations move it, never recovery or a checkpoint.
-    pub fn mark(&self) -> Mark {
+    pub fn watermark(&self) -> Watermark {
         let durable = self.journal.durable;
-        Mark { boot: durable.boot, commits: durable.sequence, store: self.label.store }
+        Watermark { boot: durable.boot, commits: durable.sequence, store: self.label.store }
     }
 
     /// A loss is listed from the moment it is found, across restarts, until the next boot.

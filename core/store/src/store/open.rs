@@ -24,7 +24,7 @@ impl Store {
     ///
     /// A store that is ruined beyond what its second copies can mend starts again, empty and under a fresh id.
     /// The id tells the cluster of the loss, once, as it does after a wipe. A list of lost slots would tell it again
-    /// at every start before the first commit, and after a blackout that second loss would need an operator (R10).
+    /// at every start before the first commit, and after a blackout that second loss would need an operator (rejoin rule).
     pub fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (label, recovered) = find(device, &settings)?;
         let limits = Limits::new(&label, &settings)?;
@@ -48,7 +48,7 @@ impl Store {
             settings,
             space: Space::new(limits, in_use.chain(catalogue).chain(contents.freed.iter().copied())),
             journal: Journal::new(label, end.round, end.sequence, contents.index.boot),
-            tenures: contents.index.tenures.clone(),
+            assignments: contents.index.assignments.clone(),
             contents,
             unsettled: Unsettled::default(),
             checkpoint: None,

@@ -85,9 +85,9 @@ impl Store {
             }
             Op::Promise { ref versions, .. } => assert!(versions.is_valid(), "a promise was not vetted"),
             Op::Read { range, .. } => assert!(range.is_valid(), "a read was not vetted"),
-            Op::BeginTenure { slot, tenure } => _ = self.tenures.insert(slot, tenure),
-            Op::DropSlot { slot, tenure } if self.tenure(slot) == Some(tenure) => {
-                _ = self.tenures.remove(&slot)
+            Op::BeginAssignment { slot, assignment } => _ = self.assignments.insert(slot, assignment),
+            Op::DropSlot { slot, assignment } if self.assignment(slot) == Some(assignment) => {
+                _ = self.assignments.remove(&slot)
             }
             Op::DropSlot { .. } => op = Op::Barrier,
             Op::Boot { .. } => self.queue.losses_since_boots.push_back(Losses::None),
@@ -169,7 +169,7 @@ impl Store {
             }
             Op::Barrier => {}
             _ if !self.has_room() => return Attempt::Later,
-            Op::BeginTenure { slot, tenure } => self.empty(slot, Some(tenure)),
+            Op::BeginAssignment { slot, assignment } => self.empty(slot, Some(assignment)),
             Op::DropSlot { slot, .. } => self.empty(slot, None),
             Op::DropLayer { slot, layer } => self.remove(whole_layer(slot, layer)),
             Op::Boot { epoch } => {
@@ -186,9 +186,9 @@ impl Store {
         Attempt::Over
     }
 
-    fn empty(&mut self, slot: SlotId, tenure: Option<Epoch>) {
+    fn empty(&mut self, slot: SlotId, assignment: Option<Epoch>) {
         self.remove(whole_slot(slot));
-        self.change(Change::Tenure(slot, tenure));
+        self.change(Change::Assignment(slot, assignment));
     }
 
     /// The object's record, and whether the table pages of these blocks are there. Sends for the others.

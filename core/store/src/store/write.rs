@@ -148,7 +148,7 @@ impl Store {
         }
     }
 
-    /// Marks a block as damaged, unless it has been written since it was read.
+    /// Watermarks a block as damaged, unless it has been written since it was read.
     pub(super) fn condemn(&mut self, object: ObjectId, block: u16, stamp: Stamp) -> Attempt {
         let range = BlockRange::new(block, block + 1);
         let record = match self.fetch(object, range) {

@@ -85,7 +85,7 @@ impl Bench {
 
     /// Reads a whole slot, and checks that all data is what its stamp stands for.
     pub(crate) fn contents(&mut self, slot: SlotId) -> Result<SlotModel, OpError> {
-        let mut model = SlotModel { tenure: self.store.tenure(slot), blocks: BTreeMap::new() };
+        let mut model = SlotModel { assignment: self.store.assignment(slot), blocks: BTreeMap::new() };
         for object in self.digests(slot).into_keys() {
             let blocks = self.read(object, BlockRange::OBJECT)?;
             let mut versions = blocks.versions();

@@ -21,12 +21,16 @@ fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
         let mut models = SLOTS.map(|_| SlotModel::default());
         for _ in 0..6 {
             let store_failed = run_until_crash(&mut workload);
-            let (shown, mark) = (SLOTS.map(|slot| workload.bench.digests(slot)), workload.bench.store.mark());
+            let (shown, watermark) =
+                (SLOTS.map(|slot| workload.bench.digests(slot)), workload.bench.store.watermark());
             crash_and_recover(&mut workload, store_failed);
 
             let Workload { bench, history, .. } = &mut workload;
             assert_eq!(bench.store.lost(), Losses::None);
-            assert!(bench.store.mark().covers(mark) && bench.store.mark().commits <= mark.commits + 1);
+            assert!(
+                bench.store.watermark().covers(watermark)
+                    && bench.store.watermark().commits <= watermark.commits + 1
+            );
             for ((slot, model), shown) in SLOTS.into_iter().zip(&mut models).zip(shown) {
                 let found = bench.contents(slot).unwrap();
                 check_reads(slot, model.clone(), history);
@@ -44,14 +48,14 @@ fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
     });
 }
 
-/// One page is bad as well. If it is the last commit's, that looks torn, and the mark shows it (R10).
+/// One page is bad as well. If it is the last commit's, that looks torn, and the watermark shows it (rejoin rule).
 #[test]
 fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
     for_each_seed(300, |seed| {
         let mut workload = Workload::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();
-            let (mark, settings) = (workload.bench.store.mark(), workload.bench.settings);
+            let (watermark, settings) = (workload.bench.store.watermark(), workload.bench.settings);
             let Workload { bench, random, history, .. } = &mut workload;
             let mut device = bench.device.clone();
             device.lose_power();
@@ -67,8 +71,11 @@ fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
             let mut inspection = Inspection::open(device).expect("one page never ruins a store");
             for slot in SLOTS {
                 let Some(found) = stamps(&mut inspection, slot) else { continue };
-                let answered =
-                    if inspection.mark().covers(mark) { history.clone() } else { unanswered(history) };
+                let answered = if inspection.watermark().covers(watermark) {
+                    history.clone()
+                } else {
+                    unanswered(history)
+                };
                 assert!(is_explained(slot, SlotModel::default(), &answered, &found, &BTreeMap::new()));
             }
         }
@@ -78,8 +85,8 @@ fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
 /// What a slot's tables say, unless they are known to be lost.
 fn stamps(inspection: &mut Inspection<MemoryDevice>, slot: SlotId) -> Option<SlotModel> {
     assert_ne!(*inspection.lost(), Losses::All);
-    let tenure = inspection.slots().find_map(|(its, tenure)| (its == slot).then_some(tenure));
-    let mut found = SlotModel { tenure, blocks: BTreeMap::new() };
+    let assignment = inspection.slots().find_map(|(its, assignment)| (its == slot).then_some(assignment));
+    let mut found = SlotModel { assignment, blocks: BTreeMap::new() };
     let digests: BTreeMap<_, _> = inspection.objects().filter(|(object, _)| object.slot == slot).collect();
     for &object in digests.keys() {
         let blocks = inspection.blocks(object, BlockRange::OBJECT).unwrap()?.into_iter();

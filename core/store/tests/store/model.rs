@@ -9,14 +9,14 @@ use paddock_types::{
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct SlotModel {
-    pub(crate) tenure: Option<Epoch>,
+    pub(crate) assignment: Option<Epoch>,
     pub(crate) blocks: BTreeMap<(ObjectId, u16), Version>,
 }
 
 impl SlotModel {
     /// Says whether the operation changed anything.
     pub(crate) fn apply(&mut self, op: &Op) -> bool {
-        let before = (self.tenure, self.blocks.len());
+        let before = (self.assignment, self.blocks.len());
         let mut replaced = false;
         match *op {
             Op::Write { object, ref blocks, .. } => {
@@ -27,12 +27,14 @@ impl SlotModel {
                     }
                 }
             }
-            Op::BeginTenure { tenure, .. } => *self = Self { tenure: Some(tenure), ..Self::default() },
-            Op::DropSlot { tenure, .. } if self.tenure == Some(tenure) => *self = Self::default(),
+            Op::BeginAssignment { assignment, .. } => {
+                *self = Self { assignment: Some(assignment), ..Self::default() }
+            }
+            Op::DropSlot { assignment, .. } if self.assignment == Some(assignment) => *self = Self::default(),
             Op::DropLayer { layer, .. } => self.blocks.retain(|(object, _), _| object.layer != layer),
             _ => {}
         }
-        replaced || before != (self.tenure, self.blocks.len())
+        replaced || before != (self.assignment, self.blocks.len())
     }
 
     pub(crate) fn version(&self, object: ObjectId, block: u16) -> Version {
@@ -66,7 +68,7 @@ pub(crate) fn slot_of(op: &Op) -> Option<SlotId> {
         | Op::Promise { object: ObjectId { slot, .. }, .. }
         | Op::Release { object: ObjectId { slot, .. }, .. }
         | Op::Read { slot, .. }
-        | Op::BeginTenure { slot, .. }
+        | Op::BeginAssignment { slot, .. }
         | Op::DropSlot { slot, .. }
         | Op::DropLayer { slot, .. } => Some(slot),
         Op::Barrier | Op::Boot { .. } => None,

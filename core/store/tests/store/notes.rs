@@ -22,7 +22,7 @@ fn with_objects(objects: u32) -> Bench {
 
 /// Ends the round, without a write to any table.
 fn checkpoint(bench: &mut Bench) {
-    (1..=8).for_each(|epoch| bench.apply(Op::BeginTenure { slot: SlotId(9), tenure: Epoch(epoch) }));
+    (1..=8).for_each(|epoch| bench.apply(Op::BeginAssignment { slot: SlotId(9), assignment: Epoch(epoch) }));
 }
 
 /// Writes at random among the first blocks of the objects, and counts the table pages that go to the device.

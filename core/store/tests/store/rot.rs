@@ -44,7 +44,7 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
     for_each_seed(400, |seed| {
         let (mut random, mut device, bench, expected) = stopped_store(seed, MemoryDevice::kill);
         let (pages, one_in) = (device.pages(), random.u32(2..40));
-        // Without its seal, a ruined last commit looks torn. Only the mark can show that (R10).
+        // Without its seal, a ruined last commit looks torn. Only the watermark can show that (rejoin rule).
         let spared = 8 * 4096;
         for page in pages.into_iter().filter(|&page| page != spared) {
             if random.u32(..one_in) == 0 {
@@ -55,21 +55,21 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
             Err(OpenError::Foreign) => return,
             store => store.unwrap(),
         };
-        let id = bench.store.mark().store;
+        let id = bench.store.watermark().store;
         let mut bench = Bench { store, device, ..bench };
-        let has_started_again = bench.store.mark().store != id;
+        let has_started_again = bench.store.watermark().store != id;
         if has_started_again {
-            // Its new id is how it reports that every slot is lost (R10).
+            // Its new id is how it reports that every slot is lost (rejoin rule).
             assert_eq!(bench.store.slots().count(), 0);
             assert_eq!(bench.store.lost(), Losses::None);
         } else {
             count_damaged(&mut bench, &expected);
         }
-        let (losses, id) = (bench.store.lost(), bench.store.mark().store);
+        let (losses, id) = (bench.store.lost(), bench.store.watermark().store);
         // Each start is offered another id, so a store that started again once more would show it.
         bench.settings.fresh_id = StoreId(id.0 + 2);
         bench.lose_power();
-        assert_eq!(bench.store.mark().store, id);
+        assert_eq!(bench.store.watermark().store, id);
         assert!(SLOTS.iter().all(|&slot| !losses.contains(slot) || bench.store.lost().contains(slot)));
 
         // Once the losses are owned up to, whatever is left must be sound in itself.
@@ -139,7 +139,7 @@ fn count_damaged(bench: &mut Bench, expected: &[SlotModel; 3]) -> usize {
             continue;
         }
         let found = found.unwrap();
-        assert_eq!(found.tenure, expected.tenure);
+        assert_eq!(found.assignment, expected.assignment);
         assert!(found.blocks.keys().eq(expected.blocks.keys()), "slot {slot} has other blocks");
         for (found, &expected) in found.blocks.into_values().zip(expected.blocks.values()) {
             assert!(found == expected || found == Version { content: Content::Damaged, ..expected });

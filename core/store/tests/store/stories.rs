@@ -22,7 +22,7 @@ fn what_is_submitted_together_shares_one_commit() {
     }
     bench.settle();
     assert_eq!(std::iter::from_fn(|| bench.store.poll_done()).count(), 50);
-    assert_eq!(bench.store.mark().commits, 1);
+    assert_eq!(bench.store.watermark().commits, 1);
 }
 
 #[test]
@@ -67,17 +67,17 @@ fn a_checkpoint_keeps_the_queue_short_until_writes_pile_up_behind_it() {
 }
 
 #[test]
-fn restarts_and_checkpoints_leave_the_mark_alone() {
+fn restarts_and_checkpoints_leave_the_watermark_alone() {
     let mut bench = Bench::new(settings(64 * MIB).tiny());
     bench.apply(Op::Boot { epoch: Epoch(5) });
     bench.apply(write(object(0, 0, 0), 0..100, version(1, Data)));
-    let mark = bench.store.mark();
+    let watermark = bench.store.watermark();
     for _ in 0..3 {
         bench.lose_power();
         bench.settle();
-        assert_eq!(bench.store.mark(), mark);
+        assert_eq!(bench.store.watermark(), watermark);
     }
-    assert_eq!((mark.boot, mark.commits), (Epoch(5), 2));
+    assert_eq!((watermark.boot, watermark.commits), (Epoch(5), 2));
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn zeroed_and_deleted_data_leaves_the_device() {
     }
     assert!(bench.store.used_bytes() == 16 * MIB && bench.device_bytes() < 17 * MIB);
     for slot in 0..8 {
-        bench.apply(Op::BeginTenure { slot: SlotId(slot), tenure: Epoch(1) });
+        bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(1) });
     }
     assert!(bench.store.used_bytes() == 0 && bench.device_bytes() < MIB / 2);
 }
@@ -206,15 +206,15 @@ fn the_catalogue_stays_short_and_complete_however_long_the_store_runs() {
     let mut bench = Bench::new(settings(1024 * MIB).tiny());
     bench.apply(Op::Boot { epoch: Epoch(3) });
     for slot in 0..200 {
-        bench.apply(Op::BeginTenure { slot: SlotId(slot), tenure: Epoch(slot.into()) });
+        bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(slot.into()) });
     }
     for sequence in 1..20_000 {
         let index = if sequence < 500 { sequence } else { sequence % 7 };
         bench.apply(write(object(1, 0, index), 0..1, version(sequence.into(), Zero)));
         if sequence % 997 == 0 {
-            let before = (bench.digests(SlotId(1)), bench.store.mark());
+            let before = (bench.digests(SlotId(1)), bench.store.watermark());
             bench.lose_power();
-            assert_eq!((bench.digests(SlotId(1)), bench.store.mark()), before);
+            assert_eq!((bench.digests(SlotId(1)), bench.store.watermark()), before);
             assert_eq!(bench.store.slots().count(), 200);
         }
     }
@@ -234,7 +234,7 @@ fn a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it() {
         build(BlockRange::new(0, 2), true, |block| version(1, if block == 0 { Damaged } else { Data }));
     assert_eq!(bench.read(object, BlockRange::new(0, 2)), Ok(expected));
     bench.lose_power();
-    assert_ne!(bench.digests(SlotId(0)), sound, "a merge will see the difference");
+    assert_ne!(bench.digests(SlotId(0)), sound, "a resync will see the difference");
 
     bench.apply(write(object, 0..1, version(1, Data)));
     assert_eq!(bench.digests(SlotId(0)), sound);

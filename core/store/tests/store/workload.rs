@@ -118,15 +118,20 @@ impl Workload {
             self.random.u32(..2),
         );
         let ObjectId { slot, layer, index } = object;
-        let (range, tenure) = (self.range(), Epoch(self.counter));
+        let (range, assignment) = (self.range(), Epoch(self.counter));
         match self.random.u8(..100) {
-            0 => Op::BeginTenure { slot, tenure },
+            0 => Op::BeginAssignment { slot, assignment },
             1 => Op::DropSlot {
                 slot,
-                tenure: self.bench.store.tenure(slot).filter(|_| self.random.bool()).unwrap_or(tenure),
+                assignment: self
+                    .bench
+                    .store
+                    .assignment(slot)
+                    .filter(|_| self.random.bool())
+                    .unwrap_or(assignment),
             },
             2 => Op::DropLayer { slot, layer },
-            3 => Op::Boot { epoch: tenure },
+            3 => Op::Boot { epoch: assignment },
             4..7 => Op::Barrier,
             7..35 => {
                 let depth = self.random.choice([1, 1, 2, 3, 4, 4, 4]).unwrap();
@@ -147,7 +152,7 @@ impl Workload {
         }
     }
 
-    /// Mostly one new stamp, as from a gateway; sometimes a patchwork of older ones, as from a merge.
+    /// Mostly one new stamp, as from a gateway; sometimes a patchwork of older ones, as from a resync.
     fn write(&mut self, object: ObjectId, range: BlockRange) -> Op {
         let (random, newest) = (&mut self.random, self.counter);
         let mut current = version(newest, if random.u8(..5) == 0 { Content::Zero } else { Content::Data });

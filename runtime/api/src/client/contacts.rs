@@ -1,6 +1,6 @@
 //! The nodes that a client asks: those that it was given, then those that answers have named.
 //!
-//! A configuration written on a cluster's first day lists one node. Every answer names the seats, and
+//! A configuration written on a cluster's first day lists one node. Every answer names the voters, and
 //! a file remembers them, so that commands still work when that one node is away or long gone.
 
 use std::fs::{self, File};
@@ -44,7 +44,7 @@ impl Contacts {
     }
 
     fn addresses(&self) -> MutexGuard<'_, Vec<String>> {
-        self.addresses.lock().expect("no holder panics")
+        self.addresses.lock().expect("no replica panics")
     }
 }
 

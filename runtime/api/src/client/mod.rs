@@ -27,7 +27,7 @@ use crate::types::{
     Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
 
-/// Long enough for an election, and for seats to find each other after a restart.
+/// Long enough for an election, and for voters to find each other after a restart.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long a question that has a second-best answer waits for the best.
 const QUORUM_PATIENCE: Duration = Duration::from_secs(3);
@@ -236,8 +236,8 @@ impl Client {
         self.send(&Request::new(Method::POST, "/loss/accept").with(loss))
     }
 
-    /// Gives the operator's word that the disks of the waiting seats are not old. Every listed node is
-    /// told, since without a quorum there is no knowing which can reach the seats.
+    /// Gives the operator's word that the disks of the waiting voters are not old. Every listed node is
+    /// told, since without a quorum there is no knowing which can reach the voters.
     pub fn vouch(&self) -> Result<()> {
         let request = Request::new(Method::POST, "/self/vouch");
         let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));

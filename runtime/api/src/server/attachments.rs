@@ -86,7 +86,7 @@ async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<()
 }
 
 fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, Problem> {
-    let holder = view.live_holder(named(view, name)?);
-    Ok(holder.is_some_and(|holder| !access.allows(GatewayId::of(&holder.name)))
+    let owner = view.connected_owner(named(view, name)?);
+    Ok(owner.is_some_and(|owner| !access.allows(GatewayId::of(&owner.name)))
         || matches!(access, Access::Only(to) if view.gateway(to).is_none()))
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use paddock_consensus::{QuorumStatus, VoterState, fits_an_entry};
 use paddock_daemon::Handle;
-use paddock_group::{Census, SeatState, fits_an_entry};
 use paddock_membership::{Command, Event, Heard, Outcome, ProposalId, Reports, View};
 use paddock_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::IDEMPOTENCY_KEY;
-use crate::types::{Kind, Problem, Seat};
+use crate::types::{Kind, Problem, Voter};
 
 /// After this long a node admits that it has no quorum. It can be generous to slow disks, because the
 /// client asks others meanwhile.
@@ -29,13 +29,13 @@ pub(crate) struct Cluster {
     pub(super) handle: Handle,
 }
 
-/// The state, and what the seats have heard.
+/// The state, and what the voters have heard.
 pub(crate) struct Survey {
     pub(crate) view: Arc<View>,
     pub(crate) reports: Reports,
     /// If not, the view is only the last that this node knew.
     pub(super) has_quorum: bool,
-    census: Arc<Census>,
+    quorum_status: Arc<QuorumStatus>,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -74,19 +74,19 @@ impl Cluster {
         if !last_known {
             self.view().await?;
         }
-        let census = self.handle.census().await?;
+        let quorum_status = self.handle.quorum_status().await?;
         let limit = if last_known { FETCH_LIMIT } else { ORDER_LIMIT };
-        let is_caught_up = timeout(limit, self.handle.view_at(census.position)).await.is_ok();
+        let is_caught_up = timeout(limit, self.handle.view_at(quorum_status.position)).await.is_ok();
         if !is_caught_up && !last_known {
             return Err(no_quorum());
         }
-        let has_quorum = !last_known || (is_caught_up && census.leader.is_some());
+        let has_quorum = !last_known || (is_caught_up && quorum_status.leader.is_some());
         let now = self.handle.now();
-        let reports = census
+        let reports = quorum_status
             .heard
             .iter()
             .map(|heard| (heard.peer, Heard { age: now - heard.at, report: heard.report }));
-        Ok(Survey { view: self.handle.view(), reports: reports.collect(), has_quorum, census })
+        Ok(Survey { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
     }
 
     /// Orders the command that `word` makes from a current view, unless it was ordered already.
@@ -108,7 +108,7 @@ impl Cluster {
 
     pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), Problem> {
         let event = Event::Command(command);
-        // What the seats drop would be proposed again for as long as this process runs.
+        // What the voters drop would be proposed again for as long as this process runs.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
             return Err(Problem::new(Kind::Invalid, "too_large", "the command is too large to be ordered"));
@@ -124,19 +124,20 @@ impl Cluster {
 }
 
 impl Survey {
-    pub(super) fn seat_of(&self, node: NodeId) -> Option<Seat> {
-        let state = self.census.seats.iter().find(|(seat, _)| *seat == node).map(|&(_, state)| state);
-        self.view.is_seat(node).then(|| match state {
-            Some(SeatState::Voting) if self.census.leader == Some(node) => Seat::Leading,
-            Some(SeatState::Voting) => Seat::Voting,
-            Some(SeatState::Waiting) => Seat::Waiting,
-            Some(SeatState::Silent) | None => Seat::Silent,
+    pub(super) fn voter_of(&self, node: NodeId) -> Option<Voter> {
+        let state =
+            self.quorum_status.voters.iter().find(|(voter, _)| *voter == node).map(|&(_, state)| state);
+        self.view.is_voter(node).then(|| match state {
+            Some(VoterState::Voting) if self.quorum_status.leader == Some(node) => Voter::Leading,
+            Some(VoterState::Voting) => Voter::Voting,
+            Some(VoterState::Waiting) => Voter::Waiting,
+            Some(VoterState::Silent) | None => Voter::Silent,
         })
     }
 
-    /// Whether no seat is waiting to be filled or moved.
-    pub(super) fn seats_are_placed(&self) -> bool {
-        self.census.leader.is_some() && !self.census.seats_moving
+    /// Whether no voter is waiting to be filled or moved.
+    pub(super) fn voters_are_placed(&self) -> bool {
+        self.quorum_status.leader.is_some() && !self.quorum_status.voters_moving
     }
 }
 
@@ -149,7 +150,7 @@ pub(crate) async fn at_leisure<T: Send + 'static>(work: impl FnOnce() -> T + Sen
 
 fn no_quorum() -> Problem {
     Problem::new(Kind::Unreachable, "no_quorum", "the cluster has no quorum")
-        .because("no node that answered can reach a majority of the seats")
+        .because("no node that answered can reach a majority of the voters")
         .next("paddock status")
 }
 

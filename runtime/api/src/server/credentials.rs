@@ -55,17 +55,17 @@ pub(super) async fn withdraw_tokens(State(cluster): State<Cluster>, key: Key) ->
         .map(drop)
 }
 
-/// List the holders that have revoked credentials
+/// List the replicas that have revoked credentials
 #[utoipa::path(get, path = "/revocations", responses((status = OK, body = [Revocation])))]
 pub(super) async fn revocations(State(cluster): State<Cluster>) -> Answer<Vec<Revocation>> {
-    let describe = |(holder, through)| {
-        let (role, name) = Role::of_holder(holder)?;
+    let describe = |(subject, through)| {
+        let (role, name) = Role::of_subject(subject)?;
         Some(Revocation { role: role.into(), name: name.to_owned(), through: Some(through) })
     };
     Ok(Json(cluster.view().await?.revoked().filter_map(describe).collect()))
 }
 
-/// Revoke a holder's credentials, and cut its open connections
+/// Revoke a subject's credentials, and cut its open connections
 #[utoipa::path(
     post, path = "/revocations", request_body = Revocation,
     params(KeyHeader), responses((status = OK))
@@ -79,7 +79,7 @@ pub(super) async fn revoke(
     let word = |_: &View| {
         // A serial in the future would bar the name until then, and a revocation cannot be undone.
         let through = wish.through.unwrap_or(u64::MAX).min(Serial::now().0);
-        Ok(Command::Revoke { holder: Role::from(wish.role).holder(&wish.name), through })
+        Ok(Command::Revoke { subject: Role::from(wish.role).subject(&wish.name), through })
     };
     cluster.command(key.with(&wish), word).await.map(drop)
 }

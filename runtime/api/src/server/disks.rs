@@ -144,8 +144,8 @@ pub(super) async fn locate(
     Ok(Json(Location {
         epoch: view.epoch().0,
         slot: id.0,
-        holders: slot.old_holders().map(|node| view.name_of(node)).into(),
-        newcomer: slot.moving.map(|moving| view.name_of(moving.newcomer)),
+        replicas: slot.old_replicas().map(|node| view.name_of(node)).into(),
+        incoming_replica: slot.moving.map(|moving| view.name_of(moving.incoming_replica)),
     }))
 }
 
@@ -222,8 +222,8 @@ fn describe(view: &View, disk: &membership::Disk) -> Disk {
         pending_snapshot: history.pending.clone(),
         clone_of,
         flattening: history.flattening,
-        folding: history.is_folding(),
-        unswept: disk.unswept,
+        coalescing: history.is_coalescing(),
+        unclean: disk.unclean,
         migrating_to: disk
             .ownership
             .migration()

@@ -16,7 +16,7 @@ use crate::types::{Destination, Disk, Name};
 /// A disk in use drains in milliseconds, so the first answer is nearly always the last.
 const SEAL_WAIT: Duration = Duration::from_millis(500);
 
-/// Take a snapshot. If the answer shows it as pending, it is taken once the disk has been swept
+/// Take a snapshot. If the answer shows it as pending, it is taken once the disk has been clean
 #[utoipa::path(post, path = "/disks/{name}/snapshots", operation_id = "create_snapshot", params(("name" = String, Path), KeyHeader), responses((status = OK, body = Disk)))]
 pub(super) async fn snapshot(
     State(cluster): State<Cluster>,

@@ -11,7 +11,7 @@ use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey};
 use super::{Answer, nodes};
 use crate::types::{Kind, Plan, Problem, Reservation, Wave};
 
-const SEAT_PATIENCE: Duration = Duration::from_secs(5);
+const VOTER_PATIENCE: Duration = Duration::from_secs(5);
 /// A client gives up soon after this.
 const LONGEST_HEARING: Duration = Duration::from_secs(14);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -37,8 +37,8 @@ pub(super) async fn begin(
         |view: &View| Ok(Command::BeginMaintenance { nodes: all_named(view, &wish.nodes)?, lasts, grace });
     hear_other_zones(&cluster, &wish.nodes).await?;
     cluster.command(key.with(&wish), begin).await?;
-    // Stopping the wave is safe either way, but smoother once its seats have moved.
-    let _ = timeout(SEAT_PATIENCE, seats_placed(&cluster)).await;
+    // Stopping the wave is safe either way, but smoother once its voters have moved.
+    let _ = timeout(VOTER_PATIENCE, voters_placed(&cluster)).await;
     Ok(())
 }
 
@@ -69,8 +69,8 @@ async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), Pro
     }
 }
 
-async fn seats_placed(cluster: &Cluster) {
-    while !cluster.survey(Freshness { last_known: true }).await.is_ok_and(|survey| survey.seats_are_placed())
+async fn voters_placed(cluster: &Cluster) {
+    while !cluster.survey(Freshness { last_known: true }).await.is_ok_and(|survey| survey.voters_are_placed())
     {
         sleep(POLL_PAUSE).await;
     }

@@ -62,7 +62,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
 pub fn description() -> utoipa::openapi::OpenApi {
     let mut description = routes().into_openapi();
     description.info.description = Some(
-        "Served on every node's port, over mutual TLS, to holders of an admin credential. \
+        "Served on every node's port, over mutual TLS, to replicas of an admin credential. \
          Every refusal is a Problem. After a 503, repeat the request at another node."
             .to_owned(),
     );
@@ -126,10 +126,10 @@ async fn refuse_revoked(
     Ok(next.run(request).await)
 }
 
-/// Tells the client where else to ask. The seats are few, spread over the zones, and kept alive.
+/// Tells the client where else to ask. The voters are few, spread over the zones, and kept alive.
 async fn name_nodes(State(handle): State<Handle>, response: Response) -> impl IntoResponse {
     let view = handle.view();
     let addresses: Vec<&str> =
-        view.seats().filter_map(|seat| Some(view.member(seat)?.address.as_str())).collect();
+        view.voters().filter_map(|voter| Some(view.member(voter)?.address.as_str())).collect();
     ([(NODES_HEADER, addresses.join(" "))], response)
 }

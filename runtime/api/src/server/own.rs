@@ -23,7 +23,7 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> Answer<Vec<EpochRe
     Ok(Json(records.map(describe).collect()))
 }
 
-/// Give the operator's word that the disks of the waiting seats are not old
+/// Give the operator's word that the disks of the waiting voters are not old
 #[utoipa::path(post, path = "/self/vouch", responses((status = OK)))]
 pub(super) async fn vouch(State(cluster): State<Cluster>) {
     cluster.handle.vouch();

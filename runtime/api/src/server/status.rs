@@ -1,4 +1,4 @@
-//! The cluster's health, to which this adds what the membership cannot know: how the seats are doing.
+//! The cluster's health, to which this adds what the membership cannot know: how the voters are doing.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use utoipa::IntoParams;
 use super::Answer;
 use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
 use crate::types::{
-    Exception, Health, NodeCounts, Preview, Seat, SeatHolder, Settings, SettingsChange, SlotCounts, Status,
+    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, Voter, VoterStatus,
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -87,19 +87,19 @@ fn settings_in(view: &View) -> Settings {
 
 pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
     let health = membership::Health::after_waiting(&survey.view, &survey.reports, waited);
-    let holder = |node| Some(SeatHolder { node: survey.view.name_of(node), seat: survey.seat_of(node)? });
-    let mut seats: Vec<SeatHolder> = survey.view.seats().filter_map(holder).collect();
-    seats.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
-    let of_seats = seat_exception(&seats, survey);
-    let settled = of_seats.is_none() && health.is_settled(Duration::MAX);
+    let status = |node| Some(VoterStatus { node: survey.view.name_of(node), voter: survey.voter_of(node)? });
+    let mut voters: Vec<VoterStatus> = survey.view.voters().filter_map(status).collect();
+    voters.sort_by(|a, b| natural(&a.node).cmp(&natural(&b.node)));
+    let of_voters = voter_exception(&voters, survey);
+    let settled = of_voters.is_none() && health.is_settled(Duration::MAX);
 
     let mut exceptions: Vec<Exception> =
         health.exceptions.iter().map(|each| exception(each, &health)).collect();
     let (level, verdict) = if survey.has_quorum {
-        exceptions.extend(of_seats);
+        exceptions.extend(of_voters);
         (health.level, health.verdict.clone())
     } else {
-        exceptions.splice(..0, of_seats);
+        exceptions.splice(..0, of_voters);
         (
             Level::Stalled,
             "The cluster has no quorum, so I/O is waiting. The rest is as last known.".to_owned(),
@@ -120,14 +120,14 @@ pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
         quorum: survey.has_quorum,
         nodes: NodeCounts { up, away, catching_up, out },
         slots: SlotCounts { in_use, degraded, moving, stalled, lost },
-        seats,
+        voters,
         disks: health.disks,
         used_bytes: health.used_bytes,
         capacity_bytes: health.capacity_bytes,
         bytes_to_move: health.bytes_to_move,
         seconds_to_move: health.eta().map(|eta| eta.as_secs()),
         operations_per_second: health.rates.operations_per_second,
-        copied_bytes_per_second: health.rates.merged_bytes_per_second,
+        copied_bytes_per_second: health.rates.resynced_bytes_per_second,
         catch_up_bytes_per_second: health.rates.catch_up_bytes_per_second,
         exceptions,
         settled,
@@ -145,25 +145,25 @@ fn exception(exception: &membership::Exception, health: &membership::Health) -> 
     }
 }
 
-fn seat_exception(seats: &[SeatHolder], survey: &Survey) -> Option<Exception> {
-    let names = |seat| -> Vec<String> {
-        seats.iter().filter(|holder| holder.seat == seat).map(|holder| holder.node.clone()).collect()
+fn voter_exception(voters: &[VoterStatus], survey: &Survey) -> Option<Exception> {
+    let names = |voter| -> Vec<String> {
+        voters.iter().filter(|status| status.voter == voter).map(|status| status.node.clone()).collect()
     };
-    let (silent, waiting) = (names(Seat::Silent), names(Seat::Waiting));
+    let (silent, waiting) = (names(Voter::Silent), names(Voter::Waiting));
     let absent = [silent.as_slice(), &waiting].concat();
-    let tally = format!("{} of {} seats vote", seats.len() - absent.len(), seats.len());
+    let tally = format!("{} of {} voters vote", voters.len() - absent.len(), voters.len());
     let reasons = [("silent", &silent), ("restarted, and waiting to be vouched for", &waiting)];
     let reasons = reasons.into_iter().filter(|(_, nodes)| !nodes.is_empty());
     let message = reasons.fold(tally, |text, (reason, nodes)| format!("{text}; {reason}: {}", list(nodes)));
 
-    let (code, next) = if survey.has_quorum && absent.is_empty() && survey.seats_are_placed() {
+    let (code, next) = if survey.has_quorum && absent.is_empty() && survey.voters_are_placed() {
         return None;
     } else if survey.has_quorum {
-        (Exception::SEATS_HEALING, "start the nodes that are down; the cluster moves its seats by itself")
-    } else if !waiting.is_empty() && 2 * silent.len() < seats.len() {
-        (Exception::AWAITING_VOUCH, "start the silent seats; if they are gone for good, paddock vouch")
+        (Exception::VOTERS_HEALING, "start the nodes that are down; the cluster moves its voters by itself")
+    } else if !waiting.is_empty() && 2 * silent.len() < voters.len() {
+        (Exception::AWAITING_VOUCH, "start the silent voters; if they are gone for good, paddock vouch")
     } else {
-        (Exception::NO_QUORUM, "start the silent seats, or mend the network between them")
+        (Exception::NO_QUORUM, "start the silent voters, or mend the network between them")
     };
     Some(Exception { code: code.to_owned(), message, next: next.to_owned(), names: absent })
 }

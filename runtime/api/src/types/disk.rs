@@ -19,15 +19,15 @@ super::json! {
         pub limits: Limits,
         /// Oldest first.
         pub snapshots: Vec<Snapshot>,
-        /// A snapshot that waits for the disk to drain, or to be swept.
+        /// A snapshot that waits for the disk to drain, or to be clean.
         pub pending_snapshot: Option<String>,
         /// The snapshot that shows through where this disk is unwritten, as DISK@SNAPSHOT.
         pub clone_of: Option<String>,
         pub flattening: bool,
         /// The space of a deleted snapshot is being freed.
-        pub folding: bool,
-        /// A writer stopped without draining, and not every holder has been checked since.
-        pub unswept: bool,
+        pub coalescing: bool,
+        /// A writer stopped without draining, and not every replica has been checked since.
+        pub unclean: bool,
         pub migrating_to: Option<String>,
     }
 
@@ -72,8 +72,8 @@ super::json! {
     pub struct Location {
         pub epoch: u64,
         pub slot: u32,
-        pub holders: Vec<String>,
-        /// The node that is taking over from one of the holders, if the slot is moving.
-        pub newcomer: Option<String>,
+        pub replicas: Vec<String>,
+        /// The node that is taking over from one of the replicas, if the slot is moving.
+        pub incoming_replica: Option<String>,
     }
 }

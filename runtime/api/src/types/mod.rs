@@ -13,10 +13,10 @@ pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
 pub use maintenance::{Plan, Reservation, Wave};
-pub use node::{EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Page, Preview, Scrub, Seat};
+pub use node::{EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Page, Preview, Scrub, Voter};
 pub use problem::{Kind, Problem};
 pub use rescue::Loss;
-pub use status::{Exception, Health, NodeCounts, SeatHolder, Settings, SettingsChange, SlotCounts, Status};
+pub use status::{Exception, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterStatus};
 
 /// Declares types that are both JSON and part of the OpenAPI description.
 macro_rules! json {

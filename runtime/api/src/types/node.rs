@@ -8,9 +8,9 @@ super::json! {
         pub state: NodeState,
         pub intent: Intent,
         /// The epoch of its join or latest return.
-        pub return_epoch: u64,
+        pub rejoin_epoch: u64,
         /// Only if it is one of the few that order events.
-        pub seat: Option<Seat>,
+        pub voter: Option<Voter>,
         /// How many slots it holds.
         pub slots: u32,
         /// As of its last heartbeat, like the capacity.
@@ -41,7 +41,7 @@ super::json! {
     }
 
     #[derive(Copy)]
-    pub enum Seat {
+    pub enum Voter {
         Leading,
         Voting,
         /// Restarted, and waiting to learn that its disk can do no harm.
@@ -65,7 +65,7 @@ super::json! {
 
     /// What a change will move, on top of what is moving already.
     pub struct Preview {
-        /// Copies of slots that change their holder.
+        /// Copies of slots that change their replica.
         pub copies: u64,
         /// An estimate, from the space that the nodes use.
         pub bytes: u64,
@@ -82,7 +82,7 @@ super::json! {
     pub struct EpochRecord {
         pub epoch: u64,
         pub cause: String,
-        /// Covers the members, their states and every slot's holders.
+        /// Covers the members, their states and every slot's replicas.
         pub digest: String,
     }
 
@@ -109,7 +109,7 @@ impl From<paddock_membership::Preview> for Preview {
     }
 }
 
-impl Seat {
+impl Voter {
     pub fn votes(self) -> bool {
         matches!(self, Self::Leading | Self::Voting)
     }

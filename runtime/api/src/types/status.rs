@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use super::Seat;
+use super::Voter;
 
 super::json! {
     pub struct Status {
@@ -14,7 +14,7 @@ super::json! {
         pub quorum: bool,
         pub nodes: NodeCounts,
         pub slots: SlotCounts,
-        pub seats: Vec<SeatHolder>,
+        pub voters: Vec<VoterStatus>,
         pub disks: usize,
         /// Of the nodes that were heard, like the capacity. Every copy counts.
         pub used_bytes: u64,
@@ -31,7 +31,7 @@ super::json! {
         pub catch_up_bytes_per_second: u64,
         /// The gravest first.
         pub exceptions: Vec<Exception>,
-        /// Every member that is not out is up, every seat votes, and no slot is degraded, moving or stalled.
+        /// Every member that is not out is up, every voter votes, and no slot is degraded, moving or stalled.
         pub settled: bool,
         /// Every running node and gateway was heard within this time. Absent if one has not been heard at all.
         pub heard_within_ms: Option<u64>,
@@ -70,9 +70,9 @@ super::json! {
         pub lost: usize,
     }
 
-    pub struct SeatHolder {
+    pub struct VoterStatus {
         pub node: String,
-        pub seat: Seat,
+        pub voter: Voter,
     }
 
     /// Something that is not as it should be.
@@ -103,16 +103,16 @@ super::json! {
     }
 }
 
-/// The codes about seats. The membership names all the others.
+/// The codes about voters. The membership names all the others.
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_VOUCH: &str = "AWAITING_VOUCH";
-    pub const SEATS_HEALING: &str = "SEATS_HEALING";
+    pub const VOTERS_HEALING: &str = "VOTERS_HEALING";
 
-    /// Every code that a status can show: those of the seats, and those of the membership.
+    /// Every code that a status can show: those of the voters, and those of the membership.
     pub fn codes() -> impl Iterator<Item = &'static str> {
-        let of_seats = [Self::NO_QUORUM, Self::AWAITING_VOUCH, Self::SEATS_HEALING];
-        of_seats.into_iter().chain(paddock_membership::Code::ALL.iter().map(|code| code.name()))
+        let of_voters = [Self::NO_QUORUM, Self::AWAITING_VOUCH, Self::VOTERS_HEALING];
+        of_voters.into_iter().chain(paddock_membership::Code::ALL.iter().map(|code| code.name()))
     }
 }
 
@@ -120,7 +120,7 @@ impl Status {
     /// Settled, except that slots may be moving.
     pub fn is_whole(&self) -> bool {
         let absent = self.nodes.away + self.nodes.catching_up + self.slots.degraded;
-        self.quorum && absent == 0 && self.seats.iter().all(|holder| holder.seat.votes())
+        self.quorum && absent == 0 && self.voters.iter().all(|status| status.voter.votes())
     }
 
     pub fn was_heard_within(&self, span: Duration) -> bool {

@@ -1,6 +1,6 @@
 //! The whole cluster as Prometheus metrics. Anybody may read them, so they name no node and no disk.
 //!
-//! They have a path of their own because they cost the seats a census: a few nodes are asked for
+//! They have a path of their own because they cost the voters a quorum status: a few nodes are asked for
 //! them, where every process is asked for its own.
 
 use std::fmt;
@@ -26,7 +26,7 @@ impl Collector for Overview {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let mut out = Exposition(encoder);
         let status = &self.status;
-        out.gauge("quorum", "Whether this node reaches a majority of the seats", u64::from(status.quorum))?;
+        out.gauge("quorum", "Whether this node reaches a majority of the voters", u64::from(status.quorum))?;
         // What a cut-off node last knew would only contradict the others.
         if !status.quorum {
             return Ok(());
@@ -47,14 +47,18 @@ impl Collector for Overview {
 }
 
 fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
-    let Status { nodes, slots, seats, exceptions, .. } = status;
+    let Status { nodes, slots, voters, exceptions, .. } = status;
     out.gauge("health", "0 ok, 1 warning, 2 degraded, 3 stalled", status.health as u64)?;
     out.gauge("disks", "Disks that exist", status.disks as u64)?;
     out.gauge("used_bytes", "Space holding data on running nodes, counting every copy", status.used_bytes)?;
     out.gauge("capacity_bytes", "The most data that the running nodes hold", status.capacity_bytes)?;
     out.gauge("to_move_bytes", "What moves and rebuilds have yet to copy, estimated", status.bytes_to_move)?;
-    out.gauge("seats", "Nodes that order events", seats.len() as u64)?;
-    out.gauge("seats_voting", "Seats that vote", seats.iter().filter(|it| it.seat.votes()).count() as u64)?;
+    out.gauge("voters", "Nodes that order events", voters.len() as u64)?;
+    out.gauge(
+        "voters_voting",
+        "Voters that vote",
+        voters.iter().filter(|it| it.voter.votes()).count() as u64,
+    )?;
     let widen = |(label, count): (&'static str, usize)| (label, count as u64);
     let nodes =
         [("up", nodes.up), ("catching_up", nodes.catching_up), ("away", nodes.away), ("out", nodes.out)];

@@ -101,7 +101,7 @@ impl NodeOverview {
 
 impl Guests {
     fn of(survey: &Survey) -> Self {
-        // The seats remember the last words of a gateway that has died.
+        // The voters remember the last words of a gateway that has died.
         let recent = survey.reports.values().filter(|heard| heard.age < survey.view.settings().lease);
         let traffic = recent.map(|heard| heard.report).filter_map(|report: Report| report.gateway.traffic);
         let Traffic { reads, writes, latencies, busiest, waiting } =
@@ -120,7 +120,7 @@ impl Guests {
 fn named(view: &View, ranking: &Ranking) -> Vec<RankedDisk> {
     let name = |(disk, score)| {
         let disk = view.disk(disk)?;
-        let gateway = view.live_holder(disk).map(|gateway| gateway.name.clone());
+        let gateway = view.connected_owner(disk).map(|gateway| gateway.name.clone());
         Some(RankedDisk { name: disk.name.clone(), gateway, score })
     };
     ranking.iter().filter_map(name).collect()

@@ -2,7 +2,7 @@
 //! the whole cluster.
 //!
 //! Nothing here changes anything or orders an event. The page's files are public, the names and
-//! states that it shows need a pass, and however many ask, the seats are asked at a bounded rate.
+//! states that it shows need a pass, and however many ask, the voters are asked at a bounded rate.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

@@ -62,7 +62,7 @@ impl Hub {
         }
     }
 
-    /// Takes a thread's posts. A mark sent to the seats covers every write that they acknowledge.
+    /// Takes a thread's posts. A watermark sent to the voters covers every write that they acknowledge.
     pub(super) fn collect(&mut self, me: usize, posts: &mut Vec<Post>) {
         let mut reports = self.handle.0.reports();
         reports.store = Some(self.replica.report());
@@ -96,7 +96,7 @@ impl Hub {
             Input::Request(caller, request) => self.replica.request(now, caller, request),
             Input::Reply(from, reply) => self.replica.reply(now, from, reply),
             Input::Disconnected(node) => self.replica.disconnected(now, node),
-            Input::Returned { epoch, forfeited } => self.replica.returned(now, epoch, &forfeited),
+            Input::Rejoined { epoch, forfeited } => self.replica.returned(now, epoch, &forfeited),
             Input::Scrub { start, answer } => {
                 if start {
                     self.replica.start_scrub(now);

@@ -67,7 +67,7 @@ impl Common {
     }
 
     fn hold(&self) -> Held<'_> {
-        self.hub.lock().expect("no holder panics")
+        self.hub.lock().expect("no replica panics")
     }
 
     /// Has the device take one step. The hub is let go while a batch is performed. Says whether there was one.

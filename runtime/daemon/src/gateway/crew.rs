@@ -72,7 +72,7 @@ impl Crew {
     }
 
     pub(super) fn adopt(&self, name: String) {
-        self.post(name, Mail::Ward);
+        self.post(name, Mail::BackgroundDisk);
     }
 
     pub(super) fn transfer(&self, disk: &Disk) {

@@ -72,13 +72,13 @@ impl Gateways {
         Ok(Self { crew, entrances })
     }
 
-    /// Hands the workers each disk that needs upkeep, has no guest, and falls to this node, and each
-    /// fold, flattening or reconciliation that falls to it. Never returns.
-    pub(crate) async fn adopt_wards(&self, handle: &Handle) {
+    /// Hands the workers each disk that needs background jobs, has no guest, and falls to this node, and each
+    /// coalesce, flattening or reconciliation that falls to it. Never returns.
+    pub(crate) async fn start_background_jobs(&self, handle: &Handle) {
         let node = NodeId::of(&handle.0.name);
         let mut view = handle.view();
         loop {
-            view.wards_of(node).for_each(|disk| self.crew.adopt(disk.name.clone()));
+            view.disks_to_attach_at(node).for_each(|disk| self.crew.adopt(disk.name.clone()));
             view.transfers_of(node).for_each(|disk| self.crew.transfer(disk));
             view = handle.0.views.reach(view.position().next()).await;
         }
@@ -90,7 +90,7 @@ impl Gateways {
     }
 
     /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline
-    /// is left as a crash would leave it, which costs a sweep (R8) and nothing else.
+    /// is left as a crash would leave it, which costs a consistency check (unclean-disk rule) and nothing else.
     pub(crate) fn stop(self, deadline: Instant) {
         for Entrance { close, thread } in self.entrances {
             close();
@@ -98,7 +98,7 @@ impl Gateways {
         }
         if !self.crew.stop(deadline) {
             tracing::warn!(
-                "stopping with disks still attached: they will be swept when they are next opened"
+                "stopping with disks still attached: they will be clean when they are next opened"
             );
         }
     }

@@ -52,9 +52,9 @@ pub(super) enum Mail {
         name: String,
         applicant: Box<dyn Applicant>,
     },
-    /// A disk to adopt for its upkeep.
-    Ward(String),
-    /// A disk whose fold, flattening or reconciliation falls to this node.
+    /// A disk to adopt for its background jobs.
+    BackgroundDisk(String),
+    /// A disk whose coalesce, flattening or reconciliation falls to this node.
     Transfer(DiskId),
     /// A client of this export has ended without a connection to close.
     Exited {
@@ -159,7 +159,7 @@ impl Worker {
                 Mail::Arrival { name, applicant } => {
                     self.clients.arrive(now, &mut self.core, name, applicant)
                 }
-                Mail::Ward(name) => self.core.adopt(now, &name),
+                Mail::BackgroundDisk(name) => self.core.adopt(now, &name),
                 Mail::Transfer(disk) => self.core.transfer(now, disk),
                 Mail::Exited { name, client } => self.core.client_exited(now, &name, client),
                 Mail::Stop => self.clients.stop(now, &mut self.core),

@@ -1,12 +1,12 @@
-//! Everything that the control, pulse and data threads can be told.
+//! Everything that the control, liveness and data threads can be told.
 
 use std::sync::Arc;
 
-use paddock_group::{Census, Encoded, News, Notice};
+use paddock_consensus::{Encoded, News, Notice, QuorumStatus};
 use paddock_membership::{Entry, EpochRecord, Event, Outcome, ProposalId};
 use paddock_net::Accepted;
 use paddock_replica::{Caller, ScrubProgress};
-use paddock_types::{Epoch, Losses, Mark, NodeId, Position, SlotId};
+use paddock_types::{Epoch, Losses, NodeId, Position, SlotId, Watermark};
 use paddock_wire::{Reply, Request};
 use tokio::sync::oneshot;
 
@@ -17,17 +17,17 @@ pub(crate) enum ToControl {
     Encoded(Encoded),
     Propose(Event),
     Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
-    Return { found: Mark, lost: Losses },
+    Return { found: Watermark, lost: Losses },
     Offer(Vec<Arc<Entry>>),
     Behind { position: Position, hint: Option<NodeId> },
-    Census(oneshot::Sender<Arc<Census>>),
+    QuorumStatus(oneshot::Sender<Arc<QuorumStatus>>),
     Epochs(oneshot::Sender<Vec<EpochRecord>>),
     ScrubLog(oneshot::Sender<()>),
     Vouch,
     Goodbye,
 }
 
-pub(crate) enum ToPulse {
+pub(crate) enum ToLiveness {
     Link(Box<Accepted>),
     Notice(Notice),
 }
@@ -42,6 +42,6 @@ pub(crate) enum Input {
     Request(Caller, Request),
     Reply(NodeId, Reply),
     Disconnected(NodeId),
-    Returned { epoch: Epoch, forfeited: Vec<SlotId> },
+    Rejoined { epoch: Epoch, forfeited: Vec<SlotId> },
     Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
 }

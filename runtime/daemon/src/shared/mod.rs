@@ -13,7 +13,7 @@ use paddock_net::Endpoint;
 use paddock_replica::Counters;
 
 pub(crate) use self::data_path::{DataPath, FIRST, MOST_THREADS};
-pub(crate) use self::mail::{Input, ToControl, ToData, ToPulse};
+pub(crate) use self::mail::{Input, ToControl, ToData, ToLiveness};
 use crate::Clock;
 use crate::pages::Pages;
 use crate::turns::{Stopwatch, Thread};
@@ -28,7 +28,7 @@ pub(crate) struct Shared {
     pub(crate) authority: Option<Authority>,
     pub(crate) views: Arc<Views>,
     pub(crate) control: Arc<Thread<ToControl>>,
-    pub(crate) pulse: Arc<Thread<ToPulse>>,
+    pub(crate) liveness: Arc<Thread<ToLiveness>>,
     /// `None` on a gateway that runs alone.
     pub(crate) data: Option<Arc<DataPath>>,
     /// Of the gateway's workers, which start when they are needed.
@@ -53,19 +53,19 @@ impl Shared {
     pub(crate) fn longest_turn(&self) -> Duration {
         let now = self.clock.now();
         let data = self.data.as_ref().map_or(Duration::ZERO, |data| data.longest_turn(now));
-        let others = self.control.busy_for(now).max(self.pulse.busy_for(now)).max(data);
-        let workers = self.workers.lock().expect("no holder panics");
+        let others = self.control.busy_for(now).max(self.liveness.busy_for(now)).max(data);
+        let workers = self.workers.lock().expect("no replica panics");
         workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
     }
 
     pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
         let stopwatch = Arc::new(Stopwatch::new());
-        self.workers.lock().expect("no holder panics").push(stopwatch.clone());
+        self.workers.lock().expect("no replica panics").push(stopwatch.clone());
         stopwatch
     }
 
     pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
-        self.reports.lock().expect("no holder panics")
+        self.reports.lock().expect("no replica panics")
     }
 }
 

@@ -17,7 +17,7 @@ fn each_role_gets_through_its_own_lanes_and_no_others() {
     let node = cluster.node("n1");
     let refusal = |role, protocol| hang_up(node.connect(&cluster.issue(role, "x"), protocol));
 
-    for lane in [Lane::Control, Lane::Pulse, Lane::Data] {
+    for lane in [Lane::Control, Lane::Liveness, Lane::Data] {
         assert!(refusal(Role::Admin, lane.protocol()).contains("AccessDenied"));
     }
     assert!(refusal(Role::Gateway, b"http/1.1").contains("AccessDenied"));
@@ -46,7 +46,7 @@ fn no_frame_is_sent_to_whoever_poses_as_a_node() {
 }
 
 #[test]
-fn a_credential_of_another_cluster_is_refused_even_if_its_holder_trusts_this_one() {
+fn a_credential_of_another_cluster_is_refused_even_if_its_subject_trusts_this_one() {
     let (cluster, other_cluster) = (Cluster::new(), Cluster::new());
     let node = cluster.node("n1");
     let folder = tempfile::tempdir().unwrap();

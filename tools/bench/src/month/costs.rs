@@ -14,7 +14,7 @@ use crate::system::{disk_name, process};
 use crate::{Error, interrupt, trace};
 
 const SCREEN_LINES: usize = 24;
-/// The steward has gone through the slots by then, and the logs are written.
+/// The balancer has gone through the slots by then, and the logs are written.
 const WINDING_DOWN: Duration = Duration::from_secs(3);
 
 pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Stage, Error> {
@@ -66,17 +66,17 @@ pub(super) fn status(stage: &Stage, results: &mut Results) -> Result<(), Error> 
 pub(super) fn rest(stage: &Stage, chapter: &'static str, results: &mut Results) -> Result<(), Error> {
     results.begin(chapter);
     status(stage, results)?;
-    let seats = stage.seats()?;
+    let voters = stage.voters()?;
     interrupt::sleep(WINDING_DOWN)?;
 
     let nodes = stage.nodes()?;
     let cpu = |node: &Process| node.pid.map(process::cpu_time).unwrap_or_default();
     let (before, began): (Vec<_>, _) = (nodes.iter().map(cpu).collect(), Instant::now());
     interrupt::sleep(stage.plan.outage)?;
-    let (mut of_seats, mut of_others) = (Vec::new(), Vec::new());
+    let (mut of_voters, mut of_others) = (Vec::new(), Vec::new());
     for (node, before) in nodes.iter().zip(before) {
         let percent = 100.0 * cpu(node).saturating_sub(before).div_duration_f64(began.elapsed());
-        if seats.contains(&node.name) { &mut of_seats } else { &mut of_others }.push(percent);
+        if voters.contains(&node.name) { &mut of_voters } else { &mut of_others }.push(percent);
     }
     let memory = nodes.iter().flat_map(|node| node.pid).map(|pid| process::memory_bytes(pid) as f64 / MIB);
 
@@ -85,8 +85,8 @@ pub(super) fn rest(stage: &Stage, chapter: &'static str, results: &mut Results) 
     results.note("memory of the largest node", most, "MiB", Some(64.0));
     let (median, most) = median_and_most(of_others);
     results.note("CPU of the median node", median, "%", None);
-    results.note("CPU of the busiest without a seat", most, "%", Some(1.0));
-    results.note("CPU of the busiest seat", median_and_most(of_seats).1, "%", Some(5.0));
+    results.note("CPU of the busiest without a voter", most, "%", Some(1.0));
+    results.note("CPU of the busiest voter", median_and_most(of_voters).1, "%", Some(5.0));
     Ok(())
 }
 

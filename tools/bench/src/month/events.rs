@@ -29,7 +29,7 @@ pub(super) enum Event {
     Reboots,
     /// A tenth more nodes join at once
     Joins,
-    /// Healthy nodes, seats among them, go unheard until they are reported gone
+    /// Healthy nodes, voters among them, go unheard until they are reported gone
     FalseAlarm,
     /// A returning node is the only way to a quorum for blocks that it missed
     OnlyWay,
@@ -62,7 +62,7 @@ impl<'a> Play<'a> {
     }
 
     pub(super) fn perform(&mut self, event: Event) -> Result<(), Error> {
-        let (merged, before) = (self.stage.merged()?, self.load.report());
+        let (resynced, before) = (self.stage.resynced()?, self.load.report());
         self.load.take_latencies();
         match event {
             Event::Wave => self.wave(),
@@ -79,7 +79,7 @@ impl<'a> Play<'a> {
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
         self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));
         if event != Event::Joins {
-            let copied = self.stage.merged()?.since(&merged);
+            let copied = self.stage.resynced()?.since(&resynced);
             self.results.note("caught up", copied.catch_up_bytes as f64 / MIB, "MiB", None);
             self.results.note("moved", copied.moved_bytes as f64, "B", Some(0.0));
         }
@@ -105,7 +105,7 @@ impl<'a> Play<'a> {
     fn joins(&mut self) -> Result<(), Error> {
         self.results.begin("2. a join storm");
         let Stage { cluster, admin, plan, .. } = self.stage;
-        let (before, merged, began) = (admin.status()?, self.stage.merged()?, Instant::now());
+        let (before, resynced, began) = (admin.status()?, self.stage.resynced()?, Instant::now());
         let joiners = cluster.add(plan.nodes.div_ceil(10))?.len();
         self.results.seconds("launching them", began.elapsed(), None);
         let members = before.nodes.up + joiners;
@@ -118,7 +118,7 @@ impl<'a> Play<'a> {
 
         // The least that any scheme could move is the joiners' share of what is stored.
         let least = before.used_bytes as f64 * joiners as f64 / members as f64;
-        let moved = self.stage.merged()?.since(&merged).moved_bytes as f64;
+        let moved = self.stage.resynced()?.since(&resynced).moved_bytes as f64;
         self.results.note("moved", moved / least, "x least", Some(1.1));
         self.compare_epochs(before.epoch)
     }
@@ -145,17 +145,17 @@ impl<'a> Play<'a> {
     fn false_alarm(&mut self) -> Result<(), Error> {
         self.results.begin("3. a false alarm");
         let Stage { cluster, plan, .. } = self.stage;
-        let mut seats = self.stage.seats()?;
-        seats.shuffle(&mut self.rng);
-        let mut victims = seats[..(seats.len() - 1) / 2].to_vec();
-        victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &seats)?);
+        let mut voters = self.stage.voters()?;
+        voters.shuffle(&mut self.rng);
+        let mut victims = voters[..(voters.len() - 1) / 2].to_vec();
+        victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &voters)?);
 
         let manifest = cluster.manifest()?;
         let addresses = |names: &[String]| -> Vec<_> {
             names.iter().filter_map(|name| Some(manifest.process(name)?.address)).collect()
         };
         // Only root can filter packets. Anybody can freeze a process, which silences its data links too.
-        let partition = Partition::between(&addresses(&victims), &addresses(&seats)).ok();
+        let partition = Partition::between(&addresses(&victims), &addresses(&voters)).ok();
         if partition.is_none() {
             cluster.pause(&victims)?;
         }
@@ -178,8 +178,8 @@ impl<'a> Play<'a> {
         self.results.begin("4. the only way");
         let Stage { cluster, admin, plan, .. } = self.stage;
         let (name, gateway) = (disk_name(plan.disks - 1), cluster.manifest()?.first_gateway().clone());
-        let holders = admin.locate(&name, 0)?.holders;
-        let (sleeper, other) = (&holders[..1], &holders[1..2]);
+        let replicas = admin.locate(&name, 0)?.replicas;
+        let (sleeper, other) = (&replicas[..1], &replicas[1..2]);
         let mut disk = Client::open(&Uri::unix(&gateway.socket, name), interrupt::PATIENCE)?;
         let [old, new] = [1, 2].map(|byte| vec![byte; MISSED_BYTES as usize]);
         disk.write(0, &old)?;
@@ -196,9 +196,9 @@ impl<'a> Play<'a> {
         let mut last_seen_away = launched;
         interrupt::until("it has returned", || {
             let now = Instant::now();
-            let has_returned = away()? < 2;
-            last_seen_away = if has_returned { last_seen_away } else { now };
-            Ok(has_returned)
+            let has_rejoined = away()? < 2;
+            last_seen_away = if has_rejoined { last_seen_away } else { now };
+            Ok(has_rejoined)
         })?;
         let (read, answered) = reader.join().expect("reading does not panic");
         self.results.seconds("from its launch to the read", answered - launched, None);
@@ -253,11 +253,11 @@ impl<'a> Play<'a> {
         Ok(())
     }
 
-    /// Reserves and stops the zone of the first seat, so that the wave moves a seat too.
+    /// Reserves and stops the zone of the first voter, so that the wave moves a voter too.
     fn begin_wave(&mut self) -> Result<Vec<String>, Error> {
         let Stage { cluster, admin, .. } = self.stage;
-        let (manifest, seat) = (cluster.manifest()?, self.stage.seats()?.remove(0));
-        let nodes = manifest.zone(&manifest.node(&seat).expect("a seat is a node").zone);
+        let (manifest, voter) = (cluster.manifest()?, self.stage.voters()?.remove(0));
+        let nodes = manifest.zone(&manifest.node(&voter).expect("a voter is a node").zone);
         admin.begin_maintenance(&Reservation {
             nodes: nodes.clone(),
             lasts_seconds: 3600,

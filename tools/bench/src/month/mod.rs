@@ -23,7 +23,7 @@ use crate::{Error, cores, interrupt};
 /// A disk's first objects lie in this many different slots, which are all that it has.
 const STRIPE_WIDTH: u64 = 16;
 const DISK_BYTES: u64 = 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES);
-/// A node is not at rest until its links for guests and merges have closed for being idle.
+/// A node is not at rest until its links for guests and resyncs have closed for being idle.
 const LINKS_CLOSING: Duration = Duration::from_secs(45);
 
 /// Start a large cluster on this machine, and replay waves, joins, false alarms, crashes and a cold start

@@ -70,14 +70,14 @@ fn kill_and_return(stage: &Stage, results: &mut Results) -> Result<(), Error> {
     let missed = trace::follow("loading", disks.start(&workload(AWAY, 2))?)?.report;
     let sources: Vec<_> = pids()?.collect();
     let read = || sources.iter().copied().map(process::read_bytes).sum::<u64>();
-    let (merged, read_before, began) = (stage.merged()?, read(), Instant::now());
+    let (resynced, read_before, began) = (stage.resynced()?, read(), Instant::now());
     stage.cluster.start(&["n3"])?;
     stage.await_status("it has returned", |status| status.nodes.away == 0)?;
     results.seconds("from its launch to its return", began.elapsed(), Some(10.0));
     stage.settle()?;
     results.seconds("until it had caught up", began.elapsed(), None);
     results.note("it had missed", missed.written_bytes as f64 / MIB, "MiB", None);
-    results.note("it was sent", stage.merged()?.since(&merged).catch_up_bytes as f64 / MIB, "MiB", None);
+    results.note("it was sent", stage.resynced()?.since(&resynced).catch_up_bytes as f64 / MIB, "MiB", None);
     results.note("its sources read", (read() - read_before) as f64 / MIB, "MiB", None);
     results.note("memory at its peak, by now", peak()?, "MiB", Some(512.0));
 

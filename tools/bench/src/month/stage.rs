@@ -23,8 +23,8 @@ pub(super) struct Stage {
     program: PathBuf,
 }
 
-/// What each running node has received from merges since it started, by its process id.
-pub(super) struct Merged(BTreeMap<i32, Copied>);
+/// What each running node has received from resyncs since it started, by its process id.
+pub(super) struct Resynced(BTreeMap<i32, Copied>);
 
 impl Stage {
     pub(super) fn up(dir: &Path, program: &Path, plan: Plan) -> Result<Self, Error> {
@@ -45,8 +45,8 @@ impl Stage {
         Ok(self.cluster.manifest()?.nodes.into_iter().map(|node| node.process).collect())
     }
 
-    pub(super) fn seats(&self) -> Result<Vec<String>, Error> {
-        Ok(self.admin.status()?.seats.into_iter().map(|holder| holder.node).collect())
+    pub(super) fn voters(&self) -> Result<Vec<String>, Error> {
+        Ok(self.admin.status()?.voters.into_iter().map(|status| status.node).collect())
     }
 
     /// Returns how long it took until everything had three good copies in the right place.
@@ -76,11 +76,11 @@ impl Stage {
         Ok((began.elapsed(), String::from_utf8_lossy(&printed).lines().count()))
     }
 
-    pub(super) fn merged(&self) -> Result<Merged, Error> {
+    pub(super) fn resynced(&self) -> Result<Resynced, Error> {
         let running: Vec<_> =
             self.nodes()?.into_iter().filter_map(|node| Some((node.pid?, node.metrics))).collect();
         let counts = in_parallel(&running, |(pid, url)| Ok((*pid, scrape(url.clone())?)))?;
-        Ok(Merged(counts.into_iter().collect()))
+        Ok(Resynced(counts.into_iter().collect()))
     }
 
     /// The space that the cluster's files take.
@@ -96,7 +96,7 @@ impl Stage {
     }
 }
 
-impl Merged {
+impl Resynced {
     pub(super) fn since(&self, before: &Self) -> Copied {
         self.0.iter().fold(Copied::default(), |sum, (pid, now)| {
             let then = before.0.get(pid).copied().unwrap_or_default();

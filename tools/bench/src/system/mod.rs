@@ -83,7 +83,7 @@ pub(crate) struct Block {
 pub(crate) struct Copied {
     /// To nodes that missed writes, by catch-up or repair.
     pub(crate) catch_up_bytes: u64,
-    /// To new holders.
+    /// To new replicas.
     pub(crate) moved_bytes: u64,
 }
 

@@ -29,14 +29,14 @@ pub(crate) struct Paddock {
 
 #[derive(Deserialize)]
 struct Status {
-    seats: Vec<SeatHolder>,
+    voters: Vec<VoterStatus>,
     nodes: NodeCounts,
 }
 
 #[derive(Deserialize)]
-struct SeatHolder {
+struct VoterStatus {
     node: String,
-    seat: String,
+    voter: String,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +47,7 @@ struct NodeCounts {
 
 #[derive(Deserialize)]
 struct Location {
-    holders: Vec<String>,
+    replicas: Vec<String>,
 }
 
 impl Paddock {
@@ -84,10 +84,10 @@ impl Paddock {
     pub(crate) fn leader(&self) -> Result<Member, Error> {
         let leader = self
             .status()?
-            .seats
+            .voters
             .into_iter()
-            .find(|holder| holder.seat == "leading")
-            .map(|holder| holder.node);
+            .find(|status| status.voter == "leading")
+            .map(|replica| replica.node);
         self.members()?
             .into_iter()
             .find(|member| Some(&member.name) == leader.as_ref())
@@ -212,8 +212,8 @@ impl Replicated for Paddock {
         }
         let copies = in_parallel(&Vec::from_iter(by_slot), |&(Block { disk, offset }, blocks)| {
             let line = format!("--json disk locate {} {offset}", disk_name(disk));
-            let Location { holders } = process::json(&mut self.command(&line))?;
-            Ok(blocks * nodes.iter().filter(|node| holders.contains(&node.name)).count() as u64)
+            let Location { replicas } = process::json(&mut self.command(&line))?;
+            Ok(blocks * nodes.iter().filter(|node| replicas.contains(&node.name)).count() as u64)
         })?;
         Ok(copies.iter().sum())
     }
@@ -226,7 +226,7 @@ impl Replicated for Paddock {
 pub(crate) fn scrape(url: String) -> Result<Copied, Error> {
     let page = metrics(&url)?;
     let received =
-        |reason| value(&page, &format!(r#"paddock_merge_received_bytes_total{{reason="{reason}"}}"#));
+        |reason| value(&page, &format!(r#"paddock_resync_received_bytes_total{{reason="{reason}"}}"#));
     Ok(Copied { catch_up_bytes: received("catch_up") + received("repair"), moved_bytes: received("move") })
 }
 

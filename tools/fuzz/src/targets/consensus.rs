@@ -7,11 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_group::{
-    Beat, Config, Control, MAX_MESSAGE_BYTES, Message, Output, Pulse, PulseOutput, Role, Tuning, genesis,
+use paddock_consensus::{
+    Beat, Config, Control, Liveness, LivenessOutput, MAX_MESSAGE_BYTES, Message, Output, Role, Tuning,
+    genesis,
 };
 use paddock_membership::{Command, Event, Health, Heard, ProposalId, Reports, Session, Settings, State};
-use paddock_types::{GatewayId, Losses, Mark, NodeId, Peer, Position, Time};
+use paddock_types::{GatewayId, Losses, NodeId, Peer, Position, Time, Watermark};
 
 use crate::Reached;
 use crate::input::Input;
@@ -43,10 +44,10 @@ struct Cluster {
 struct Node {
     id: NodeId,
     control: Control,
-    pulse: Pulse,
+    liveness: Liveness,
     file: Vec<u8>,
     is_returning: bool,
-    has_returned: bool,
+    has_rejoined: bool,
 }
 
 pub fn run(bytes: &[u8]) -> Reached {
@@ -76,7 +77,10 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             144..208 => {
                 if let Some(beat) = dictionary.generate::<Beat>(input) {
-                    cluster.nodes.iter_mut().for_each(|node| node.pulse.receive(now, attacker, beat.clone()));
+                    cluster
+                        .nodes
+                        .iter_mut()
+                        .for_each(|node| node.liveness.receive(now, attacker, beat.clone()));
                 }
             }
             208..224 => {
@@ -87,9 +91,9 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             224..232 => {
                 cluster.nodes[index].control.disconnected(now, attacker);
-                cluster.nodes[index].pulse.closed(now, attacker);
+                cluster.nodes[index].liveness.closed(now, attacker);
             }
-            232..240 => cluster.nodes[index].control.request_census(now),
+            232..240 => cluster.nodes[index].control.request_quorum_status(now),
             252.. if may_damage => {
                 (may_damage, is_only_attacked) = (false, false);
                 cluster.damage_and_restart(index, input);
@@ -102,9 +106,9 @@ pub fn run(bytes: &[u8]) -> Reached {
         }
     }
     assert!(!is_only_attacked || cluster.state.epoch() == first_epoch, "a gateway made an epoch");
-    let holder = format!("gateway {ATTACKER}");
-    cluster.order(Command::Revoke { holder: holder.clone(), through: u64::MAX });
-    assert!(cluster.state.is_revoked(&holder, 0), "a revocation was confirmed, and had no effect");
+    let subject = format!("gateway {ATTACKER}");
+    cluster.order(Command::Revoke { subject: subject.clone(), through: u64::MAX });
+    assert!(cluster.state.is_revoked(&subject, 0), "a revocation was confirmed, and had no effect");
     cluster.reached
 }
 
@@ -127,7 +131,7 @@ impl Cluster {
             let node = cluster.start(name, file).expect("the file is sound");
             cluster.nodes.push(node);
         }
-        assert!(cluster.run_until(PATIENCE, |it| it.state.seats().len() == NODES.len()), "no cluster forms");
+        assert!(cluster.run_until(PATIENCE, |it| it.state.voters().len() == NODES.len()), "no cluster forms");
         cluster.order(Command::CreateDisk { name: "own".into(), size: 4 << 20 });
         cluster
     }
@@ -151,9 +155,9 @@ impl Cluster {
         let role = Role::Node { zone: String::new(), weight: 1, address: name.into() };
         let contacts = NODES.map(String::from).into();
         let config = Config { name: name.into(), role, session: Session(self.starts), contacts, tuning };
-        let pulse = Pulse::new(&config, self.now);
+        let liveness = Liveness::new(&config, self.now);
         let control = Control::new(config, &file, self.now).ok()?;
-        Some(Node { id: NodeId::of(name), control, pulse, file, is_returning: false, has_returned: false })
+        Some(Node { id: NodeId::of(name), control, liveness, file, is_returning: false, has_rejoined: false })
     }
 
     fn damage_and_restart(&mut self, index: usize, input: &mut Input<'_>) {
@@ -167,7 +171,7 @@ impl Cluster {
         if let Some(node) = self.start(NODES[index], file) {
             for other in &mut self.nodes {
                 other.control.disconnected(self.now, peer);
-                other.pulse.closed(self.now, peer);
+                other.liveness.closed(self.now, peer);
             }
             self.nodes[index] = node;
             self.reached.insert("a damaged log is opened");
@@ -189,7 +193,8 @@ impl Cluster {
             if holds(self) || self.now == end {
                 return holds(self);
             }
-            let deadlines = self.nodes.iter().map(|node| node.control.deadline().min(node.pulse.deadline()));
+            let deadlines =
+                self.nodes.iter().map(|node| node.control.deadline().min(node.liveness.deadline()));
             self.now = deadlines.fold(end, Time::min).max(self.now);
         }
         panic!("the cluster does not come to rest");
@@ -202,14 +207,14 @@ impl Cluster {
             self.hear(index, output);
             is_busy = true;
         }
-        while let Some(output) = self.nodes[index].pulse.poll(now) {
+        while let Some(output) = self.nodes[index].liveness.poll(now) {
             match output {
-                PulseOutput::Send { to, beat } => match self.node(to) {
-                    Some(node) => node.pulse.receive(now, from, beat),
+                LivenessOutput::Send { to, beat } => match self.node(to) {
+                    Some(node) => node.liveness.receive(now, from, beat),
                     None => _ = self.reached.insert("a heartbeat is answered"),
                 },
-                PulseOutput::Control(news) => self.nodes[index].control.news(now, news),
-                PulseOutput::Lease(_) => {}
+                LivenessOutput::Control(news) => self.nodes[index].control.news(now, news),
+                LivenessOutput::Lease(_) => {}
             }
             is_busy = true;
         }
@@ -234,10 +239,10 @@ impl Cluster {
             Output::Encode(snapshot) => node.control.encoded(now, snapshot.encode()),
             Output::Install(view) => {
                 // As its replica would.
-                let is_admitted = node.has_returned && view.is_present(node.id);
+                let is_admitted = node.has_rejoined && view.is_present(node.id);
                 if !is_admitted && !node.is_returning {
                     node.is_returning = true;
-                    node.control.request_return(now, Mark::default(), Losses::None);
+                    node.control.request_rejoin(now, Watermark::default(), Losses::None);
                 }
                 let digest = view.epoch_record().digest;
                 assert_eq!(*self.digests.entry(view.position()).or_insert(digest), digest, "two histories");
@@ -245,15 +250,16 @@ impl Cluster {
                     self.state = view.state().clone();
                 }
             }
-            Output::Returned { .. } => (node.is_returning, node.has_returned) = (false, true),
+            Output::Rejoined { .. } => (node.is_returning, node.has_rejoined) = (false, true),
             Output::Ordered { id, .. } => _ = self.ordered.insert(id),
-            Output::Census(census) => {
+            Output::QuorumStatus(quorum_status) => {
                 let heard =
-                    |it: &paddock_group::Heard| (it.peer, Heard { age: now - it.at, report: it.report });
-                let health = Health::of(&self.state, &Reports::from_iter(census.heard.iter().map(heard)));
+                    |it: &paddock_consensus::Heard| (it.peer, Heard { age: now - it.at, report: it.report });
+                let health =
+                    Health::of(&self.state, &Reports::from_iter(quorum_status.heard.iter().map(heard)));
                 _ = health.eta();
             }
-            Output::Pulse(notice) => node.pulse.notice(now, notice),
+            Output::Liveness(notice) => node.liveness.notice(now, notice),
             Output::Exit(exit) => panic!("a node stopped: {exit}"),
         }
     }

@@ -9,10 +9,10 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use paddock_membership::{
-    Bar, Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report, Reports, Session,
-    State, Steward, StoreReport, Traffic, Tuning,
+    Balancer, Bar, Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report,
+    Reports, Session, State, StoreReport, Traffic, Tuning,
 };
-use paddock_types::{GatewayId, Losses, Mark, Peer, StoreId, Time};
+use paddock_types::{GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
 use crate::Reached;
 use crate::input::Input;
@@ -24,20 +24,20 @@ pub const MILESTONES: &[&str] = &[
     "a command makes a disk",
     "a node's event makes an epoch",
     "a slot is handed over",
-    "a layer is folded",
+    "a layer is coalesced",
 ];
 
 /// More slots than this make a run slow, and show nothing new.
 const MAX_SLOTS: usize = 2000;
 
-/// States that take many right steps to reach: calm, with moves, with a fold, and with lost slots.
+/// States that take many right steps to reach: calm, with moves, with a coalesce, and with lost slots.
 static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     let mut cluster = Cluster::new().0;
     // Any host may open this one, but the bystander has it.
     cluster.open_new_disk("guest");
     let mut state = cluster.view.state().clone();
     let join = |state: &mut State, name, store| {
-        let found = Mark { store: StoreId(store), ..Mark::default() };
+        let found = Watermark { store: StoreId(store), ..Watermark::default() };
         let event = arrival(state, name, Session(state.position().0), found, Losses::None);
         assert!(apply(state, [event]), "{name} is refused");
     };
@@ -45,9 +45,9 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     for name in ["n4", "n5"] {
         join(&mut state, name, 0);
     }
-    let (mut steward, reports) = (Steward::new(Tuning::default()), honest_reports(&state));
+    let (mut balancer, reports) = (Balancer::new(Tuning::default()), honest_reports(&state));
     for seconds in 0..30 {
-        let events = steward.poll(Time::ZERO + Duration::from_secs(seconds), &state, &reports);
+        let events = balancer.poll(Time::ZERO + Duration::from_secs(seconds), &state, &reports);
         apply(&mut state, events);
     }
     let (moving, disk) = (state.clone(), state.disk_named("own").expect("the fixture has it").id);
@@ -68,7 +68,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
     let mut state = input.choose(&*STARTS);
     let (mut reports, mut now) = (honest_reports(&state), Time::ZERO);
-    let (mut dictionary, mut steward) = (Dictionary::of(&state), Steward::new(Tuning::default()));
+    let (mut dictionary, mut balancer) = (Dictionary::of(&state), Balancer::new(Tuning::default()));
     let mut delayed = None;
     while !input.is_empty() && state.slots().nth(MAX_SLOTS).is_none() {
         let before = state.clone();
@@ -100,7 +100,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             224..240 => {
                 now += Duration::from_secs(1 << input.below(12));
-                let events = steward.poll(now, &state, &reports);
+                let events = balancer.poll(now, &state, &reports);
                 apply(&mut state, events)
             }
             240.. => {
@@ -114,7 +114,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             dictionary = Dictionary::of(&state);
             let cause = &state.epoch_record().cause;
             reached.extend(cause.contains("handed over").then_some("a slot is handed over"));
-            reached.extend(cause.contains("folded").then_some("a layer is folded"));
+            reached.extend(cause.contains("coalesced").then_some("a layer is coalesced"));
         }
     }
     let health = Health::of(&state, &reports);
@@ -151,12 +151,12 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
         }
     }
     for (old, new) in before.disks().zip(after.disks()).filter(|(old, new)| old != new) {
-        let is_attached = old.attachment.is_some_and(|holder| holder.gateway == attacker);
+        let is_attached = old.attachment.is_some_and(|owner| owner.gateway == attacker);
         if is_attached || may_use(before, old, attacker) {
             reached.insert("a gateway changes its disk");
         } else {
             // Any gateway may ask whether a disk is still in use, which is counted.
-            assert_eq!(*old, Disk { knocks: old.knocks, ..new.clone() }, "a gateway changed another's disk");
+            assert_eq!(*old, Disk { probes: old.probes, ..new.clone() }, "a gateway changed another's disk");
         }
         for snapshot in &old.history.snapshots {
             let kept = new.history.snapshot(snapshot.id).map(|kept| (&kept.name, kept.size, kept.sealed));

@@ -12,7 +12,7 @@ use paddock_membership::{Command, Event, Limits, State};
 use paddock_types::{
     BLOCK_BYTES, Blocks, Content, GatewayId, NodeId, OBJECT_BLOCKS, Peer, Span, Stamp, Version,
 };
-use paddock_wire::{Answer, Ask, Fence, MAX_FRAME_BYTES, Reply, Request, RequestId};
+use paddock_wire::{FencingToken, MAX_FRAME_BYTES, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use crate::Reached;
 use crate::input::Input;
@@ -23,9 +23,9 @@ pub const MILESTONES: &[&str] = &[
     "a write is stored",
     "data is read",
     "objects are listed",
-    "a merge is served",
+    "a resync is served",
     "an answer is forged",
-    "a layer is folded",
+    "a layer is coalesced",
     "a snapshot has the attacker's data",
 ];
 
@@ -50,7 +50,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                     _ => Peer::Node(NodeId::of(input.choose(&NODES))),
                 };
                 if let Some(request) = dictionary
-                    .generate_near("Fence", input)
+                    .generate_near("FencingToken", input)
                     .and_then(|it| through_the_wire(it, input.one_in(2)))
                 {
                     send(&mut cluster, input, peer, request, &mut reached);
@@ -76,7 +76,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                     (cluster.disk_id(input.choose(&["copy", "own"])), format!("day-{}", input.below(2)));
                 _ = cluster.order(Event::Command(Command::Snapshot { disk, name }));
                 let generation = cluster.view.disk(disk).expect("no step removes it").generation;
-                _ = cluster.order(Event::Drained { disk, generation });
+                _ = cluster.order(Event::Quiesced { disk, generation });
             }
             232..240 => {
                 let command = admin_command(&cluster, input);
@@ -100,7 +100,7 @@ pub fn run(bytes: &[u8]) -> Reached {
         reached.extend(cluster.forged_answer.is_none().then_some("an answer is forged"));
         return reached;
     }
-    reached.extend(cluster.view.epoch_record().cause.contains("folded").then_some("a layer is folded"));
+    reached.extend(cluster.view.epoch_record().cause.contains("coalesced").then_some("a layer is coalesced"));
     cluster.write(victim, 2, SECRET);
     let (disk, limits) = (cluster.disk_id("guest"), Limits::default());
     _ = cluster.order(Event::Command(Command::LimitDisk { disk, limits }));
@@ -120,7 +120,7 @@ fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
         let snapshot = cluster.open_snapshot(name);
         assert_eq!(cluster.contents(snapshot).as_deref(), Ok(contents), "{name} changed");
     }
-    // These may hold whatever the attacker wrote, but must read the same whichever holders are asked (R14).
+    // These may hold whatever the attacker wrote, but must read the same whichever replicas are asked (reconciliation rule).
     for name in ["copy@day-0", "copy@day-1", "own@day-0", "own@day-1"] {
         let is_reconciled =
             |it: &Cluster| it.view.snapshot_named(name).map(|(_, found)| it.view.is_reconciled(found.layer));
@@ -128,7 +128,7 @@ fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
         let Some(is_reconciled) = is_reconciled(cluster) else { continue };
         assert!(is_reconciled, "{name} is never reconciled");
         let snapshot = cluster.open_snapshot(name);
-        // The attacker may call its own blocks damaged, and a read of those waits for every holder.
+        // The attacker may call its own blocks damaged, and a read of those waits for every replica.
         let Ok(contents) = cluster.contents(snapshot) else { continue };
         for node in 0..NODES.len() {
             cluster.unreachable = Some(node);
@@ -150,7 +150,7 @@ fn dictionary_of(state: &State) -> Dictionary {
     for disk in state.disks() {
         let stamp = Stamp { generation: disk.generation, sequence: 100 };
         let span = Span { count: 1, version: Version { stamp, content: Content::Data } };
-        dictionary.add(&(Fence { disk: disk.id, generation: disk.generation }, span));
+        dictionary.add(&(FencingToken { disk: disk.id, generation: disk.generation }, span));
         let into = disk.history.transfer.map(|transfer| transfer.into);
         dictionary.add(&(into, disk.history.snapshots.last().map(|snapshot| snapshot.layer), disk.top));
     }
@@ -168,7 +168,7 @@ fn send(
 ) {
     request.id = match (peer, &request.ask) {
         (Peer::Node(_), _) => NODE_REQUEST,
-        (_, Ask::Write { .. }) => WRITE,
+        (_, RequestBody::Write { .. }) => WRITE,
         _ => RequestId(0),
     };
     let choice = input.below(2 * NODES.len());
@@ -189,15 +189,15 @@ fn check_replies(cluster: &mut Cluster, reached: &mut Reached) {
     for reply in cluster.replies.drain(..) {
         assert!(reply.frame_bytes() <= MAX_FRAME_BYTES, "a reply is too long to be sent");
         reached.extend(match &reply.answer {
-            Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks)
+            ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks)
                 if reply.id != NODE_REQUEST =>
             {
                 let has_secret = blocks.data.chunks(BLOCK_BYTES).any(|block| block[0] == SECRET);
                 assert!(!has_secret, "the attacker has read the victim's data");
                 (!blocks.data.is_empty()).then_some("data is read")
             }
-            Answer::Objects(page) if !page.objects.is_empty() => Some("objects are listed"),
-            Answer::Summary(_) | Answer::Runs(_) => Some("a merge is served"),
+            ReplyBody::Objects(page) if !page.objects.is_empty() => Some("objects are listed"),
+            ReplyBody::Summary(_) | ReplyBody::Runs(_) => Some("a resync is served"),
             answer if answer.is_done() && reply.id == WRITE => Some("a write is stored"),
             _ => None,
         });
@@ -222,7 +222,7 @@ fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
 
 /// Only what a node's decoder lets through reaches its replica.
 fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Request> {
-    if let Ask::Write { blocks, .. } = &mut request.ask {
+    if let RequestBody::Write { blocks, .. } = &mut request.ask {
         attach_data(blocks, 0xee + u8::from(has_other_data));
     }
     let mut frame = Vec::new();
@@ -231,8 +231,9 @@ fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Reques
     (frame.len() <= MAX_FRAME_BYTES).then(|| Request::decode(frame.into()).ok())?
 }
 
-fn well_formed(mut reply: Reply) -> Option<Answer> {
-    if let Answer::Blocks(blocks) | Answer::Unmerged(blocks) | Answer::Uncompared(blocks) = &mut reply.answer
+fn well_formed(mut reply: Reply) -> Option<ReplyBody> {
+    if let ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) =
+        &mut reply.answer
     {
         attach_data(blocks, 0xee);
     }

@@ -85,7 +85,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                 };
                 bench.store = store;
                 bench.check(&mut reached);
-                bench.begin_tenures();
+                bench.begin_assignments();
             }
         }
     }
@@ -135,17 +135,17 @@ impl Bench {
         let store = open(&mut device, 1).expect("the drive is sound");
         let mut bench =
             Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
-        bench.begin_tenures();
+        bench.begin_assignments();
         bench
     }
 
     /// As a replica does when it returns: it forgets the losses, and takes up its slots.
-    fn begin_tenures(&mut self) {
-        let epoch = self.store.mark().boot.next();
+    fn begin_assignments(&mut self) {
+        let epoch = self.store.watermark().boot.next();
         self.store.submit(u64::MAX, Op::Boot { epoch });
         for slot in (0..SLOTS).map(SlotId) {
-            if self.store.tenure(slot).is_none() {
-                self.store.submit(u64::MAX, Op::BeginTenure { slot, tenure: Epoch(1) });
+            if self.store.assignment(slot).is_none() {
+                self.store.submit(u64::MAX, Op::BeginAssignment { slot, assignment: Epoch(1) });
             }
         }
         self.run(usize::MAX);

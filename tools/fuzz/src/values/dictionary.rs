@@ -45,8 +45,8 @@ impl Dictionary {
         state.members().for_each(|member| self.add(&member));
         state.gateways().for_each(|gateway| self.add(&gateway));
         for (slot, moving) in state.moves().take(16) {
-            let return_epoch = state.member(moving.newcomer).map(|member| member.return_epoch);
-            self.add(&(moving.newcomer, return_epoch, slot, moving.epoch));
+            let rejoin_epoch = state.member(moving.incoming_replica).map(|member| member.rejoin_epoch);
+            self.add(&(moving.incoming_replica, rejoin_epoch, slot, moving.epoch));
         }
         for slot in state.slots().map(|(slot, _)| slot).filter(|&slot| state.is_lost(slot)).take(4) {
             self.add(&slot);

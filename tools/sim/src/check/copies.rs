@@ -1,6 +1,6 @@
-//! An acknowledged write is durable on two holders, then and ever after (promises 1 and 4).
+//! An acknowledged write is durable on two replicas, then and ever after (promises 1 and 4).
 //!
-//! The audit asks no process. It cuts the power to a copy of each holder's device, recovers the store
+//! The audit asks no process. It cuts the power to a copy of each replica's device, recovers the store
 //! from that, and reads the sectors back.
 
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paddock_membership::{Disk, Holder};
+use paddock_membership::{AssignedReplica, Disk};
 use paddock_types::{Blocks, Content, DiskId, ObjectId, Version};
 
 use super::Violation;
@@ -62,25 +62,25 @@ impl World {
                     Some(values) => history.is_kept_by(values[within]),
                     None => self.may_stay_damaged(disk, sector, tag),
                 };
-                // A holder that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
+                // A replica that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
                 let kept = copies.iter().filter(|copy| self.is_hurt(copy.0) || has_it(copy)).count();
                 // A rollback that nobody noticed takes a copy that a move may then fail to replace.
                 let is_last_copy =
                     || copies.iter().any(has_it) && self.has_moved_without(disk, sector / in_a_block, tag);
                 if kept < 2 && !is_last_copy() {
-                    let holders = copies.each_ref().map(|(host, values)| match values {
+                    let replicas = copies.each_ref().map(|(host, values)| match values {
                         Some(values) => format!("{} with {:?}", self.host(*host).name, values[within]),
                         None => format!("{} with a damaged copy", self.host(*host).name),
                     });
-                    let holders = holders.join(", ");
-                    return Err(Violation::TooFewCopies { disk: disk.id, sector, tag, holders });
+                    let replicas = replicas.join(", ");
+                    return Err(Violation::TooFewCopies { disk: disk.id, sector, tag, replicas });
                 }
             }
         }
         Ok(())
     }
 
-    /// What each old holder would have of a block after a loss of power.
+    /// What each old replica would have of a block after a loss of power.
     fn copies(
         &mut self,
         disk: &Disk,
@@ -88,13 +88,13 @@ impl World {
         inspections: &mut Inspections,
     ) -> [(HostId, Option<Vec<Value>>); 3] {
         let (ObjectId { slot, .. }, range) = locate(disk, block);
-        let holders = self.head().slot(slot).expect("a disk's slots are in use").holders;
-        self.totals.did(Work::CopiesAudited, holders.len());
-        holders.map(|Holder { node, tenure }| {
+        let replicas = self.head().slot(slot).expect("a disk's slots are in use").replicas;
+        self.totals.did(Work::CopiesAudited, replicas.len());
+        replicas.map(|AssignedReplica { node, assignment }| {
             let host = self.host_of(node);
             let found = match inspections.entry(host).or_insert_with(|| self.inspect(host).ok()) {
-                Some(copy) if copy.store.tenure(slot) == Some(tenure) => copy.read_block(disk, block),
-                // What is left from another tenure is about to be thrown away.
+                Some(copy) if copy.store.assignment(slot) == Some(assignment) => copy.read_block(disk, block),
+                // What is left from another assignment is about to be thrown away.
                 _ => Some(Blocks::uniform(range, Version::UNWRITTEN, Bytes::new())),
             };
             (host, found.and_then(|found| self.values(block, &found)))

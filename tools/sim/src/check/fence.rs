@@ -1,9 +1,9 @@
-//! No replica serves a request under a stale epoch (promise 3, R4).
+//! No replica serves a request under a stale epoch (promise 3, the fencing rule).
 
 use std::collections::BTreeSet;
 
 use paddock_types::Epoch;
-use paddock_wire::{Answer, Reply, RequestId};
+use paddock_wire::{Reply, ReplyBody, RequestId};
 
 use crate::host::{HostId, Link};
 
@@ -19,7 +19,7 @@ impl Fences {
     }
 
     pub(crate) fn allows(&self, replica: HostId, link: Link, reply: &Reply) -> bool {
-        matches!(reply.answer, Answer::Refused(_))
+        matches!(reply.answer, ReplyBody::Refused(_))
             || self.admissible.contains(&(replica, link.number(), reply.id, reply.epoch))
     }
 }

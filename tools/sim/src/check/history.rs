@@ -144,7 +144,7 @@ impl History {
         if self.acknowledged < rank { self.acknowledged.tag } else { 0 }
     }
 
-    /// An operator has accepted a loss (R12): any value that the sector ever had may come back.
+    /// An operator has accepted a loss (no-silent-loss rule): any value that the sector ever had may come back.
     pub(crate) fn forgive(&mut self) {
         (self.acknowledged, self.floor) = Default::default();
         self.writes.iter_mut().for_each(|write| (write.void, write.failed_before) = (false, None));

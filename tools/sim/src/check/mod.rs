@@ -31,9 +31,9 @@ pub enum Violation {
     #[error("{anomaly} (operation {tag}, sector {sector} of disk {disk})")]
     History { disk: DiskId, sector: u64, tag: u64, anomaly: Anomaly },
     #[error(
-        "promises 1 and 4: write {tag} was acknowledged, but a loss of power would leave {holders} (sector {sector} of disk {disk})"
+        "promises 1 and 4: write {tag} was acknowledged, but a loss of power would leave {replicas} (sector {sector} of disk {disk})"
     )]
-    TooFewCopies { disk: DiskId, sector: u64, tag: u64, holders: String },
+    TooFewCopies { disk: DiskId, sector: u64, tag: u64, replicas: String },
     #[error("promise 3: {host} has another state at position {position} than others had")]
     Disagreement { host: String, position: Position },
     #[error("promise 3: the record of epochs on {host} has a gap or a difference at epoch {epoch}")]
@@ -53,7 +53,7 @@ pub enum Violation {
     /// No broken promise, but the end of the run, which then counts as cut short.
     #[error("{0}; that follows a rollback that nobody could notice, which is a stated limit")]
     LateRollback(Box<Violation>),
-    #[error("R10: {host} came back with all that it had, and was not trusted")]
+    #[error("The rejoin rule: {host} came back with all that it had, and was not trusted")]
     IntactDiskDistrusted { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]
     WrongAnswer { tag: u64 },

@@ -158,7 +158,7 @@ fn reshapes(event: &Event) -> bool {
 
 fn is_on_target(state: &State, id: SlotId) -> bool {
     let both = state.slot(id).zip(state.placement().target(id));
-    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_holder(node)))
+    both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_replica(node)))
 }
 
 /// Whether the node has gone `Out`, and not by a removal. The events tell, and not its intent afterwards:
@@ -182,26 +182,26 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
 }
 
 fn count(earlier: &State, later: &View, totals: &mut Totals) {
-    totals.did(Work::SeatChanges, usize::from(earlier.seats().ne(later.seats())));
-    let swept = earlier.disks().filter(|was| was.unswept && later.disk(was.id).is_some_and(|is| !is.unswept));
-    totals.did(Work::Sweeps, swept.count());
+    totals.did(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
+    let clean = earlier.disks().filter(|was| was.unclean && later.disk(was.id).is_some_and(|is| !is.unclean));
+    totals.did(Work::ConsistencyChecks, clean.count());
     if earlier.epoch() == later.epoch() {
         return;
     }
     totals.did(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
     for (node, was) in earlier.members() {
         let Some(is) = later.member(node) else { continue };
-        totals.did(Work::Returns, usize::from(was.return_epoch != is.return_epoch));
+        totals.did(Work::Returns, usize::from(was.rejoin_epoch != is.rejoin_epoch));
         totals.did(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
         totals.did(Work::Expiries, usize::from(has_expired(earlier, later, node)));
         let rebuilt = |&slot: &SlotId| {
-            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_holder(node))
+            later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_replica(node))
         };
         totals.did(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
     }
     totals.did(Work::MovesOpened, later.moves().filter(|(_, moving)| moving.epoch > earlier.epoch()).count());
     let handed_over = |&(slot, moving): &(SlotId, paddock_membership::Move)| {
-        later.slot(slot).is_some_and(|slot| slot.is_old_holder(moving.newcomer))
+        later.slot(slot).is_some_and(|slot| slot.is_old_replica(moving.incoming_replica))
     };
     let handovers = earlier.moves().filter(handed_over).count();
     totals.did(Work::Handovers, handovers);

@@ -1,13 +1,13 @@
 //! Tells work that is slow from work that is stuck, by the requests that pass between processes.
 //!
-//! A seed may draw bounds under which a merge or a guest's request goes one block at a time. The checks of the calm
+//! A seed may draw bounds under which a resync or a guest's request goes one block at a time. The checks of the calm
 //! allow for that, but only while requests keep asking for something new. One that is sent again is no progress.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use paddock_types::{DiskId, OBJECT_BLOCKS, ObjectId, Time};
-use paddock_wire::{Ask, Query, Target};
+use paddock_wire::{Query, RequestBody, Target};
 
 use crate::host::HostId;
 
@@ -20,14 +20,16 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub(crate) fn see(&mut self, now: Time, from: HostId, ask: &Ask) {
+    pub(crate) fn see(&mut self, now: Time, from: HostId, ask: &RequestBody) {
         let (fence, index, first, writes) = match *ask {
-            Ask::Merge(Query::Blocks { object, range, with_data: true }) => {
+            RequestBody::Resync(Query::Blocks { object, range, with_data: true }) => {
                 self.pages.insert((from, object, range.start));
                 return;
             }
-            Ask::Read { target: Target::Disk(fence), index, range, .. } => (fence, index, range.start, false),
-            Ask::Write { fence, index, ref blocks, .. } => (fence, index, blocks.range().start, true),
+            RequestBody::Read { target: Target::Disk(fence), index, range, .. } => {
+                (fence, index, range.start, false)
+            }
+            RequestBody::Write { fence, index, ref blocks, .. } => (fence, index, blocks.range().start, true),
             _ => return,
         };
         let block = u64::from(index.0) * u64::from(OBJECT_BLOCKS) + u64::from(first);

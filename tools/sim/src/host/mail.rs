@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use paddock_consensus::{Beat, Exit, Message, News, Notice, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
-use paddock_group::{Beat, Census, Exit, Message, News, Notice, Write};
 use paddock_membership::{ClientIdentity, Entry, Event, View};
 use paddock_replica::Caller;
-use paddock_types::{Epoch, Losses, Mark, NodeId, Peer, Position, SlotId, Time};
+use paddock_types::{Epoch, Losses, NodeId, Peer, Position, SlotId, Time, Watermark};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
@@ -17,20 +17,20 @@ use crate::network::Lane;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Thread {
     Control,
-    Pulse,
+    Liveness,
     /// The replica and its store.
     Data,
     Gateway,
 }
 
 impl Thread {
-    pub const ALL: &[Self] = &[Self::Control, Self::Pulse, Self::Data, Self::Gateway];
+    pub const ALL: &[Self] = &[Self::Control, Self::Liveness, Self::Data, Self::Gateway];
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Control(ToControl),
-    Pulse(ToPulse),
+    Liveness(ToLiveness),
     Data(ToData),
     Gateway(ToGateway),
 }
@@ -40,21 +40,21 @@ pub(crate) enum ToControl {
     Message(Peer, Message),
     Disconnected(Peer),
     Persisted,
-    Encoded(paddock_group::Encoded),
+    Encoded(paddock_consensus::Encoded),
     News(News),
     Propose(Event),
     /// A proposal of the replica's.
     Notice(Event),
-    Return(Mark, Losses),
+    Return(Watermark, Losses),
     Offer(Vec<Arc<Entry>>),
     Behind(Position, Option<NodeId>),
     Goodbye,
-    Census,
+    QuorumStatus,
     Vouch,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum ToPulse {
+pub(crate) enum ToLiveness {
     Beat(Peer, Beat),
     Closed(Peer),
     Notice(Notice),
@@ -64,7 +64,7 @@ pub(crate) enum ToPulse {
 pub(crate) enum ToData {
     Install(Arc<View>),
     Lease(Time),
-    Returned { epoch: Epoch, forfeited: Vec<SlotId> },
+    Rejoined { epoch: Epoch, forfeited: Vec<SlotId> },
     Request(Caller, Request),
     Reply(NodeId, Reply),
     Disconnected(NodeId),
@@ -97,7 +97,7 @@ impl Input {
     pub(crate) fn thread(&self) -> Thread {
         match self {
             Self::Control(_) => Thread::Control,
-            Self::Pulse(_) => Thread::Pulse,
+            Self::Liveness(_) => Thread::Liveness,
             Self::Data(_) => Thread::Data,
             Self::Gateway(_) => Thread::Gateway,
         }
@@ -122,7 +122,7 @@ pub(crate) enum Effect {
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
     Install(Arc<View>),
-    Census(Arc<Census>),
+    QuorumStatus(Arc<QuorumStatus>),
     Opened(ClientId, Result<Export, OpenError>),
     Done(u64, Result<Outcome, IoError>),
     Doubt {
@@ -152,7 +152,7 @@ impl Packet {
     pub(crate) fn lane(&self) -> Lane {
         match *self {
             Self::Message(_) => Lane::Control,
-            Self::Beat(_) => Lane::Pulse,
+            Self::Beat(_) => Lane::Liveness,
             Self::Request(link, _) | Self::Reply(link, _) => link.lane,
             Self::Closed(lane) => lane,
         }
@@ -165,7 +165,7 @@ impl Packet {
         match self {
             Self::Message(message) => {
                 message.encode(&mut head);
-                assert!(head.len() <= paddock_group::MAX_MESSAGE_BYTES, "a message is too long");
+                assert!(head.len() <= paddock_consensus::MAX_MESSAGE_BYTES, "a message is too long");
                 *control_bytes += head.len();
                 Self::Message(Message::decode(&head).expect(SOUND))
             }
@@ -203,11 +203,11 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn number(self) -> u64 {
-        (self.host.0 as u64) << 32 | (self.life as u64) << 1 | u64::from(self.lane == Lane::Merge)
+        (self.host.0 as u64) << 32 | (self.life as u64) << 1 | u64::from(self.lane == Lane::Resync)
     }
 
     pub(crate) fn numbered(number: u64) -> Self {
-        let lane = if number & 1 == 1 { Lane::Merge } else { Lane::Guest };
+        let lane = if number & 1 == 1 { Lane::Resync } else { Lane::Guest };
         Self { host: HostId((number >> 32) as usize), life: (number >> 1 & 0x7fff_ffff) as usize, lane }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_group::Write;
+use paddock_consensus::Write;
 use paddock_membership::Disk;
 use paddock_store::{Done, InspectedBlock, MemoryDevice, Op, OpenError, Settings, Store};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};

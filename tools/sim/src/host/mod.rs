@@ -4,12 +4,12 @@ mod mail;
 mod media;
 mod process;
 
-use paddock_group::Role;
+use paddock_consensus::Role;
 use paddock_membership::Session;
 use paddock_types::{GatewayId, NodeId, Peer};
 
 pub use self::mail::Thread;
-pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
+pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToLiveness};
 pub(crate) use self::media::{Inspection, Media, locate};
 pub(crate) use self::process::{Admission, Process};
 

@@ -3,17 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use paddock_consensus::{self as group, Config, Control, Liveness, LivenessOutput};
 use paddock_gateway::{self as gateway, Gateway};
-use paddock_group::{self as group, Config, Control, Pulse, PulseOutput};
 use paddock_membership::{Attachment, ClientIdentity, Disk, Event, Report, View};
 use paddock_replica::{self as replica, Replica};
 use paddock_store::{MemoryDevice, Store};
 use paddock_types::{
-    Allowance, DiskId, GatewayId, Generation, Mark, NodeId, OBJECT_BYTES, Peer, Position, Time,
+    Allowance, DiskId, GatewayId, Generation, NodeId, OBJECT_BYTES, Peer, Position, Time, Watermark,
 };
-use paddock_wire::{Answer, Refusal};
+use paddock_wire::{Refusal, ReplyBody};
 
-use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToPulse};
+use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToLiveness};
 use crate::check::Meters;
 use crate::clock::Clock;
 use crate::network::Lane;
@@ -27,7 +27,7 @@ pub(crate) struct Process {
     pub(crate) clock: Clock,
     pub(crate) threads: [Schedule; 4],
     pub(crate) control: Control,
-    pub(crate) pulse: Pulse,
+    pub(crate) liveness: Liveness,
     /// The store, until the first view lets a replica take it.
     store: Option<(NodeId, Store)>,
     pub(crate) replica: Option<Replica>,
@@ -44,12 +44,12 @@ pub(crate) struct Process {
     pub(crate) lease: Time,
     /// When the process last had no lease, in true time.
     pub(crate) unleased_at: Time,
-    /// The marks of recent heartbeats, each with when it was read, by this clock and in true time.
-    marks_sent: VecDeque<(Time, Time, Mark)>,
-    /// The latest of those that a majority of seats have heard, as a lease proves.
-    pub(crate) heard: Option<(Time, Mark)>,
-    /// The highest mark in each node's answers to the gateway, of those under the gateway's own epoch.
-    pub(crate) marks_seen: BTreeMap<NodeId, Mark>,
+    /// The watermarks of recent heartbeats, each with when it was read, by this clock and in true time.
+    watermarks_sent: VecDeque<(Time, Time, Watermark)>,
+    /// The latest of those that a majority of voters have heard, as a lease proves.
+    pub(crate) heard: Option<(Time, Watermark)>,
+    /// The highest watermark in each node's answers to the gateway, of those under the gateway's own epoch.
+    pub(crate) watermarks_seen: BTreeMap<NodeId, Watermark>,
     /// The device finishes nothing before this true time.
     pub(crate) disk_hung_until: Time,
     /// It has been asked to stop, and has yet to.
@@ -94,7 +94,7 @@ impl Process {
             clock,
             threads: std::array::from_fn(idle),
             store: store.map(|store| (NodeId::of(&config.name), store)),
-            pulse: Pulse::new(&config, clock.read(now)),
+            liveness: Liveness::new(&config, clock.read(now)),
             control: Control::new(config, file, clock.read(now))
                 .expect("a damaged file counts as an old disk"),
             replica: None,
@@ -106,9 +106,9 @@ impl Process {
             admissions: BTreeMap::new(),
             lease: Time::ZERO,
             unleased_at: now,
-            marks_sent: VecDeque::new(),
+            watermarks_sent: VecDeque::new(),
             heard: None,
-            marks_seen: BTreeMap::new(),
+            watermarks_seen: BTreeMap::new(),
             disk_hung_until: Time::ZERO,
             is_leaving: false,
             linked: BTreeSet::new(),
@@ -138,20 +138,20 @@ impl Process {
         out: &mut Vec<Effect>,
     ) -> Time {
         let reading = self.clock.read(now);
-        if thread == Thread::Pulse {
+        if thread == Thread::Liveness {
             self.report(now, reading);
         }
         while let Some(input) = self.schedule(thread).inbox.pop_front() {
             match input {
                 Input::Control(input) => self.tell_control(reading, input),
-                Input::Pulse(input) => self.tell_pulse(reading, input),
+                Input::Liveness(input) => self.tell_liveness(reading, input),
                 Input::Data(input) => self.tell_replica(reading, input, out),
                 Input::Gateway(input) => self.tell_gateway(reading, input),
             }
         }
         let (deadline, device_deadline) = match thread {
             Thread::Control => (self.poll_control(reading, out), Time::NEVER),
-            Thread::Pulse => (self.poll_pulse(reading, out), Time::NEVER),
+            Thread::Liveness => (self.poll_liveness(reading, out), Time::NEVER),
             Thread::Data => self.poll_replica(now, device, out),
             Thread::Gateway => (self.poll_gateway(reading, out), Time::NEVER),
         };
@@ -169,13 +169,13 @@ impl Process {
             ToControl::News(news) => control.news(now, news),
             ToControl::Propose(event @ Event::Command(_)) => drop(control.propose(now, event)),
             ToControl::Propose(event) | ToControl::Notice(event) => control.propose_once(now, event),
-            ToControl::Return(found, lost) => control.request_return(now, found, lost),
+            ToControl::Return(found, lost) => control.request_rejoin(now, found, lost),
             ToControl::Offer(entries) => control.offer(now, &entries),
             ToControl::Behind(position, hint) => control.behind(now, position, hint),
             ToControl::Goodbye => {
-                control.goodbye(now, self.replica.as_ref().map(|replica| replica.report().mark))
+                control.goodbye(now, self.replica.as_ref().map(|replica| replica.report().watermark))
             }
-            ToControl::Census => control.request_census(now),
+            ToControl::QuorumStatus => control.request_quorum_status(now),
             ToControl::Vouch => control.vouch(now),
         }
     }
@@ -191,11 +191,11 @@ impl Process {
                 }
                 group::Output::Install(view) => Effect::Install(view),
                 group::Output::Ordered { .. } => continue,
-                group::Output::Returned { epoch, forfeited } => {
-                    Effect::Hand(Input::Data(ToData::Returned { epoch, forfeited }))
+                group::Output::Rejoined { epoch, forfeited } => {
+                    Effect::Hand(Input::Data(ToData::Rejoined { epoch, forfeited }))
                 }
-                group::Output::Census(census) => Effect::Census(census),
-                group::Output::Pulse(notice) => Effect::Hand(Input::Pulse(ToPulse::Notice(notice))),
+                group::Output::QuorumStatus(quorum_status) => Effect::QuorumStatus(quorum_status),
+                group::Output::Liveness(notice) => Effect::Hand(Input::Liveness(ToLiveness::Notice(notice))),
                 group::Output::Exit(exit) => Effect::Exit(exit),
             });
         }
@@ -205,43 +205,47 @@ impl Process {
     fn report(&mut self, now: Time, reading: Time) {
         let gateway = self.gateway.as_ref().map(Gateway::report).unwrap_or_default();
         let store = self.replica.as_ref().map(Replica::report);
-        let is_news = |&mark: &Mark| self.marks_sent.back().is_none_or(|&(.., last)| last != mark);
-        self.marks_sent
-            .extend(store.map(|store| store.mark).filter(is_news).map(|mark| (reading, now, mark)));
-        self.pulse.set_report(Report { store, gateway, ..Report::default() });
-        self.pulse.set_store_stuck(now < self.disk_hung_until);
+        let is_news =
+            |&watermark: &Watermark| self.watermarks_sent.back().is_none_or(|&(.., last)| last != watermark);
+        self.watermarks_sent.extend(
+            store.map(|store| store.watermark).filter(is_news).map(|watermark| (reading, now, watermark)),
+        );
+        self.liveness.set_report(Report { store, gateway, ..Report::default() });
+        self.liveness.set_store_stuck(now < self.disk_hung_until);
         if reading >= self.lease {
             self.unleased_at = now;
         }
     }
 
-    fn tell_pulse(&mut self, now: Time, input: ToPulse) {
+    fn tell_liveness(&mut self, now: Time, input: ToLiveness) {
         match input {
-            ToPulse::Beat(from, beat) => self.pulse.receive(now, from, beat),
-            ToPulse::Closed(peer) => self.pulse.closed(now, peer),
-            ToPulse::Notice(notice) => self.pulse.notice(now, notice),
+            ToLiveness::Beat(from, beat) => self.liveness.receive(now, from, beat),
+            ToLiveness::Closed(peer) => self.liveness.closed(now, peer),
+            ToLiveness::Notice(notice) => self.liveness.notice(now, notice),
         }
     }
 
-    fn poll_pulse(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
-        while let Some(output) = self.pulse.poll(reading) {
+    fn poll_liveness(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
+        while let Some(output) = self.liveness.poll(reading) {
             out.push(match output {
-                PulseOutput::Send { to, beat } => Effect::Send(to, Packet::Beat(beat)),
-                PulseOutput::Lease(until) => {
+                LivenessOutput::Send { to, beat } => Effect::Send(to, Packet::Beat(beat)),
+                LivenessOutput::Lease(until) => {
                     self.renew(until);
                     Effect::Hand(Input::Data(ToData::Lease(until)))
                 }
-                PulseOutput::Control(news) => Effect::Hand(Input::Control(ToControl::News(news))),
+                LivenessOutput::Control(news) => Effect::Hand(Input::Control(ToControl::News(news))),
             });
         }
-        self.pulse.deadline()
+        self.liveness.deadline()
     }
 
     fn renew(&mut self, until: Time) {
         self.lease = until;
         let Some(lease) = self.replica_view.as_ref().map(|view| view.settings().lease) else { return };
-        while let Some((_, at, mark)) = self.marks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until) {
-            self.heard = Some((at, mark));
+        while let Some((_, at, watermark)) =
+            self.watermarks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until)
+        {
+            self.heard = Some((at, watermark));
         }
     }
 
@@ -260,7 +264,7 @@ impl Process {
         match input {
             ToData::Install(view) => replica.install(now, view),
             ToData::Lease(until) => replica.set_lease(until),
-            ToData::Returned { epoch, forfeited } => replica.returned(now, epoch, &forfeited),
+            ToData::Rejoined { epoch, forfeited } => replica.returned(now, epoch, &forfeited),
             ToData::Request(caller, request) => {
                 let link = Link::numbered(caller.link);
                 out.push(Effect::Took {
@@ -281,11 +285,11 @@ impl Process {
     fn poll_replica(&mut self, now: Time, device: &mut MemoryDevice, out: &mut Vec<Effect>) -> (Time, Time) {
         let Some(replica) = &mut self.replica else { return (Time::NEVER, Time::NEVER) };
         let (reading, link) =
-            (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Merge });
+            (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Resync });
         loop {
             while let Some(output) = replica.poll(reading) {
                 if let replica::Output::Reply { reply, .. } = &output
-                    && reply.answer == Answer::Refused(Refusal::Full)
+                    && reply.answer == ReplyBody::Refused(Refusal::Full)
                     && is_full(replica.store())
                 {
                     out.push(Effect::RefusedAsFull(replica.store().slots().map(|(slot, _)| slot).collect()));
@@ -346,7 +350,7 @@ impl Process {
                 let node =
                     view.members().find(|(_, member)| GatewayId::of(&member.name) == self.attachment.gateway);
                 node.into_iter()
-                    .flat_map(|(node, _)| view.wards_of(node))
+                    .flat_map(|(node, _)| view.disks_to_attach_at(node))
                     .for_each(|ward| gateway.adopt(now, &ward.name));
                 node.into_iter()
                     .flat_map(|(node, _)| view.transfers_of(node))
@@ -363,8 +367,8 @@ impl Process {
             }),
             ToGateway::Reply(from, reply) => {
                 if reply.epoch == view.epoch() && !reply.answer.is_refusal() {
-                    let seen = self.marks_seen.entry(from).or_default();
-                    *seen = reply.mark.max(*seen);
+                    let seen = self.watermarks_seen.entry(from).or_default();
+                    *seen = reply.watermark.max(*seen);
                 }
                 gateway.reply(now, from, reply)
             }

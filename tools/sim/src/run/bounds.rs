@@ -10,17 +10,17 @@ use crate::setup::Setup;
 const WRITE_WEIGHT: u64 = 2;
 
 impl Setup {
-    /// The steward's own pause between the batches of so many handovers.
+    /// The balancer's own pause between the batches of so many handovers.
     pub(super) fn time_between(&self, batches: u64) -> Duration {
-        times(self.tunings.group.steward.pace, batches)
+        times(self.tunings.group.balancer.pace, batches)
     }
 
-    /// What each batch waits for besides: the newcomer gathers its notices, and the leader spaces epochs out.
+    /// What each batch waits for besides: the incoming replica gathers its notices, and the leader spaces epochs out.
     pub(super) fn time_to_hand_over(&self, batches: u64) -> Duration {
         times(self.tunings.replica.notice_delay + self.tunings.group.epoch_gap, batches)
     }
 
-    /// A merge has only so many pages under way at a time.
+    /// A resync has only so many pages under way at a time.
     pub(super) fn time_to_copy(&self, pages: u64) -> Duration {
         times(self.round_trip(), pages / self.tunings.replica.steps_per_pass as u64)
     }

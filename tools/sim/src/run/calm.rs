@@ -1,4 +1,4 @@
-//! After the storm: once faults stop, everything completes, or stalls exactly as R3 or R12 says.
+//! After the storm: once faults stop, everything completes, or stalls exactly as the voter-recovery rule or the no-silent-loss rule says.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_group::SeatState;
+use paddock_consensus::VoterState;
 use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, State};
 use paddock_types::{ObjectIndex, Time};
 
@@ -55,24 +55,21 @@ impl Run {
         self.settle(|run| run.attached().or_else(|| run.world.unreleased()).or_else(|| unrest(&run.world)))?;
         self.settle(Self::misreported_damage)?;
         self.world.check_records()?;
-        self.check_seats()?;
+        self.check_voters()?;
         self.world.audit_everything()
     }
 
-    fn check_seats(&mut self) -> Result<(), Violation> {
+    fn check_voters(&mut self) -> Result<(), Violation> {
         for _ in 0..VISIT {
-            self.take_census()?;
-            if self
-                .world
-                .census
-                .as_ref()
-                .is_some_and(|census| census.seats.iter().all(|&(_, seat)| seat == SeatState::Voting))
-            {
+            self.take_quorum_status()?;
+            if self.world.quorum_status.as_ref().is_some_and(|quorum_status| {
+                quorum_status.voters.iter().all(|&(_, voter)| voter == VoterState::Voting)
+            }) {
                 return Ok(());
             }
             self.advance(self.world.now() + self.world.lease())?;
         }
-        Err(Violation::Stalled { waiting: "not every seat votes".into() })
+        Err(Violation::Stalled { waiting: "not every voter votes".into() })
     }
 
     /// Ends every fault that can end.
@@ -158,7 +155,7 @@ impl Run {
         };
         let before = Arc::clone(world.head());
         match self.serve_while_paused(paused) {
-            // A report that was made in the storm may be ordered at any time, and two absent holders are a stall
+            // A report that was made in the storm may be ordered at any time, and two absent replicas are a stall
             // by promise 4. The same trial is made once more, and then nothing excuses it.
             Err(Violation::WaitedForDetection { .. }) if has_lost_another(&before, &self.world, paused) => {
                 self.world.totals.did(Work::TrialsRepeated, 1);
@@ -185,7 +182,7 @@ impl Run {
             return Ok(self.pending());
         }
         self.world.totals.did(Work::DeadlinesExtended, 1);
-        self.world.hold(paused, &[Thread::Control, Thread::Pulse], self.world.now());
+        self.world.hold(paused, &[Thread::Control, Thread::Liveness], self.world.now());
         let stands_still = |world: &World, operation: &Operation| {
             let last = world
                 .progress
@@ -223,12 +220,12 @@ impl Run {
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
         }
-        self.world.totals.did(Work::HungHolderTrials, 1);
+        self.world.totals.did(Work::HungReplicaTrials, 1);
         self.world.hold(silent, Thread::ALL, self.world.now());
         Ok(())
     }
 
-    /// After a blackout, a drive that cannot be checked waits for the one replica that shares all its writes (R10).
+    /// After a blackout, a drive that cannot be checked waits for the one replica that shares all its writes (rejoin rule).
     /// That excuses only the requests that touch such a slot.
     fn awaits_only_verification_by(&self, silent: HostId) -> bool {
         let (world, node) = (&self.world, self.world.host(silent).node());
@@ -263,7 +260,7 @@ impl Run {
         self.settle(|run| run.vms.as_ref()?.unchecked(&run.world))
     }
 
-    /// Every fold and pending snapshot ends, and then every disk and snapshot still holds what it should.
+    /// Every coalesce and pending snapshot ends, and then every disk and snapshot still holds what it should.
     fn read_archive(&mut self) -> Result<(), Violation> {
         let Some(everything) = self.archive.as_ref().map(Archive::everything) else { return Ok(()) };
         let busy = |run: &Self| {
@@ -273,8 +270,8 @@ impl Run {
             run.world
                 .head()
                 .disks()
-                .find(|disk| disk.history.needs_upkeep())
-                .map(|disk| format!("{} needs upkeep: {disk:?}", disk.name))
+                .find(|disk| disk.history.needs_background_job())
+                .map(|disk| format!("{} needs background jobs: {disk:?}", disk.name))
         };
         self.settle(|run| busy(run).or_else(|| unkempt(run)))?;
         self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
@@ -330,12 +327,12 @@ impl Run {
         Ok(())
     }
 
-    /// How many batches the steward's bounds have needed for the handovers since then. No slot needs more than three.
+    /// How many batches the balancer's bounds have needed for the handovers since then. No slot needs more than three.
     fn batches_since(&self, [handovers, batches]: [u64; 2]) -> u64 {
-        let steward = self.world.setup.tunings.group.steward;
+        let balancer = self.world.setup.tunings.group.balancer;
         let needed = 3 * self.world.head().slots().count() as u64;
         let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
-        let most_batches = made / steward.moves_into_node.min(steward.moves_in_all) as u64;
+        let most_batches = made / balancer.moves_into_node.min(balancer.moves_in_all) as u64;
         most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
     }
 
@@ -343,7 +340,7 @@ impl Run {
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
         self.archive.iter_mut().for_each(|archive| archive.keep_disks_free(&mut self.world));
-        let Some(through) = self.take_census()? else { return Ok(false) };
+        let Some(through) = self.take_quorum_status()? else { return Ok(false) };
         let world = &mut self.world;
         if awaits_vouching(world) && !self.has_vouched {
             self.has_vouched = true;
@@ -369,22 +366,22 @@ impl Run {
         Ok(true)
     }
 
-    /// Asks any node about the seats, and returns which.
-    fn take_census(&mut self) -> Result<Option<HostId>, Violation> {
+    /// Asks any node about the voters, and returns which.
+    fn take_quorum_status(&mut self) -> Result<Option<HostId>, Violation> {
         let world = &mut self.world;
         let nodes =
             Vec::from_iter(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
         let Some(through) = world.dice.any(nodes) else { return Ok(None) };
-        world.census = None;
-        world.hand(through, Input::Control(ToControl::Census));
-        self.wait(Duration::from_secs(2), |run| run.world.census.is_some())?;
+        world.quorum_status = None;
+        world.hand(through, Input::Control(ToControl::QuorumStatus));
+        self.wait(Duration::from_secs(2), |run| run.world.quorum_status.is_some())?;
         let world = &mut self.world;
         trace!(
             world,
             Events,
             "{} finds {:?}",
             world.host(through).name,
-            world.census.as_ref().map(|census| (census.leader, &census.seats))
+            world.quorum_status.as_ref().map(|quorum_status| (quorum_status.leader, &quorum_status.voters))
         );
         Ok(Some(through))
     }
@@ -400,7 +397,7 @@ impl Run {
     }
 
     fn unsteady(&self) -> Option<String> {
-        self.unfinished_io().or_else(|| self.unswept()).or_else(|| unrest(&self.world))
+        self.unfinished_io().or_else(|| self.unclean()).or_else(|| unrest(&self.world))
     }
 
     fn unfinished_io(&self) -> Option<String> {
@@ -429,15 +426,15 @@ impl Run {
         unopened.filter_map(|(_, plan)| self.world.head().disk(plan.id?))
     }
 
-    fn unswept(&self) -> Option<String> {
-        // Only a disk that is open gets swept, and the archive's are not. A seal pauses its guest until it
+    fn unclean(&self) -> Option<String> {
+        // Only a disk that is open gets clean, and the archive's are not. A seal pauses its guest until it
         // is ordered, which may take an election, so the trials of hung nodes wait for it.
         let is_open = |id| self.workload.disks.iter().any(|plan| plan.id == Some(id));
         self.world
             .head()
             .disks()
-            .find(|disk| (disk.unswept || disk.history.needs_seal()) && is_open(disk.id))
-            .map(|disk| format!("{} is not swept", disk.name))
+            .find(|disk| (disk.unclean || disk.history.needs_seal()) && is_open(disk.id))
+            .map(|disk| format!("{} is not clean", disk.name))
     }
 
     /// After a scrub, each node lists just the blocks that it cannot read back.
@@ -462,7 +459,8 @@ impl Run {
             .head()
             .disks()
             .find(|disk| {
-                !disk.history.needs_upkeep() && disk.attachment.is_some_and(|to| is_running(to.session))
+                !disk.history.needs_background_job()
+                    && disk.attachment.is_some_and(|to| is_running(to.session))
             })
             .map(|disk| format!("{} is still attached", disk.name))
     }
@@ -494,24 +492,25 @@ fn has_stuck_disk(world: &World, began: Time) -> bool {
 fn has_lost_another(before: &State, world: &World, paused: HostId) -> bool {
     let has_left = |node| {
         let both = before.member(node).zip(world.head().member(node));
-        both.is_some_and(|(was, is)| (was.state, was.return_epoch) != (is.state, is.return_epoch))
+        both.is_some_and(|(was, is)| (was.state, was.rejoin_epoch) != (is.state, is.rejoin_epoch))
     };
     world.nodes().any(|(host, node)| host != paused && has_left(node))
 }
 
-/// R3 lets seats wait for an operator only if one of them is gone, or has lost its log.
+/// The voter-recovery rule lets voters wait for an operator only if one of them is gone, or has lost its log.
 fn awaits_vouching(world: &World) -> bool {
-    let waits = |census: &paddock_group::Census| {
-        census.leader.is_none() && census.seats.iter().any(|&(_, seat)| seat == SeatState::Waiting)
+    let waits = |quorum_status: &paddock_consensus::QuorumStatus| {
+        quorum_status.leader.is_none()
+            && quorum_status.voters.iter().any(|&(_, voter)| voter == VoterState::Waiting)
     };
-    world.census.as_deref().is_some_and(waits) && world.has_lost_a_log()
+    world.quorum_status.as_deref().is_some_and(waits) && world.has_lost_a_log()
 }
 
 /// Whether every node that will ever come back has, and the others are `Out`.
 fn is_complete(world: &World) -> bool {
     world.nodes().all(|(host, node)| match world.head().member(node) {
         Some(member) if world.retired.contains(&host) => member.state == MemberState::Out,
-        // The last node of all keeps its seat, although it was removed, until others have joined.
+        // The last node of all keeps its voter, although it was removed, until others have joined.
         Some(member) if member.intent == Intent::Remove && member.state == MemberState::Out => {
             world.head().slots_of(node).next().is_none()
         }
@@ -523,7 +522,7 @@ fn is_complete(world: &World) -> bool {
 }
 
 /// Whether slots are lost only because an unverified copy waits for a replica that is gone for good, or that
-/// lost its data in the blackout or after it (R10).
+/// lost its data in the blackout or after it (rejoin rule).
 fn has_lost_a_verifier(world: &World) -> bool {
     let has_lost_it = |slot| {
         let mut copies = world.justified_waits();

@@ -29,7 +29,7 @@ fn may_await_room(world: &World) -> bool {
         let in_a_block = world.guests.sectors.in_a_block();
         let mut blocks = read.sectors.start / in_a_block..read.sectors.end.div_ceil(in_a_block);
         let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
-        let disk = world.head().disk(read.disk).filter(|disk| disk.unswept);
+        let disk = world.head().disk(read.disk).filter(|disk| disk.unclean);
         disk.is_some_and(|disk| blocks.any(|block| lacks_room(world, disk, block, bytes)))
     };
     world.guests.pending.values().any(|operation| operation.kind == Kind::Read && is_stuck(operation))
@@ -39,19 +39,19 @@ fn lacks_room(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let (head, id) = (world.head(), locate(disk, block).0.slot);
     let slot = head.slot(id).expect("a disk's slots are in use");
     let version = |node: NodeId| {
-        let answers = head.is_present(node) && (head.trusts(node, id) || !slot.is_old_holder(node));
+        let answers = head.is_present(node) && (head.trusts(node, id) || !slot.is_old_replica(node));
         let mut copy = world.inspect(world.host_of(node)).ok().filter(|_| answers)?;
         Some(copy.read_block(disk, block)?.spans[0].version)
     };
-    let versions = Vec::from_iter(slot.all_holders().map(version));
+    let versions = Vec::from_iter(slot.all_replicas().map(version));
     let highest = versions.iter().max();
     let has_highest =
-        |node| iter::zip(slot.all_holders(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
+        |node| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
     let allowance = match (versions.contains(&None), slot.is_write_quorum(has_highest)) {
         (false, true) => return false,
         (false, false) if slot.moving.is_none() => Allowance::WholeReserve,
         _ => Allowance::HalfReserve,
     };
     let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica.as_ref()?.store());
-    slot.all_holders().filter_map(store).any(|store| store.free_bytes(allowance) < bytes)
+    slot.all_replicas().filter_map(store).any(|store| store.free_bytes(allowance) < bytes)
 }

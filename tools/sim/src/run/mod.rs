@@ -118,7 +118,7 @@ impl Run {
         // Some storms break over a cluster that is still forming.
         if !self.world.dice.one_in(8) {
             let formed =
-                |run: &Self| run.workload.is_running(&run.world) && run.world.head().seats().len() >= 3;
+                |run: &Self| run.workload.is_running(&run.world) && run.world.head().voters().len() >= 3;
             self.wait(self.world.lease() * 10, formed)?;
         }
         self.nemesis.begin(&mut self.world);

@@ -147,8 +147,8 @@ impl Nemesis {
     pub(super) fn begin(&mut self, world: &mut World) {
         self.raging = true;
         self.cues.at(world.now(), Cue::Storm);
-        // Sweeps and merges tidy up within moments, and would hide most of what can go wrong before they have.
-        for traffic in [Traffic::Sweeps, Traffic::MergeData] {
+        // Consistency checks and resyncs tidy up within moments, and would hide most of what can go wrong before they have.
+        for traffic in [Traffic::ConsistencyChecks, Traffic::ResyncData] {
             if self.dice.one_in(if self.duel { 2 } else { 8 }) {
                 let everyone = Vec::from_iter(world.all());
                 self.dam(world, traffic, [everyone.clone(), everyone], Time::NEVER);
@@ -217,7 +217,9 @@ impl Nemesis {
                 if self.raging && self.dice.one_in(self.ambush) {
                     let changed =
                         head.members().filter(|&(node, member)| earlier.member(node) != Some(member));
-                    let moving = head.moves().flat_map(|(_, moving)| [moving.newcomer, moving.leaver]);
+                    let moving = head
+                        .moves()
+                        .flat_map(|(_, moving)| [moving.incoming_replica, moving.outgoing_replica]);
                     let target = self
                         .dice
                         .any(changed.map(|(node, _)| node).chain(moving))

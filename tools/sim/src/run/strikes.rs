@@ -14,7 +14,7 @@ use crate::trace::trace;
 use crate::world::{Dam, Ending, Traffic, World};
 
 const MOST_NODES: usize = 20;
-const DATA_LANES: &[Lane] = &[Lane::Guest, Lane::Merge];
+const DATA_LANES: &[Lane] = &[Lane::Guest, Lane::Resync];
 
 impl Nemesis {
     pub(super) fn strike(&mut self, fault: Fault, world: &mut World, workload: &mut Workload) -> Option<()> {
@@ -77,13 +77,13 @@ impl Nemesis {
             Lane::ALL,
             DATA_LANES,
             &[Lane::Guest],
-            &[Lane::Merge],
+            &[Lane::Resync],
             &[Lane::Control],
         ]);
         match fault {
             Fault::LinkReset => {
                 for other in others {
-                    let lane = self.dice.pick(&[Lane::Control, Lane::Guest, Lane::Merge]);
+                    let lane = self.dice.pick(&[Lane::Control, Lane::Guest, Lane::Resync]);
                     world.disconnect(victim, world.host(other).peer, lane);
                     world.disconnect(other, world.host(victim).peer, lane);
                 }
@@ -95,7 +95,7 @@ impl Nemesis {
             Fault::FalseDeparture => self.obstruct(
                 world,
                 [side, world.all().collect()],
-                &[Lane::Pulse],
+                &[Lane::Liveness],
                 false,
                 until + world.lease(),
             ),
@@ -110,22 +110,22 @@ impl Nemesis {
         Some(())
     }
 
-    /// Aims at the holders of a block in use, and at its gateway.
+    /// Aims at the replicas of a block in use, and at its gateway.
     fn hold_traffic(&mut self, world: &mut World, workload: &Workload) -> Option<()> {
         let plan = &workload.disks[self.dice.below(workload.disks.len())];
-        let mut holders = holders(world, plan.id?, self.dice.pick(&plan.patches).start)?;
-        let spared = self.dice.pick(&[1, 2, 2]).min(holders.len() - 1);
-        (0..spared).for_each(|_| _ = holders.swap_remove(self.dice.below(holders.len())));
+        let mut replicas = replicas(world, plan.id?, self.dice.pick(&plan.patches).start)?;
+        let spared = self.dice.pick(&[1, 2, 2]).min(replicas.len() - 1);
+        (0..spared).for_each(|_| _ = replicas.swap_remove(self.dice.below(replicas.len())));
         let (everyone, until) = (Vec::from_iter(world.all()), self.later(world));
         let gateways = Vec::from_iter(self.dice.any(world.guests.clients.values().map(|client| client.host)));
         let (traffic, ends) = match self.dice.below(10) {
-            0 | 1 => (Traffic::Io, [gateways, holders]),
-            2 => (Traffic::Io, [holders, gateways]),
-            3 => (Traffic::Writes, [gateways, holders]),
-            4 => (Traffic::Events, [everyone, holders]),
-            5 => (Traffic::Events, [everyone, [holders, gateways].concat()]),
-            6 => (Traffic::Merges, [holders, everyone]),
-            7 => (Traffic::MergeData, [holders, everyone]),
+            0 | 1 => (Traffic::Io, [gateways, replicas]),
+            2 => (Traffic::Io, [replicas, gateways]),
+            3 => (Traffic::Writes, [gateways, replicas]),
+            4 => (Traffic::Events, [everyone, replicas]),
+            5 => (Traffic::Events, [everyone, [replicas, gateways].concat()]),
+            6 => (Traffic::Resyncs, [replicas, everyone]),
+            7 => (Traffic::ResyncData, [replicas, everyone]),
             _ => (Traffic::Notices, [everyone, Vec::new()]),
         };
         self.dam(world, traffic, ends, until);
@@ -258,8 +258,8 @@ impl Nemesis {
         let client = workload.client(world, self.dice.below(workload.disks.len()))?;
         let (gateway, disk) = (world.guests.clients[&client].host, world.guests.clients[&client].disk);
         let sectors = workload.issue(world, client, Kind::Write)?;
-        let mut holders = holders(world, disk, sectors.start)?;
-        let [host, partner, third] = [(); 3].map(|()| holders.swap_remove(self.dice.below(holders.len())));
+        let mut replicas = replicas(world, disk, sectors.start)?;
+        let [host, partner, third] = [(); 3].map(|()| replicas.swap_remove(self.dice.below(replicas.len())));
         if self.dice.one_in(2) {
             world.stop(third, Ending::Goodbye);
         }
@@ -289,16 +289,16 @@ impl Nemesis {
     }
 
     /// Whether the node may lose its store now, and if so whether it may lose its file as well.
-    /// The order of events survives one old disk among three seats or more, and is never put to more than that.
+    /// The order of events survives one old disk among three voters or more, and is never put to more than that.
     fn may_lose(&self, world: &mut World, host: HostId) -> Option<bool> {
         world.review_rot();
         let is_member =
             world.head().member(world.host(host).node()?).is_some() && !world.retired.contains(&host);
         // The founder orders the seating of the others alone, so for a moment longer its disk is the only one.
-        let knows_of_seats = |other| matches!(paddock_group::recorded_view(&world.host(other).media.file), Ok(Some(view)) if view.seats().len() >= 3);
+        let knows_of_voters = |other| matches!(paddock_consensus::recorded_view(&world.host(other).media.file), Ok(Some(view)) if view.voters().len() >= 3);
         let may_take_log = !world.has_lost_a_log()
-            && world.head().seats().len() >= 3
-            && world.all().any(|other| other != host && knows_of_seats(other));
+            && world.head().voters().len() >= 3
+            && world.all().any(|other| other != host && knows_of_voters(other));
         (is_member && (self.reckless || !world.has_losses())).then_some(may_take_log)
     }
 
@@ -318,15 +318,15 @@ impl Nemesis {
                     self.obstruct(
                         world,
                         [vec![host], everyone],
-                        &[Lane::Control, Lane::Pulse],
+                        &[Lane::Control, Lane::Liveness],
                         false,
                         until + world.lease(),
                     );
                 } else {
                     world.command(self.node(world)?, Command::TakeOver { disk });
-                    // So are some of the holders, which then go on serving it.
+                    // So are some of the replicas, which then go on serving it.
                     let plan = workload.disks.iter().find(|plan| plan.id == Some(disk))?;
-                    let mut deaf = holders(world, disk, plan.patches[0].start)?;
+                    let mut deaf = replicas(world, disk, plan.patches[0].start)?;
                     deaf.retain(|_| self.dice.one_in(2));
                     deaf.push(host);
                     self.dam(world, Traffic::Events, [everyone, deaf], until);
@@ -335,12 +335,12 @@ impl Nemesis {
             }
             _ => {
                 let sectors = workload.issue(world, client, Kind::Write)?;
-                let mut holders = holders(world, disk, sectors.start)?;
+                let mut replicas = replicas(world, disk, sectors.start)?;
                 let reached: Vec<_> = (0..self.dice.pick(&[1, 1, 2]))
-                    .map(|_| holders.swap_remove(self.dice.below(holders.len())))
+                    .map(|_| replicas.swap_remove(self.dice.below(replicas.len())))
                     .collect();
                 let slow = self.dice.one_in(3);
-                self.obstruct(world, [vec![host], holders], &[Lane::Guest], slow, until);
+                self.obstruct(world, [vec![host], replicas], &[Lane::Guest], slow, until);
                 if self.dice.one_in(2) {
                     // Nor do the others hear of the write from whoever has it, for a while.
                     let (everyone, until) =
@@ -416,11 +416,11 @@ impl Nemesis {
     }
 }
 
-/// The old and new holders of a sector.
-fn holders(world: &World, disk: DiskId, sector: u64) -> Option<Vec<HostId>> {
+/// The old and new replicas of a sector.
+fn replicas(world: &World, disk: DiskId, sector: u64) -> Option<Vec<HostId>> {
     let index = ObjectIndex::containing(world.guests.sectors.offset(sector));
     let slot = world.head().slot(world.head().disk(disk)?.slot_of(index))?;
-    Some(slot.all_holders().map(|node| world.host_of(node)).collect())
+    Some(slot.all_replicas().map(|node| world.host_of(node)).collect())
 }
 
 fn names(world: &World, hosts: &[HostId]) -> String {

@@ -21,12 +21,12 @@ fn members(world: &World) -> Option<String> {
         let is_back = member.map(|member| member.session).as_ref() == world.host(host).sessions.last()
             && world.host(host).process.as_ref().is_some_and(|process| !process.is_leaving);
         match member.map(|member| member.state) {
-            Some(MemberState::Out) | None if world.retired.contains(&host) && !head.is_seat(node) => {}
+            Some(MemberState::Out) | None if world.retired.contains(&host) && !head.is_voter(node) => {}
             Some(MemberState::Up) if is_back && !leaves => {}
             state => {
                 return Some(format!(
-                    "{name} is {state:?}; has returned: {is_back}; a seat: {}",
-                    head.is_seat(node)
+                    "{name} is {state:?}; has returned: {is_back}; a voter: {}",
+                    head.is_voter(node)
                 ));
             }
         }
@@ -40,15 +40,15 @@ fn members(world: &World) -> Option<String> {
     if let Some(host) = world.wary_gateways().next() {
         return Some(format!("the gateway of {} still minds a rollback", world.host(host).name));
     }
-    (head.seats().len() < 3).then(|| format!("there are {} seats", head.seats().len()))
+    (head.voters().len() < 3).then(|| format!("there are {} voters", head.voters().len()))
 }
 
 fn placement(world: &World) -> Option<String> {
     let head = world.head();
-    let at_target = |slot, holders: [NodeId; 3]| {
-        head.placement().target(slot).is_some_and(|target| holders.iter().all(|node| target.contains(node)))
+    let at_target = |slot, replicas: [NodeId; 3]| {
+        head.placement().target(slot).is_some_and(|target| replicas.iter().all(|node| target.contains(node)))
     };
-    let astray = head.slots().find(|&(slot, holders)| !at_target(slot, holders)).map(|(slot, _)| slot);
+    let astray = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
     let slot = astray.or(head.moves().next().map(|(slot, _)| slot))?;
     Some(format!("slot {slot} is not at its target: {}", describe(world, slot)))
 }
@@ -56,15 +56,15 @@ fn placement(world: &World) -> Option<String> {
 fn copies(world: &World) -> Option<String> {
     let head = world.head();
     let store = |node| world.host(world.host_of(node)).process.as_ref()?.replica.as_ref().map(Replica::store);
-    for (slot, holders) in head.slots() {
-        let [a, b, c] = holders.map(|node| store(node).map(|store| store.slot_digest(slot)));
+    for (slot, replicas) in head.slots() {
+        let [a, b, c] = replicas.map(|node| store(node).map(|store| store.slot_digest(slot)));
         if a != b || b != c {
             return Some(format!("the copies of slot {slot} differ: {}", describe(world, slot)));
         }
     }
     for (node, member) in head.members().filter(|(_, member)| member.state == MemberState::Up) {
         let is_spare =
-            |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_old_holder(node));
+            |&(slot, _): &(SlotId, _)| head.slot(slot).is_none_or(|slot| !slot.is_old_replica(node));
         if let Some((slot, _)) = store(node).and_then(|store| store.slots().find(is_spare)) {
             return Some(format!("{} still stores slot {slot}", member.name));
         }
@@ -75,8 +75,9 @@ fn copies(world: &World) -> Option<String> {
 fn describe(world: &World, slot: SlotId) -> String {
     let head = world.head();
     let names = |nodes: [NodeId; 3]| nodes.map(|node| head.name_of(node)).join(" ");
-    let (holders, target) =
-        (head.slot(slot).map(|slot| names(slot.old_holders())), head.placement().target(slot).map(names));
-    let newcomer = head.slot(slot).and_then(|slot| slot.moving).map(|moving| head.name_of(moving.newcomer));
-    format!("holders {holders:?}, target {target:?}, newcomer {newcomer:?}")
+    let (replicas, target) =
+        (head.slot(slot).map(|slot| names(slot.old_replicas())), head.placement().target(slot).map(names));
+    let incoming_replica =
+        head.slot(slot).and_then(|slot| slot.moving).map(|moving| head.name_of(moving.incoming_replica));
+    format!("replicas {replicas:?}, target {target:?}, incoming replica {incoming_replica:?}")
 }

@@ -291,7 +291,7 @@ impl Plan {
             patches.push(sectors.of_blocks(start..start + count));
         }
         if objects > 16 {
-            // Objects that are 16 apart share a slot, whose merges then take several pages.
+            // Objects that are 16 apart share a slot, whose resyncs then take several pages.
             let first = |object: u64| object * u64::from(OBJECT_BLOCKS);
             let objects = objects * dice.pick(&[1, 4]);
             patches.extend(

@@ -3,7 +3,7 @@
 use paddock_gateway::{ClientId, Ending, IoError, OpenError};
 use paddock_membership::{ClientIdentity, Command};
 use paddock_types::{Epoch, Generation};
-use paddock_wire::{Answer, Ask, Fence, Refusal, Request, RequestId, Target};
+use paddock_wire::{FencingToken, Refusal, ReplyBody, Request, RequestBody, RequestId, Target};
 
 use super::{Block, Cluster, HostId, Traffic};
 use crate::check::Rank;
@@ -110,8 +110,8 @@ impl Cluster {
         self.world.close(guest.client);
     }
 
-    pub fn is_swept(&self, block: Block) -> bool {
-        self.state().disk(block.disk).is_some_and(|disk| !disk.unswept)
+    pub fn is_clean(&self, block: Block) -> bool {
+        self.state().disk(block.disk).is_some_and(|disk| !disk.unclean)
     }
 
     #[track_caller]
@@ -211,16 +211,16 @@ impl Cluster {
     pub fn read_at(&mut self, node: HostId, block: Block, epoch: Epoch) -> Result<&'static str, Refusal> {
         let disk = self.state().disk(block.disk).expect("the disk exists");
         let (object, range) = locate(disk, block.number);
-        let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
-        let ask = Ask::Read { target, index: object.index, range, with_data: true };
+        let target = Target::Disk(FencingToken { disk: disk.id, generation: disk.generation });
+        let ask = RequestBody::Read { target, index: object.index, range, with_data: true };
         let request = Request { id: RequestId(0), epoch, position: self.state().position(), ask };
         self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
         self.wait_until(|cluster| cluster.world.probed.is_some());
         match self.world.probed.take().expect("it has come").answer {
-            Answer::Blocks(found) | Answer::Uncompared(found) => {
+            ReplyBody::Blocks(found) | ReplyBody::Uncompared(found) => {
                 Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0])))
             }
-            Answer::Refused(refusal) => Err(refusal),
+            ReplyBody::Refused(refusal) => Err(refusal),
             answer => panic!("a read was answered with {answer:?}"),
         }
     }

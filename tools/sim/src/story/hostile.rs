@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use paddock_membership::Event;
 use paddock_types::{Blocks, Content, Epoch, GatewayId, Generation, LayerId, Peer, Stamp, Version};
-use paddock_wire::{Answer, Ask, Fence, Request, RequestId, Target, WriteKind};
+use paddock_wire::{FencingToken, ReplyBody, Request, RequestBody, RequestId, Target, WriteKind};
 
 use super::{Block, Cluster, HostId};
 use crate::check::Rank;
@@ -20,7 +20,7 @@ const FIRST_TAG: u64 = 1 << 60;
 #[derive(Clone, Copy, Debug)]
 pub struct Forgery {
     pub block: Block,
-    pub fence: Fence,
+    pub fence: FencingToken,
     pub kind: WriteKind,
     pub version: Version,
     /// What the block says, if the version has data.
@@ -34,7 +34,7 @@ impl Cluster {
         let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
         Forgery {
             block,
-            fence: Fence { disk: block.disk, generation },
+            fence: FencingToken { disk: block.disk, generation },
             kind: WriteKind::Ordinary,
             version,
             word,
@@ -43,7 +43,7 @@ impl Cluster {
 
     /// Sends the write to one node in the name of `gateway`, and waits for the answer.
     #[track_caller]
-    pub fn forge(&mut self, gateway: HostId, node: HostId, forgery: Forgery) -> Answer {
+    pub fn forge(&mut self, gateway: HostId, node: HostId, forgery: Forgery) -> ReplyBody {
         let Forgery { block, fence, kind, version, word } = forgery;
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
         let tag = FIRST_TAG + self.words.len() as u64;
@@ -54,7 +54,7 @@ impl Cluster {
             _ => Bytes::new(),
         };
         let blocks = Blocks::uniform(range, version, data);
-        self.ask_as(gateway, node, Ask::Write { fence, index: object.index, blocks, kind })
+        self.ask_as(gateway, node, RequestBody::Write { fence, index: object.index, blocks, kind })
     }
 
     /// Tells the checker that the block may read as any forgery so far, as a clone of a forged snapshot may.
@@ -69,9 +69,10 @@ impl Cluster {
     #[track_caller]
     pub fn layer_at(&mut self, node: HostId, layer: LayerId, block: Block) -> (Version, &'static str) {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
-        let ask = Ask::Read { target: Target::Sealed(layer), index: object.index, range, with_data: true };
+        let ask =
+            RequestBody::Read { target: Target::Sealed(layer), index: object.index, range, with_data: true };
         match self.ask_as(node, node, ask) {
-            Answer::Blocks(found) | Answer::Uncompared(found) => {
+            ReplyBody::Blocks(found) | ReplyBody::Uncompared(found) => {
                 let values = self.world.values(block.number, &found);
                 (found.spans[0].version, values.map_or("damaged", |values| self.word(values[0])))
             }
@@ -81,31 +82,31 @@ impl Cluster {
 
     /// Sends any request to one node in the name of `host`, and waits for the answer.
     #[track_caller]
-    pub fn ask_as(&mut self, host: HostId, node: HostId, ask: Ask) -> Answer {
+    pub fn ask_as(&mut self, host: HostId, node: HostId, ask: RequestBody) -> ReplyBody {
         let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
         self.begin_ask(host, node, state.epoch(), ask);
         self.answer()
     }
 
     /// Sends any request under any epoch, so that [`Cluster::answer`] will have the reply.
-    pub fn begin_ask(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: Ask) {
+    pub fn begin_ask(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: RequestBody) {
         self.send_over(Link { host, life: 0, lane: Lane::Guest }, node, epoch, ask);
     }
 
     #[track_caller]
-    pub fn answer(&mut self) -> Answer {
+    pub fn answer(&mut self) -> ReplyBody {
         self.wait_until(|cluster| cluster.world.probed.is_some());
         self.world.probed.take().expect("it has come").answer
     }
 
     /// Sends a request a hundred times at once, over a link whose replies nobody reads.
-    pub fn flood(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: &Ask) {
+    pub fn flood(&mut self, host: HostId, node: HostId, epoch: Epoch, ask: &RequestBody) {
         for _ in 0..100 {
             self.send_over(Link { host, life: NO_PROCESS, lane: Lane::Guest }, node, epoch, ask.clone());
         }
     }
 
-    fn send_over(&mut self, link: Link, node: HostId, epoch: Epoch, ask: Ask) {
+    fn send_over(&mut self, link: Link, node: HostId, epoch: Epoch, ask: RequestBody) {
         let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
         let request = Request { id: RequestId(0), epoch, position: state.position(), ask };
         self.world.probe(node, link, request);

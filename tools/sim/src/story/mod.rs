@@ -11,8 +11,8 @@
 //! let guest = cluster.open(cluster.gateway(1), block);
 //! cluster.write(guest, block, "monday");
 //!
-//! let [holder, ..] = cluster.holders(block);
-//! cluster.stop(holder, Ending::PowerLoss);
+//! let [replica, ..] = cluster.replicas(block);
+//! cluster.stop(replica, Ending::PowerLoss);
 //! assert_eq!(cluster.read(guest, block), "monday");
 //! ```
 
@@ -24,8 +24,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::ValueEnum;
+use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
-use paddock_group::Census;
 use paddock_membership::{Command, Disk, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
@@ -103,7 +103,7 @@ impl Sim {
         Self(Setup { disk_delay, ..self.0 })
     }
 
-    /// An audit recovers the holders' stores, which is too slow for every write of a long story.
+    /// An audit recovers the replicas' stores, which is too slow for every write of a long story.
     #[must_use]
     pub fn auditing_one_write_in(self, audit_gap: u32) -> Self {
         Self(Setup { audit_gap, ..self.0 })
@@ -115,7 +115,7 @@ impl Sim {
         self
     }
 
-    /// Returns once the cluster has formed and filled its seats.
+    /// Returns once the cluster has formed and filled its voters.
     pub fn start(self) -> Cluster {
         let detail =
             std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
@@ -174,8 +174,8 @@ impl Cluster {
         self.state().member(self.id(node)).expect("the node has joined")
     }
 
-    pub fn seats(&self) -> Vec<HostId> {
-        self.state().seats().map(|seat| self.world.host_of(seat)).collect()
+    pub fn voters(&self) -> Vec<HostId> {
+        self.state().voters().map(|voter| self.world.host_of(voter)).collect()
     }
 
     pub fn leader(&self) -> Option<HostId> {
@@ -185,7 +185,7 @@ impl Cluster {
     }
 
     /// `None` unless the host runs.
-    pub fn control(&self, host: HostId) -> Option<&paddock_group::Control> {
+    pub fn control(&self, host: HostId) -> Option<&paddock_consensus::Control> {
         self.world.host(host).process.as_ref().map(|process| &process.control)
     }
 
@@ -228,13 +228,13 @@ impl Cluster {
         self.state().slot(self.slot_id(block)).expect("a disk's slots are in use")
     }
 
-    /// The old holders.
-    pub fn holders(&self, block: Block) -> [HostId; 3] {
-        self.slot(block).old_holders().map(|node| self.world.host_of(node))
+    /// The old replicas.
+    pub fn replicas(&self, block: Block) -> [HostId; 3] {
+        self.slot(block).old_replicas().map(|node| self.world.host_of(node))
     }
 
-    pub fn newcomer(&self, block: Block) -> Option<HostId> {
-        self.slot(block).moving.map(|moving| self.world.host_of(moving.newcomer))
+    pub fn incoming_replica(&self, block: Block) -> Option<HostId> {
+        self.slot(block).moving.map(|moving| self.world.host_of(moving.incoming_replica))
     }
 
     /// Makes a disk of one object, and returns its first block.
@@ -254,11 +254,11 @@ impl Cluster {
         self.world.command(self.leader().expect("there is one"), command);
     }
 
-    pub fn census(&mut self, through: HostId) -> Census {
-        self.world.census = None;
-        self.world.hand(through, Input::Control(ToControl::Census));
-        self.wait_until(|cluster| cluster.world.census.is_some());
-        self.world.census.as_deref().expect("it has come").clone()
+    pub fn quorum_status(&mut self, through: HostId) -> QuorumStatus {
+        self.world.quorum_status = None;
+        self.world.hand(through, Input::Control(ToControl::QuorumStatus));
+        self.wait_until(|cluster| cluster.world.quorum_status.is_some());
+        self.world.quorum_status.as_deref().expect("it has come").clone()
     }
 
     /// What `paddock status` would report, asked of a running node.
@@ -267,7 +267,7 @@ impl Cluster {
     }
 
     pub fn health_after_waiting(&mut self, through: HostId, waited: Duration) -> Health {
-        let heard = self.census(through).heard;
+        let heard = self.quorum_status(through).heard;
         let reports = heard.into_iter().map(|it| (it.peer, Heard { age: Duration::ZERO, report: it.report }));
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
@@ -312,7 +312,7 @@ impl Cluster {
         self.audit();
     }
 
-    /// Checks that every acknowledged write would be on two holders if the power failed everywhere now.
+    /// Checks that every acknowledged write would be on two replicas if the power failed everywhere now.
     #[track_caller]
     pub fn audit(&mut self) {
         self.world.review_rot();

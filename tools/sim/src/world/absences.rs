@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_group::Beat;
+use paddock_consensus::Beat;
 use paddock_membership::{Departure, Event, Member, MemberState, Session, State, View};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
@@ -30,9 +30,9 @@ pub(super) struct Absences {
     answers: BTreeMap<(Session, HostId), Time>,
     /// Each node that has left or returned again, with the epoch of the return before that.
     departures: BTreeSet<(NodeId, Epoch)>,
-    /// The processes whose departure was logged together with a mark, and until when that mark's author had heard them.
-    final_marks: BTreeMap<Session, Time>,
-    /// Those of them that said goodbye, with a mark that the log took.
+    /// The processes whose departure was logged together with a watermark, and until when that watermark's author had heard them.
+    final_watermarks: BTreeMap<Session, Time>,
+    /// Those of them that said goodbye, with a watermark that the log took.
     goodbyes: BTreeSet<Session>,
     /// The processes that said, as they returned, that the voters remembered their predecessor.
     remembered: BTreeSet<Session>,
@@ -129,42 +129,43 @@ impl World {
     pub(super) fn note_absence(&mut self, earlier: &State, head: &State, event: &Event) {
         if let Event::Arrive(arrival) = event {
             let node = NodeId::of(&arrival.name);
-            let has_ended = |&epoch: &Epoch| head.member(node).is_some_and(|it| it.return_epoch != epoch);
+            let has_ended = |&epoch: &Epoch| head.member(node).is_some_and(|it| it.rejoin_epoch != epoch);
             self.absences.departures.extend(arrival.follows.filter(has_ended).map(|epoch| (node, epoch)));
         }
         match *event {
             // The node may leave or return again in the same entry, so that no state shows it `Up`.
-            Event::CaughtUp { node, return_epoch } => {
-                let is_current = earlier.member(node).is_some_and(|it| it.return_epoch == return_epoch);
+            Event::CaughtUp { node, rejoin_epoch } => {
+                let is_current = earlier.member(node).is_some_and(|it| it.rejoin_epoch == rejoin_epoch);
                 if is_current
-                    && !self.absences.departures.contains(&(node, return_epoch))
+                    && !self.absences.departures.contains(&(node, rejoin_epoch))
                     && earlier.is_present(node)
                 {
                     self.absences.behind_since.remove(&node);
                 }
             }
-            Event::Leave { node, return_epoch, cause, mark } => {
-                let is_current = |it: &&Member| it.return_epoch == return_epoch && it.state.is_present();
+            Event::Leave { node, rejoin_epoch, cause, watermark } => {
+                let is_current = |it: &&Member| it.rejoin_epoch == rejoin_epoch && it.state.is_present();
                 let Some(member) = earlier.member(node).filter(is_current) else { return };
                 // Of a report and a goodbye in one entry, only the first takes effect.
-                let is_first = self.absences.departures.insert((node, return_epoch));
-                let Some(mark) = mark.filter(|_| is_first) else { return };
+                let is_first = self.absences.departures.insert((node, rejoin_epoch));
+                let Some(watermark) = watermark.filter(|_| is_first) else { return };
                 let heard_until = match cause {
                     Departure::Goodbye => Some(self.now()),
                     Departure::Gone => self.last_heard(member.session, |voter| self.leads(voter)),
                 };
-                let is_taken =
-                    head.member(node).is_some_and(|it| (it.mark, it.return_epoch) == (mark, return_epoch));
+                let is_taken = head
+                    .member(node)
+                    .is_some_and(|it| (it.watermark, it.rejoin_epoch) == (watermark, rejoin_epoch));
                 if cause == Departure::Goodbye && is_taken {
                     self.absences.goodbyes.insert(member.session);
                 }
-                self.absences.final_marks.extend(heard_until.map(|until| (member.session, until)));
+                self.absences.final_watermarks.extend(heard_until.map(|until| (member.session, until)));
             }
             // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
             Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard.is_some() => {
                 let (node, now) = (NodeId::of(&arrival.name), self.now());
                 let returns = earlier.member(node).zip(head.member(node));
-                if returns.is_some_and(|(was, is)| was.return_epoch != is.return_epoch) {
+                if returns.is_some_and(|(was, is)| was.rejoin_epoch != is.rejoin_epoch) {
                     self.absences.behind_since.entry(node).or_insert(now);
                     self.absences.remembered.insert(arrival.session);
                 }
@@ -184,17 +185,17 @@ impl World {
     /// process that could still tell the returning one, or to the leader that logged the node's departure.
     pub(super) fn is_forgotten(&self, node: NodeId, time: Time, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
-        let Absences { starts, stops, final_marks, remembered, .. } = &self.absences;
+        let Absences { starts, stops, final_watermarks, remembered, .. } = &self.absences;
         let could_tell = |voter| stops.get(&voter).is_none_or(|&stop| stop > starts[&is.session]);
         let by_voters = self.last_heard(was.session, could_tell).filter(|_| remembered.contains(&is.session));
-        let heard = by_voters.max(final_marks.get(&was.session).copied());
+        let heard = by_voters.max(final_watermarks.get(&was.session).copied());
         // Promise 7 allows a lease and a half, by clocks that may be slow.
         was.session != is.session && heard.is_none_or(|heard| time - heard > self.lease() * 13 / 8)
     }
 
     /// Whether the drive with which the node returns can certainly be checked. It is the same process, or it said goodbye
-    /// with its mark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
-    /// Each must have had three of its heartbeats over an interval, or one that followed its own return (R10).
+    /// with its watermark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
+    /// Each must have had three of its heartbeats over an interval, or one that followed its own return (rejoin rule).
     pub(super) fn is_surely_remembered(&self, node: NodeId, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
         let Absences { starts, stops, series, answers, goodbyes, .. } = &self.absences;
@@ -214,8 +215,8 @@ impl World {
                 && series.is_some_and(|it| it.shows_a_live_process(beat))
                 && answered.is_some_and(|&answered| answered - starts[&is.session] <= beat)
         };
-        let mut others = earlier.seats().filter(|&seat| seat != node).peekable();
-        was.mark.boot == was.return_epoch && others.peek().is_some() && others.all(must_remember)
+        let mut others = earlier.voters().filter(|&voter| voter != node).peekable();
+        was.watermark.boot == was.rejoin_epoch && others.peek().is_some() && others.all(must_remember)
     }
 
     pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {

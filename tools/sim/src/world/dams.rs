@@ -1,6 +1,6 @@
 //! Holds chosen traffic back, so that a story or a storm can decide what arrives when.
 
-use paddock_wire::{Answer, Ask};
+use paddock_wire::{ReplyBody, RequestBody};
 
 use super::World;
 use crate::host::{HostId, Input, Packet, ToControl};
@@ -14,13 +14,13 @@ pub enum Traffic {
     Events,
     /// Requests of gateways, and their replies.
     Io,
-    /// Of those, only the writes, and only the first step of a sweep.
+    /// Of those, only the writes, and only the first step of a consistency check.
     Writes,
-    Sweeps,
+    ConsistencyChecks,
     /// Requests of replicas, and their replies.
-    Merges,
+    Resyncs,
     /// Of those, only the replies that carry data.
-    MergeData,
+    ResyncData,
     /// What a replica proposes: that it has caught up, rebuilt or filled.
     Notices,
 }
@@ -82,19 +82,21 @@ impl Traffic {
         match (self, packet) {
             // The end of a connection never comes late enough to be taken for another's.
             (_, Packet::Closed(_)) if self != Self::Everything => false,
-            (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, Ask::Write { .. }),
-            (Self::Sweeps, Packet::Request(_, request)) => matches!(request.ask, Ask::Survey { .. }),
-            (Self::MergeData, Packet::Reply(link, reply)) => {
-                link.lane == Lane::Merge
-                    && matches!(&reply.answer, Answer::Blocks(blocks) | Answer::Uncompared(blocks) if !blocks.data.is_empty())
+            (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, RequestBody::Write { .. }),
+            (Self::ConsistencyChecks, Packet::Request(_, request)) => {
+                matches!(request.ask, RequestBody::Survey { .. })
+            }
+            (Self::ResyncData, Packet::Reply(link, reply)) => {
+                link.lane == Lane::Resync
+                    && matches!(&reply.answer, ReplyBody::Blocks(blocks) | ReplyBody::Uncompared(blocks) if !blocks.data.is_empty())
             }
             _ => matches!(
                 (self, packet.lane()),
                 (Self::Everything, _)
-                    | (Self::Heartbeats, Lane::Pulse)
+                    | (Self::Heartbeats, Lane::Liveness)
                     | (Self::Events, Lane::Control)
                     | (Self::Io, Lane::Guest)
-                    | (Self::Merges, Lane::Merge)
+                    | (Self::Resyncs, Lane::Resync)
             ),
         }
     }

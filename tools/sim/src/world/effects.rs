@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use paddock_consensus::Exit;
 use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
-use paddock_group::Exit;
 use paddock_membership::{Departure, Disk, Event, Intent, MemberState, Refusal, View};
 use paddock_types::{SlotId, Time};
 
@@ -55,7 +55,7 @@ impl World {
                 self.agenda.after(delay, Happening::Persisted { host, life });
             }
             Effect::Install(view) => self.install(host, &view)?,
-            Effect::Census(census) => self.census = Some(census),
+            Effect::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
             Effect::Opened(client, result) if client.0 >= VM_TAGS => {
                 let view = self.host(host).process.as_ref().and_then(|process| process.gateway_view.clone());
                 let result = result.map(|_| view.expect("the gateway has just answered"));
@@ -117,8 +117,8 @@ impl World {
         }
         self.note_removed_disks(earlier, head);
         self.note_ancestry(head);
-        if earlier.seats().ne(head.seats()) {
-            self.seats_forgot_at = self.now();
+        if earlier.voters().ne(head.voters()) {
+            self.voters_forgot_at = self.now();
         }
         if earlier.epoch() != head.epoch() {
             trace!(self, Events, "{}", summary(head));
@@ -131,17 +131,17 @@ impl World {
         Ok(())
     }
 
-    /// A cut-off node has stopped serving by the time anyone reports it gone (promise 3, R2). The report may
+    /// A cut-off node has stopped serving by the time anyone reports it gone (promise 3, the lease rule). The report may
     /// then wait any time to be ordered, so the node may have been heard again, but its lease did run out.
     fn check_departure(&self, earlier: &View, head: &View, event: &Event) -> Result<(), Violation> {
-        let &Event::Leave { node, return_epoch, cause: Departure::Gone, .. } = event else { return Ok(()) };
+        let &Event::Leave { node, rejoin_epoch, cause: Departure::Gone, .. } = event else { return Ok(()) };
         let host = self.host(self.host_of(node));
         let (Some(process), Some(member)) = (&host.process, head.member(node)) else { return Ok(()) };
         let took_effect = earlier.is_present(node)
             && member.state == MemberState::Away
-            && member.return_epoch == return_epoch;
+            && member.rejoin_epoch == rejoin_epoch;
         let left = process.lease - process.clock.read(self.now());
-        let never_ran_out = !left.is_zero() && process.unleased_at < self.order.began(return_epoch);
+        let never_ran_out = !left.is_zero() && process.unleased_at < self.order.began(rejoin_epoch);
         if took_effect
             && host.sessions.last() == Some(&member.session)
             && never_ran_out

@@ -12,7 +12,7 @@ use paddock_types::{Content, ObjectId, ObjectIndex, SlotId, Stamp};
 use super::World;
 use crate::host::{HostId, Media, locate};
 
-/// One version of one block. It names no layer, because a fold carries a version from one layer to another.
+/// One version of one block. It names no layer, because a coalesce carries a version from one layer to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct BlockVersion {
     slot: SlotId,
@@ -36,7 +36,7 @@ impl World {
         let mut erased = with_data(drive);
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {
             let is_replica =
-                |slot| self.head().slot(slot).is_some_and(|slot| slot.all_holders().any(|it| it == node));
+                |slot| self.head().slot(slot).is_some_and(|slot| slot.all_replicas().any(|it| it == node));
             for kept in with_data(&self.host(host).media).iter().filter(|kept| is_replica(kept.slot)) {
                 erased.remove(kept);
             }
@@ -50,7 +50,7 @@ impl World {
     pub(super) fn is_erased(&self, disk: &Disk, block: u64, tag: u64) -> bool {
         let (wanted, range) = locate(disk, block);
         let Some(slot) = self.head().slot(wanted.slot) else { return false };
-        let hosts = Vec::from_iter(slot.all_holders().map(|node| self.host_of(node)));
+        let hosts = Vec::from_iter(slot.all_replicas().map(|node| self.host_of(node)));
         let has_data = |version: &BlockVersion| {
             let mut drives = hosts.iter().filter(|host| !self.retired.contains(host));
             drives.any(|&host| with_data(&self.host(host).media).contains(version))

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use paddock_membership::{BlockId, Disk, Member, MemberState, State, View};
 use paddock_store::MemoryDevice;
 use paddock_types::{
-    BLOCK_BYTES, Content, Losses, Mark, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time,
+    BLOCK_BYTES, Content, Losses, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time, Watermark,
 };
 
 use super::rollbacks::{Versions, versions_on};
@@ -51,11 +51,11 @@ pub(super) struct Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Harm {
-    /// The store is behind a mark in the log, or is another store.
+    /// The store is behind a watermark in the log, or is another store.
     Erasure,
-    /// The store is behind a mark that a majority of seats had heard by then, but not logged.
+    /// The store is behind a watermark that a majority of voters had heard by then, but not logged.
     ErasureAfter(Time),
-    /// The store has gone back, but not behind any mark that a majority of seats have heard.
+    /// The store has gone back, but not behind any watermark that a majority of voters have heard.
     LateErasure,
     /// The whole host has gone back, with the running process.
     Reversion,
@@ -66,7 +66,7 @@ enum Harm {
 }
 
 impl Loss {
-    /// In whichever layer, because a fold or a flattening carries the damage along.
+    /// In whichever layer, because a coalesce or a flattening carries the damage along.
     fn is_lone(&self, disk: &Disk, block: u64) -> bool {
         let (wanted, range) = locate(disk, block);
         let mut lone = self.lone_blocks.iter();
@@ -97,7 +97,7 @@ impl World {
         self.open_losses().next().is_some()
     }
 
-    /// Whether rot has met another loss, a holder that was given up, or a wait for a verifier, so that a block may be damaged for good.
+    /// Whether rot has met another loss, a replica that was given up, or a wait for a verifier, so that a block may be damaged for good.
     pub(crate) fn has_lasting_rot(&self) -> bool {
         self.lasting_rot().next().is_some()
     }
@@ -140,7 +140,7 @@ impl World {
     /// Does nothing, and says so, if the host is no member yet.
     pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
         let found =
-            self.inspect_device(host, &older.device).map(|copy| copy.store.mark()).unwrap_or_default();
+            self.inspect_device(host, &older.device).map(|copy| copy.store.watermark()).unwrap_or_default();
         let Some(harm) = self.erasure(host, found) else { return false };
         trace!(
             self,
@@ -224,8 +224,9 @@ impl World {
             self.inspect_device(host, &device)
         });
         let (Ok(before), Ok(after)) = (before, after) else { return false };
-        let unnoticed = after.store.lost() == Losses::None && !after.store.mark().covers(before.store.mark());
-        if unnoticed && self.erasure(host, after.store.mark()) != Some(Harm::Erasure) {
+        let unnoticed =
+            after.store.lost() == Losses::None && !after.store.watermark().covers(before.store.watermark());
+        if unnoticed && self.erasure(host, after.store.watermark()) != Some(Harm::Erasure) {
             return false;
         }
         trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
@@ -278,17 +279,17 @@ impl World {
         }
     }
 
-    /// Checks how each return was judged (R10), and notes which losses the new epoch has made good.
+    /// Checks how each return was judged (rejoin rule), and notes which losses the new epoch has made good.
     pub(super) fn follow_losses(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
         for (node, was) in earlier.members() {
-            if head.member(node).is_some_and(|member| member.return_epoch != was.return_epoch) {
-                self.judge_return(node, earlier, head)?;
+            if head.member(node).is_some_and(|member| member.rejoin_epoch != was.rejoin_epoch) {
+                self.judge_rejoin(node, earlier, head)?;
             }
         }
         let open = self.open_losses().count();
         for loss in self.losses.iter_mut().filter(|loss| !loss.made_good) {
             let node = self.hosts[loss.host.0].node().expect("only nodes lose data");
-            let is_gone = head.slots_of(node).next().is_none() && !head.is_seat(node);
+            let is_gone = head.slots_of(node).next().is_none() && !head.is_voter(node);
             loss.lacks_data.extend(earlier.distrusted_slots(node).filter(|&slot| head.trusts(node, slot)));
             loss.lacks_data.retain(|&slot| !head.is_verified(node, slot));
             loss.made_good = match loss.harm {
@@ -309,17 +310,18 @@ impl World {
         if self.open_losses().count() < open { self.audit_everything() } else { Ok(()) }
     }
 
-    fn judge_return(&mut self, node: NodeId, earlier: &State, head: &View) -> Result<(), Violation> {
+    fn judge_rejoin(&mut self, node: NodeId, earlier: &State, head: &View) -> Result<(), Violation> {
         let id = self.host_of(node);
         let (host, session) = (&self.hosts[id.0], head.member(node).map(|member| member.session));
         let life =
             1 + host.sessions.iter().position(|&each| Some(each) == session).expect("sessions are recorded");
         // A slot can be handed over to the node in the entry that logs its return.
-        let arriving = earlier.moves().filter(|(_, moving)| moving.newcomer == node).map(|(slot, _)| slot);
+        let arriving =
+            earlier.moves().filter(|(_, moving)| moving.incoming_replica == node).map(|(slot, _)| slot);
         let mut kept = earlier
             .slots_of(node)
             .chain(arriving)
-            .filter(|&slot| head.slot(slot).is_some_and(|slot| slot.is_old_holder(node)));
+            .filter(|&slot| head.slot(slot).is_some_and(|slot| slot.is_old_replica(node)));
         let trusted = kept.any(|slot| head.trusts(node, slot));
         let doubted = head
             .distrusted_slots(node)
@@ -356,7 +358,7 @@ impl World {
             loss.returned = true;
             let must_be_noticed = match loss.harm {
                 Harm::Erasure => true,
-                Harm::ErasureAfter(heard) => self.seats_forgot_at < heard,
+                Harm::ErasureAfter(heard) => self.voters_forgot_at < heard,
                 Harm::LateErasure | Harm::Reversion => false,
                 Harm::Rot | Harm::OldLog | Harm::Destruction => continue,
             };
@@ -402,13 +404,14 @@ impl World {
         if self.open_losses().any(|loss| loss.host != host) {
             self.totals.suffered(Fault::SecondLoss);
         }
-        if takes_log && self.host(host).node().is_some_and(|node| self.head().is_seat(node)) {
-            self.totals.suffered(Fault::OldSeatDisk);
+        if takes_log && self.host(host).node().is_some_and(|node| self.head().is_voter(node)) {
+            self.totals.suffered(Fault::OldVoterDisk);
         }
         let life = self.host(host).life();
         let (returned, judged, made_good, compounded, rotten) = Default::default();
         let (head, node) = (self.head(), self.host(host).node().expect("only nodes lose data"));
-        let arriving = head.moves().filter(|(_, moving)| moving.newcomer == node).map(|(slot, _)| slot);
+        let arriving =
+            head.moves().filter(|(_, moving)| moving.incoming_replica == node).map(|(slot, _)| slot);
         let slots = head.slots_of(node).chain(arriving).collect();
         self.losses.push(Loss {
             host,
@@ -441,7 +444,7 @@ impl World {
         self.note_lone_blocks();
     }
 
-    /// Call this as soon as a wait for a verifier begins. The merge that ends the wait copies the damaged stamp,
+    /// Call this as soon as a wait for a verifier begins. The resync that ends the wait copies the damaged stamp,
     /// and after that nothing shows that one replica had it alone.
     pub(super) fn note_lone_blocks(&mut self) {
         for at in 0..self.losses.len() {
@@ -455,7 +458,7 @@ impl World {
     }
 
     /// The bad blocks that hold the only copy of a write, in the slots where an unverified copy waits for this host.
-    /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (R10).
+    /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (rejoin rule).
     fn lone_bad_blocks_of_verifier(&self, host: HostId) -> Vec<(ObjectId, u16)> {
         let (head, node) = (self.head(), self.host(host).node());
         let verified = self.justified_waits().filter(|&(.., verifier)| Some(verifier) == node);
@@ -468,24 +471,26 @@ impl World {
             slots.contains(&object.slot) && (!block.intact || block.version.content == Content::Damaged)
         });
         let lone = bad.filter(|&(object, ref block)| {
-            let has_it = |holder: NodeId| {
-                let versions = versions_on(&self.host(self.host_of(holder)).media).unwrap_or_default();
+            let has_it = |replica: NodeId| {
+                let versions = versions_on(&self.host(self.host_of(replica)).media).unwrap_or_default();
                 versions.get(&(object, block.block)).is_some_and(|copy| copy.stamp >= block.version.stamp)
             };
-            let mut holders = head.slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
-            holders.all(|holder| Some(holder) == node || !has_it(holder))
+            let mut replicas = head.slot(object.slot).into_iter().flat_map(|slot| slot.old_replicas());
+            replicas.all(|replica| Some(replica) == node || !has_it(replica))
         });
         lone.map(|(object, block)| (object, block.block)).collect()
     }
 
     /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.
-    fn erasure(&self, host: HostId, found: Mark) -> Option<Harm> {
-        let &Member { mark: logged, return_epoch, .. } = self.head().member(self.host(host).node()?)?;
+    fn erasure(&self, host: HostId, found: Watermark) -> Option<Harm> {
+        let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
         match heard {
             _ if !found.covers(logged) => Some(Harm::Erasure),
-            Some((at, mark))
-                if mark.store == logged.store && mark.boot == return_epoch && !found.covers(mark) =>
+            Some((at, watermark))
+                if watermark.store == logged.store
+                    && watermark.boot == rejoin_epoch
+                    && !found.covers(watermark) =>
             {
                 Some(Harm::ErasureAfter(at))
             }
@@ -512,13 +517,15 @@ impl World {
         else {
             return false;
         };
-        let is_current =
-            self.head().member(node).is_some_and(|member| replica.report().mark.boot == member.return_epoch);
+        let is_current = self
+            .head()
+            .member(node)
+            .is_some_and(|member| replica.report().watermark.boot == member.rejoin_epoch);
         is_current
             && self.head().distrusted_slots(node).next().is_none()
             && self.bad_blocks(host).is_some_and(|bad| bad.is_empty())
             && copy.store.lost() == Losses::None
-            && copy.store.mark().covers(replica.report().mark)
+            && copy.store.watermark().covers(replica.report().watermark)
     }
 }
 

@@ -20,8 +20,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use paddock_consensus::{QuorumStatus, Role};
 use paddock_gateway::{ClientId, Io, IoError, OpenError, Outcome};
-use paddock_group::{Census, Role};
 use paddock_membership::{ClientIdentity, Command, Event, State, View};
 use paddock_types::{DiskId, NodeId, Peer, Position, SlotId, Time};
 use paddock_wire::Reply;
@@ -66,11 +66,11 @@ pub(crate) struct World {
     pub(crate) trace: Option<Trace>,
     /// For the driver to take.
     pub(crate) sightings: VecDeque<Sighting>,
-    pub(crate) census: Option<Arc<Census>>,
+    pub(crate) quorum_status: Option<Arc<QuorumStatus>>,
     pub(crate) dams: BTreeMap<u64, Dam>,
     /// The reply to a request that no gateway sent.
     pub(crate) probed: Option<Reply>,
-    /// The operator has accepted no loss yet, or a node has been distrusted anew since (R12).
+    /// The operator has accepted no loss yet, or a node has been distrusted anew since (no-silent-loss rule).
     pub(crate) has_unaccepted_loss: bool,
     /// Hosts that will never run again.
     pub(crate) retired: Vec<HostId>,
@@ -85,8 +85,8 @@ pub(crate) struct World {
     absences: Absences,
     verifiers: Verifiers,
     pub(crate) write_log: WriteLog,
-    /// When a seat last stopped or the seats changed, so that marks which were only heard may be forgotten.
-    seats_forgot_at: Time,
+    /// When a voter last stopped or the voters changed, so that watermarks which were only heard may be forgotten.
+    voters_forgot_at: Time,
     /// When a replica of each slot last refused a request because it was full.
     full_at: BTreeMap<SlotId, Time>,
     /// What each running process has installed.
@@ -140,7 +140,7 @@ impl World {
             totals: Totals::default(),
             trace,
             sightings: VecDeque::new(),
-            census: None,
+            quorum_status: None,
             dams: BTreeMap::new(),
             probed: None,
             has_unaccepted_loss: true,
@@ -157,7 +157,7 @@ impl World {
             absences: Absences::default(),
             verifiers: Verifiers::default(),
             write_log: WriteLog::default(),
-            seats_forgot_at: Time::ZERO,
+            voters_forgot_at: Time::ZERO,
             positions: BTreeMap::new(),
             last_due: BTreeMap::new(),
             effects: Vec::new(),
@@ -170,7 +170,8 @@ impl World {
         for number in 1..=world.setup.gateways {
             world.add_host(format!("g{number}"), Role::Gateway);
         }
-        world.hosts[0].media.file = paddock_group::genesis(world.setup.settings.clone(), NodeId::of("n1"));
+        world.hosts[0].media.file =
+            paddock_consensus::genesis(world.setup.settings.clone(), NodeId::of("n1"));
         world.all().try_for_each(|host| world.start(host))?;
         Ok(world)
     }

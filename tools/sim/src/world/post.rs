@@ -6,7 +6,7 @@ use paddock_wire::Request;
 
 use super::{Happening, World};
 use crate::check::Violation;
-use crate::host::{HostId, Input, Link, Packet, ToControl, ToData, ToGateway, ToPulse};
+use crate::host::{HostId, Input, Link, Packet, ToControl, ToData, ToGateway, ToLiveness};
 use crate::network::{Fate, Lane};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -18,8 +18,8 @@ impl World {
         let lane = packet.lane();
         let address = match lane {
             Lane::Control => process.control.address_of(peer),
-            Lane::Pulse => process.pulse.address_of(peer),
-            Lane::Guest | Lane::Merge => return self.post(from, self.by_peer[&peer], packet),
+            Lane::Liveness => process.liveness.address_of(peer),
+            Lane::Guest | Lane::Resync => return self.post(from, self.by_peer[&peer], packet),
         };
         if address.is_some() || process.linked.contains(&(peer, lane)) {
             self.post(from, self.by_peer[&peer], packet);
@@ -86,12 +86,12 @@ impl World {
         }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
-            (Packet::Beat(beat), _) => Input::Pulse(ToPulse::Beat(peer, beat)),
+            (Packet::Beat(beat), _) => Input::Liveness(ToLiveness::Beat(peer, beat)),
             (Packet::Request(link, request), _) => {
                 Input::Data(ToData::Request(Caller { link: link.number(), peer }, request))
             }
             (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
-                Lane::Merge => Input::Data(ToData::Reply(node, reply)),
+                Lane::Resync => Input::Data(ToData::Reply(node, reply)),
                 _ => Input::Gateway(ToGateway::Reply(node, reply)),
             },
             (Packet::Reply(..), _) => return Ok(()),
@@ -108,7 +108,7 @@ impl World {
         let (now, thread) = (self.now(), input.thread());
         let busy = self.dice.one_in(8);
         let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
-        if matches!(lane, Lane::Control | Lane::Pulse) {
+        if matches!(lane, Lane::Control | Lane::Liveness) {
             process.linked.insert((from, lane));
         }
         if busy || process.schedule(thread).held_until > now {
@@ -125,10 +125,10 @@ impl World {
         process.linked.remove(&(peer, lane));
         let input = match (lane, peer) {
             (Lane::Control, _) => Input::Control(ToControl::Disconnected(peer)),
-            (Lane::Pulse, _) => Input::Pulse(ToPulse::Closed(peer)),
+            (Lane::Liveness, _) => Input::Liveness(ToLiveness::Closed(peer)),
             (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node)),
-            (Lane::Merge, Peer::Node(node)) => Input::Data(ToData::Disconnected(node)),
-            (Lane::Guest | Lane::Merge, Peer::Gateway(_)) => return,
+            (Lane::Resync, Peer::Node(node)) => Input::Data(ToData::Disconnected(node)),
+            (Lane::Guest | Lane::Resync, Peer::Gateway(_)) => return,
         };
         self.hand(host, input);
     }

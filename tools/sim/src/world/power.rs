@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use paddock_group::Config;
+use paddock_consensus::Config;
 use paddock_membership::Session;
 use paddock_store::{OpenError, Owner, Room, Settings, Store};
 use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
@@ -87,8 +87,8 @@ impl World {
         host.media.device.kill();
         host.media.interrupt_writing(&mut self.dice);
         self.positions.remove(&id);
-        if self.host(id).node().is_some_and(|node| self.head().is_seat(node)) {
-            self.seats_forgot_at = self.now();
+        if self.host(id).node().is_some_and(|node| self.head().is_voter(node)) {
+            self.voters_forgot_at = self.now();
         }
         if ending == Ending::Kill {
             self.close_links(id);
@@ -134,7 +134,7 @@ impl World {
         for other in self.all() {
             for &lane in Lane::ALL {
                 let Some(process) = &self.host(other).process else { continue };
-                if matches!(lane, Lane::Guest | Lane::Merge) || process.linked.contains(&(peer, lane)) {
+                if matches!(lane, Lane::Guest | Lane::Resync) || process.linked.contains(&(peer, lane)) {
                     self.post(ended, other, Packet::Closed(lane));
                 }
             }

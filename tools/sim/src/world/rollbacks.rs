@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter;
 
-use paddock_membership::{Disk, Holder, State};
+use paddock_membership::{AssignedReplica, Disk, State};
 use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version};
 
 use super::World;
@@ -40,10 +40,10 @@ pub(super) struct Exposure {
     node: NodeId,
     returned_at: Time,
     /// The node's slots, with the replicas that they had at its return.
-    slots: BTreeMap<SlotId, [Holder; 3]>,
+    slots: BTreeMap<SlotId, [AssignedReplica; 3]>,
     /// `None` if rot on the node's drive hides which they are. Then any earlier write to its slots may be lost.
     blocks: Option<LostBlocks>,
-    /// The disks whose gateway had seen a later mark than the drive came back with, while it keeps them.
+    /// The disks whose gateway had seen a later watermark than the drive came back with, while it keeps them.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
     /// The epoch of the return. A gateway learns of the rollback only when it installs that.
     epoch: Epoch,
@@ -59,11 +59,11 @@ impl World {
     /// The node has returned with an old drive, and is still trusted. Before the rollback it `had` these versions.
     pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, earlier: &State, head: &State) {
         let node = self.host(host).node().expect("only nodes have drives");
-        let found = self.inspect(host).map(|copy| copy.store.mark()).unwrap_or_default();
+        let found = self.inspect(host).map(|copy| copy.store.watermark()).unwrap_or_default();
         let mut guarded = BTreeMap::new();
         for gateway in self.running() {
             let process = self.host(gateway).process.as_ref().expect("it runs");
-            if process.marks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
+            if process.watermarks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
                 for disk in head.disks().filter(|disk| disk.ownership.is_owned_by(process.attachment)) {
                     let generation = process.generations.get(&disk.id).copied();
                     guarded
@@ -82,7 +82,7 @@ impl World {
         self.exposures.push(Exposure {
             node,
             returned_at: self.now(),
-            slots: head.slots_of(node).filter_map(|id| Some((id, head.slot(id)?.holders))).collect(),
+            slots: head.slots_of(node).filter_map(|id| Some((id, head.slot(id)?.replicas))).collect(),
             blocks,
             guarded,
             epoch: head.epoch(),
@@ -95,11 +95,14 @@ impl World {
         let (drives, mut exposed) = (self.readable_drives(), LostBlocks::new());
         let own = drives.get(&node)?;
         for (key @ (object, block), newest) in had {
-            let Some(slot) = head.slot(object.slot).filter(|slot| slot.is_old_holder(node)) else { continue };
-            let copy_of = |holder: NodeId| drives.get(&holder).and_then(|drive| drive.get(&key)).copied();
-            let has = |holder: NodeId, stamp: Stamp| copy_of(holder).is_some_and(|copy| copy.stamp >= stamp);
-            let others = Vec::from_iter(slot.all_holders().filter(|&holder| holder != node));
-            let has_newest = |&holder: &NodeId| copy_of(holder) >= Some(newest);
+            let Some(slot) = head.slot(object.slot).filter(|slot| slot.is_old_replica(node)) else {
+                continue;
+            };
+            let copy_of = |replica: NodeId| drives.get(&replica).and_then(|drive| drive.get(&key)).copied();
+            let has =
+                |replica: NodeId, stamp: Stamp| copy_of(replica).is_some_and(|copy| copy.stamp >= stamp);
+            let others = Vec::from_iter(slot.all_replicas().filter(|&replica| replica != node));
+            let has_newest = |&replica: &NodeId| copy_of(replica) >= Some(newest);
             if has_newest(&node) || others.iter().all(has_newest) || !head.trusts(node, object.slot) {
                 continue;
             }
@@ -112,7 +115,7 @@ impl World {
                     || self.has_returned_with_loss_since(partner, sent) && !head.trusts(partner, object.slot)
             };
             let must_wait = |stamp: Stamp, sent: Time| {
-                let pair = Vec::from_iter(slot.old_holders().into_iter().filter(|&holder| holder != node));
+                let pair = Vec::from_iter(slot.old_replicas().into_iter().filter(|&replica| replica != node));
                 let mut roles = pair.iter().zip(pair.iter().rev());
                 self.is_forgotten(node, sent, earlier, head)
                     && roles.any(|(&third, &partner)| {
@@ -139,11 +142,11 @@ impl World {
         }
         let (drives, head, now) = (self.readable_drives(), self.order.head(), self.now());
         for (key, lost) in self.exposures.iter_mut().filter_map(|it| it.blocks.as_mut()).flatten() {
-            // A newcomer may have been filled before the repair, and then its handover takes a copy away.
+            // An incoming replica may have been filled before the repair, and then its handover takes a copy away.
             let Some(slot) = head.slot(key.0.slot).filter(|slot| slot.moving.is_none()) else { continue };
             let has_it =
                 |node: &NodeId| drives.get(node).and_then(|drive| drive.get(key)) == Some(&lost.newest);
-            if slot.old_holders().into_iter().filter(has_it).count() >= 2 {
+            if slot.old_replicas().into_iter().filter(has_it).count() >= 2 {
                 lost.healed_at.get_or_insert(now);
             }
         }
@@ -198,9 +201,9 @@ impl World {
             return false;
         }
         let is_alone = |(key @ (object, _), lost): (&(ObjectId, u16), &LostBlock)| {
-            let holders = self.head().slot(object.slot).into_iter().flat_map(|slot| slot.old_holders());
+            let replicas = self.head().slot(object.slot).into_iter().flat_map(|slot| slot.old_replicas());
             let copies =
-                holders.filter(|node| drives[node].get(key).is_some_and(|&copy| copy >= lost.newest));
+                replicas.filter(|node| drives[node].get(key).is_some_and(|&copy| copy >= lost.newest));
             self.head().layer(object.layer).is_some() && copies.count() == 1
         };
         !self.exposures.iter().filter_map(|exposure| exposure.blocks.as_ref()).flatten().any(is_alone)
@@ -215,7 +218,7 @@ impl World {
     }
 
     /// Whether the gateway waits because of a rollback in a slot of its disks that has changed replicas since, or
-    /// of which another replica has been destroyed. A full newcomer can keep that one in the slot for ever.
+    /// of which another replica has been destroyed. A full incoming replica can keep that one in the slot for ever.
     pub(crate) fn is_stranded(&self, host: HostId) -> bool {
         let Some(process) = &self.host(host).process else { return false };
         let node = process.gateway.as_ref().and_then(|gateway| gateway.report().rolled_back);
@@ -227,12 +230,12 @@ impl World {
     }
 
     fn has_retired_partner(&self, exposure: &Exposure, id: SlotId) -> bool {
-        let mut holders = exposure.slots.get(&id).into_iter().flatten();
-        holders.any(|it| it.node != exposure.node && self.retired.contains(&self.host_of(it.node)))
+        let mut replicas = exposure.slots.get(&id).into_iter().flatten();
+        replicas.any(|it| it.node != exposure.node && self.retired.contains(&self.host_of(it.node)))
     }
 
     fn has_moved(&self, exposure: &Exposure, id: SlotId) -> bool {
-        exposure.slots.get(&id).zip(self.head().slot(id)).is_some_and(|(&then, now)| then != now.holders)
+        exposure.slots.get(&id).zip(self.head().slot(id)).is_some_and(|(&then, now)| then != now.replicas)
     }
 
     /// Whether an unnoticed rollback has taken a copy of the write, and its slot has been handed over since.
@@ -321,7 +324,7 @@ impl World {
         });
         blocks.iter().any(|(&(of, within), lost)| {
             let was_relied_on = |sent| relied_on.is_some_and(|(_, found)| found == sent);
-            // A fold, a sweep or a write of part of the block may have made the older data permanent before that.
+            // A coalesce, a consistency check or a write of part of the block may have made the older data permanent before that.
             let is_healed = lost.healed_at.zip(began).is_some_and(|(healed, began)| healed < began)
                 && self.head().layer(of.layer).is_some()
                 && self
@@ -335,17 +338,17 @@ impl World {
         })
     }
 
-    /// A gateway's evidence cannot help once the replica with the last copy has lost it too, nor against a fold,
+    /// A gateway's evidence cannot help once the replica with the last copy has lost it too, nor against a coalesce,
     /// which the nodes carry out.
     fn is_guarded(&self, exposure: &Exposure, disk: &Disk, state: &State) -> bool {
         let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
         let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));
         let mut lost = exposure.blocks.iter().flat_map(BTreeMap::keys);
-        let was_folded = lost.any(|(object, _)| {
+        let was_coalesced = lost.any(|(object, _)| {
             disk.slot_of(object.index) == object.slot && state.layer(object.layer).is_none()
         });
         keeps_disk
-            && !was_folded
+            && !was_coalesced
             && disk.ownership.migration().is_none()
             && !self.totals.has(Fault::SecondLoss)
     }

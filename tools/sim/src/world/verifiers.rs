@@ -1,4 +1,4 @@
-//! The simulator's own record of which copies may have to wait for a verifier, and which verifiers are lost (R10).
+//! The simulator's own record of which copies may have to wait for a verifier, and which verifiers are lost (rejoin rule).
 //!
 //! The calm allows a stall, or an operator, only for a wait that this record allows. If it asked the state alone,
 //! a cluster that waited needlessly would excuse itself.
@@ -15,7 +15,7 @@ use crate::trace::trace;
 pub(super) struct Verifiers {
     /// A node, a slot and a verifier, for each unverified copy that has a reason to be so.
     justified: BTreeSet<(NodeId, SlotId, NodeId)>,
-    /// A node, and another that has returned without its data since the first last had a mark logged for that.
+    /// A node, and another that has returned without its data since the first last had a watermark logged for that.
     unmarked: BTreeSet<(NodeId, NodeId)>,
     /// A node, and another that lost its data when the first needed it as a verifier.
     lost: BTreeSet<(NodeId, NodeId)>,
@@ -39,14 +39,14 @@ impl World {
         for copy @ (node, slot, verifier) in head.unverified_copies() {
             let lacks_data = |event: &&Event| matches!(event, Event::RebuiltStamps { node: by, slots, .. } if *by == node && slots.contains(&slot));
             let mut thirds = replicas(slot, earlier, head).filter(|&it| it != node && it != verifier);
-            let is_unchecked = has_returned(node, earlier, head)
+            let is_unchecked = has_rejoined(node, earlier, head)
                 && thirds.any(|third| may_be_behind(third, earlier, head))
                 && !self.is_surely_remembered(node, earlier, head);
             if is_unchecked && self.verifiers.unmarked.contains(&(node, verifier)) {
                 self.verifiers.lost.insert((node, verifier));
             }
-            // A newcomer takes the place of a verifier that leaves the slot.
-            let is_inherited = earlier.slot(slot).is_some_and(|slot| !slot.is_old_holder(verifier))
+            // An incoming replica takes the place of a verifier that leaves the slot.
+            let is_inherited = earlier.slot(slot).is_some_and(|slot| !slot.is_old_replica(verifier))
                 && self.verifiers.justified.iter().any(|it| (it.0, it.1) == (node, slot));
             if is_unchecked
                 || is_inherited
@@ -64,9 +64,9 @@ impl World {
             self.note_lone_blocks();
         }
         for event in events {
-            let &&Event::MarkAfterLoss { node, mark, epoch } = event else { continue };
-            let is_current = head.member(node).is_some_and(|it| it.return_epoch == mark.boot);
-            let is_covered = |by| head.member(by).is_some_and(|it| it.return_epoch <= epoch);
+            let &&Event::WatermarkAfterLoss { node, watermark, epoch } = event else { continue };
+            let is_current = head.member(node).is_some_and(|it| it.rejoin_epoch == watermark.boot);
+            let is_covered = |by| head.member(by).is_some_and(|it| it.rejoin_epoch <= epoch);
             self.verifiers.unmarked.retain(|&(of, by)| !(of == node && is_current && is_covered(by)));
         }
     }
@@ -83,14 +83,14 @@ impl World {
 }
 
 fn replicas(slot: SlotId, earlier: &State, head: &State) -> impl Iterator<Item = NodeId> + use<> {
-    earlier.slot(slot).into_iter().chain(head.slot(slot)).flat_map(|slot| slot.old_holders())
+    earlier.slot(slot).into_iter().chain(head.slot(slot)).flat_map(|slot| slot.old_replicas())
 }
 
-fn has_returned(node: NodeId, earlier: &State, head: &State) -> bool {
-    earlier.member(node).map(|it| it.return_epoch) != head.member(node).map(|it| it.return_epoch)
+fn has_rejoined(node: NodeId, earlier: &State, head: &State) -> bool {
+    earlier.member(node).map(|it| it.rejoin_epoch) != head.member(node).map(|it| it.rejoin_epoch)
 }
 
 fn may_be_behind(node: NodeId, earlier: &State, head: &State) -> bool {
     let is_up = |state: &State| state.member(node).is_some_and(|it| it.state == MemberState::Up);
-    !is_up(earlier) || !is_up(head) || has_returned(node, earlier, head)
+    !is_up(earlier) || !is_up(head) || has_rejoined(node, earlier, head)
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use paddock_types::{Content, DiskId, ObjectIndex, Stamp, Time};
-use paddock_wire::Ask;
+use paddock_wire::RequestBody;
 
 /// By disk, first block and end.
 type Sendings = BTreeMap<(DiskId, u16, u16), Time>;
@@ -15,7 +15,7 @@ pub(crate) struct WriteLog {
     requests: BTreeMap<u64, RangeInclusive<Time>>,
     /// The tags of the requests that discard or zero.
     zeroings: BTreeSet<u64>,
-    /// When a stamp was first sent for a range of an object's blocks. A fold or a flattening sends it again, for
+    /// When a stamp was first sent for a range of an object's blocks. A coalesce or a flattening sends it again, for
     /// another layer, so the layer is no part of the key. Disks that are attached in one entry use the same stamps.
     stamps: BTreeMap<(ObjectIndex, Stamp), Sendings>,
     /// The same, for only the versions that are zeroes.
@@ -41,8 +41,8 @@ impl WriteLog {
         }
     }
 
-    pub(super) fn see(&mut self, now: Time, ask: &Ask) {
-        let Ask::Write { fence, index, blocks, .. } = ask else { return };
+    pub(super) fn see(&mut self, now: Time, ask: &RequestBody) {
+        let RequestBody::Write { fence, index, blocks, .. } = ask else { return };
         let mut start = blocks.range().start;
         for span in &blocks.spans {
             let end = start.saturating_add(span.count);

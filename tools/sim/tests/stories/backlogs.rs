@@ -15,7 +15,7 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
     let write = cluster.begin_long_write(guest, block, READS, "tuesday");
     assert_eq!(cluster.finish(write), Ok(""));
     cluster.settle();
-    let [hung, slow, _] = cluster.holders(block);
+    let [hung, slow, _] = cluster.replicas(block);
     cluster.pause(hung, &[Thread::Data]);
 
     let before = cluster.counters(slow).reads;
@@ -44,7 +44,7 @@ fn an_answer_counts_although_the_gateway_has_taken_its_request_for_lost() {
 fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_disk() {
     let sim = Sim::new().tune(|it| (it.gateway.fairness.window, it.gateway.fairness.spare) = (2, 1));
     let (mut cluster, guest, block) = monday(sim);
-    let [away, sound, _] = cluster.holders(block);
+    let [away, sound, _] = cluster.replicas(block);
     cluster.write_to(&[away, sound], guest, block, "tuesday");
     cluster.stop(away, Ending::Goodbye);
     cluster.run_for(Tuning::default().silence * 2);

@@ -8,7 +8,7 @@ use paddock_types::GatewayId;
 use crate::{MOMENT, minutes, monday, strand_tuesday};
 
 #[test]
-fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
+fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
     let (mut cluster, guest, block) = monday(Sim::new());
     take_snapshot(&mut cluster, block);
     cluster.write(guest, block, "tuesday");
@@ -29,12 +29,12 @@ fn a_fold_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() {
 }
 
 #[test]
-fn a_fold_gives_up_no_block_while_a_holder_that_is_out_may_have_it() {
+fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     let (mut cluster, guest, block) = monday(Sim::new().grace(minutes(1)));
     take_snapshot(&mut cluster, block);
     cluster.write(guest, block, "tuesday");
     cluster.settle();
-    let [sound, first, second] = cluster.holders(block);
+    let [sound, first, second] = cluster.replicas(block);
     rot(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
     cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
 
@@ -61,14 +61,14 @@ fn a_copy_that_rots_in_the_middle_of_a_flattening_does_not_hide_the_base() {
     take_snapshot(&mut cluster, block);
     let block = cluster.clone_disk(block, "daily", "web-2");
     let guest = cluster.open(cluster.gateway(2), block);
-    let [rotten, sound, _] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [rotten, sound, _] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     let others = cluster.hold(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[rotten]));
     cluster.command(Command::Flatten { disk: block.disk });
     cluster.wait_for_copy(rotten, block, "monday");
     let writes = cluster.hold_all(Traffic::Writes);
     cluster.lose(others);
-    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(merges));
+    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
     cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
 
     let third = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten, sound]));
@@ -92,52 +92,52 @@ fn a_clone_that_has_overwritten_a_lost_block_no_longer_meets_it() {
 }
 
 #[test]
-fn a_sweep_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_lost() {
+fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_lost() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let holders = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
-    strand_tuesday(&mut cluster, old, block, &holders[..1]);
-    rot(&mut cluster, &holders, block, |cluster| cluster.lose(merges));
+    let replicas = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
+    rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
 
     let new = cluster.take_over(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.is_swept(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(try_read(&mut cluster, new, block), Err(IoError::Damaged));
 }
 
 #[test]
 fn a_dead_writers_damaged_write_is_removed_although_nobody_opens_the_disk() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let holders = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
-    strand_tuesday(&mut cluster, old, block, &holders[..1]);
+    let replicas = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
     cluster.stop(old.gateway, Ending::PowerLoss);
-    rot(&mut cluster, &holders[..1], block, |cluster| cluster.lose(merges));
-    cluster.scrub(holders[0]);
+    rot(&mut cluster, &replicas[..1], block, |cluster| cluster.lose(resyncs));
+    cluster.scrub(replicas[0]);
 
-    cluster.wait_for_copy(holders[0], block, "monday");
-    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(holders[0])).is_empty());
+    cluster.wait_for_copy(replicas[0], block, "monday");
+    cluster.wait_until(|cluster| cluster.state().damage_on(cluster.id(replicas[0])).is_empty());
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
     cluster.settle();
 }
 
 #[test]
-fn holders_with_different_damaged_copies_do_not_keep_each_other_repairing() {
+fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let holders = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
-    strand_tuesday(&mut cluster, old, block, &holders[..1]);
-    rot(&mut cluster, &holders, block, |cluster| cluster.lose(merges));
-    holders.into_iter().for_each(|node| cluster.scrub(node));
+    let replicas = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    strand_tuesday(&mut cluster, old, block, &replicas[..1]);
+    rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
+    replicas.into_iter().for_each(|node| cluster.scrub(node));
 
     cluster.run_for(cluster.lease());
-    assert!(holders.iter().all(|&node| cluster.counters(node).damaged_blocks < 10));
+    assert!(replicas.iter().all(|&node| cluster.counters(node).damaged_blocks < 10));
 }
 
 #[test]
 fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [rotten, behind, silent] = cluster.holders(block);
-    let repairs = cluster.hold_all(Traffic::MergeData);
+    let [rotten, behind, silent] = cluster.replicas(block);
+    let repairs = cluster.hold_all(Traffic::ResyncData);
     cluster.write_to(&[rotten, silent], guest, block, "tuesday");
     cluster.hold(Traffic::Io, &[silent], &[guest.gateway]);
     cluster.write_to(&[rotten, behind], guest, block.plus(1), "neighbour");
@@ -151,15 +151,15 @@ fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
 }
 
 #[test]
-fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_holder_and_rotted_there() {
+fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_rotted_there() {
     let (mut cluster, source, block) = monday(Sim::new());
-    let [rotten, sound, _] = cluster.holders(block);
+    let [rotten, sound, _] = cluster.replicas(block);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
     cluster.run_for(MOMENT);
     let destination = cluster.open(cluster.gateway(2), block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, source, block, &[rotten]);
-    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(merges));
+    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
     cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
 
     let third = cluster.hold(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[rotten, sound]));
@@ -183,12 +183,12 @@ fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
 
 fn rot_everywhere(cluster: &mut Cluster, block: Block) {
     cluster.settle();
-    rot(cluster, &cluster.holders(block), block, |_| {});
+    rot(cluster, &cluster.replicas(block), block, |_| {});
 }
 
 /// No copy is repaired until all have rotted, and `meanwhile` has happened.
 fn rot(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
-    let repairs = cluster.hold_all(Traffic::MergeData);
+    let repairs = cluster.hold_all(Traffic::ResyncData);
     for &node in nodes {
         // Rot in the very last commit may pass for a torn write, so the store is made to commit once more.
         cluster.stop(node, Ending::Kill);
@@ -210,7 +210,7 @@ fn remove_snapshot(cluster: &mut Cluster, block: Block) {
 }
 
 fn is_kempt(cluster: &Cluster, block: Block) -> bool {
-    !cluster.state().disk(block.disk).unwrap().history.needs_upkeep()
+    !cluster.state().disk(block.disk).unwrap().history.needs_background_job()
 }
 
 /// As status names them.

@@ -9,22 +9,22 @@ use crate::{MOMENT, minutes, monday, strand_tuesday};
 /// A small store holds 64 blocks, two of them as its reserve.
 const SMALL_BYTES: u64 = 256 << 10;
 
-/// As [`monday`], but only the first of the holders has much room.
-fn two_small_holders(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
+/// As [`monday`], but only the first of the replicas has much room.
+fn two_small_replicas(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
-    let holders = cluster.holders(block);
-    for &node in &holders[1..] {
+    let replicas = cluster.replicas(block);
+    for &node in &replicas[1..] {
         cluster.set_capacity(node, SMALL_BYTES);
         cluster.settle();
     }
-    (cluster, guest, block, holders)
+    (cluster, guest, block, replicas)
 }
 
-/// Holders that give no warning, as when something else fills their file systems at a stroke.
+/// Replicas that give no warning, as when something else fills their file systems at a stroke.
 fn without_warning() -> Sim {
     Sim::new().tune(|tunings| {
         tunings.replica.plenty_bytes = 0;
-        // A read that finds a holder late leaves it out, and with it the write that these stories are about.
+        // A read that finds a replica late leaves it out, and with it the write that these stories are about.
         tunings.gateway.hedge_min = tunings.gateway.hedge_max;
     })
 }
@@ -43,13 +43,13 @@ fn reboot(cluster: &mut Cluster, node: HostId) {
 }
 
 #[test]
-fn writes_that_race_for_the_last_room_are_stored_or_reach_no_holder() {
-    let (mut cluster, guest, block, [roomy, first, _]) = two_small_holders(Sim::new());
+fn writes_that_race_for_the_last_room_are_stored_or_reach_no_replica() {
+    let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(Sim::new());
     let blocks = Vec::from_iter((1..100).map(|number| block.plus(number)));
     let writes = Vec::from_iter(blocks.iter().map(|&block| cluster.begin_write(guest, block, "tuesday")));
     let word = |write| cluster.finish(write).map_or("", |_| "tuesday");
     let words = Vec::from_iter(writes.into_iter().map(word));
-    assert!(words.contains(&"") && words.contains(&"tuesday") && cluster.is_swept(block));
+    assert!(words.contains(&"") && words.contains(&"tuesday") && cluster.is_clean(block));
 
     reboot(&mut cluster, first);
     for (block, word) in blocks.into_iter().zip(words) {
@@ -59,7 +59,7 @@ fn writes_that_race_for_the_last_room_are_stored_or_reach_no_holder() {
 
 #[test]
 fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
-    let (mut cluster, guest, block, _) = two_small_holders(Sim::new());
+    let (mut cluster, guest, block, _) = two_small_replicas(Sim::new());
     let refused = fill(&mut cluster, guest, block);
     cluster.write(guest, block, "wednesday");
 
@@ -79,7 +79,7 @@ fn a_returning_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     let guest = cluster.open(cluster.gateway(1), removed);
     fill(&mut cluster, guest, removed);
     let guest = cluster.open(cluster.gateway(2), block);
-    let [returning, silent, _] = cluster.holders(block);
+    let [returning, silent, _] = cluster.replicas(block);
     cluster.stop(returning, Ending::Goodbye);
     cluster.command(Command::RemoveDisk { disk: removed.disk, force: true });
     cluster.run_for(cluster.lease());
@@ -96,18 +96,18 @@ fn a_returning_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     assert_eq!(cluster.finish(write), Ok(""));
 }
 
-/// One holder is small, has missed more than it can hold, and has just returned. Gives the last block.
+/// One replica is small, has missed more than it can hold, and has just returned. Gives the last block.
 fn one_returns_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
-    let holders = cluster.holders(block);
-    cluster.set_capacity(holders[0], SMALL_BYTES);
+    let replicas = cluster.replicas(block);
+    cluster.set_capacity(replicas[0], SMALL_BYTES);
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
-    reboot(&mut cluster, holders[0]);
-    (cluster, guest, block.plus(100), holders)
+    reboot(&mut cluster, replicas[0]);
+    (cluster, guest, block.plus(100), replicas)
 }
 
 #[test]
-fn a_holder_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
+fn a_replica_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
     let (mut cluster, guest, block, [small, other, _]) = one_returns_full(Sim::new());
     cluster.stop(other, Ending::PowerLoss);
 
@@ -116,7 +116,7 @@ fn a_holder_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
 }
 
 #[test]
-fn a_holder_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
+fn a_replica_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
     let patient = Sim::new().tune(|tunings| tunings.gateway.silence = minutes(1));
     let (mut cluster, guest, block, [_, slow, _]) = one_returns_full(patient);
     let delay = cluster.hold(Traffic::Io, &[guest.gateway], &[slow]);
@@ -130,10 +130,10 @@ fn a_holder_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
 
 #[test]
 fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_room() {
-    let (mut cluster, old, block, [roomy, first, second]) = two_small_holders(Sim::new());
+    let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
     let stranded = block.plus(500);
-    cluster.hold_all(Traffic::Merges);
-    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Resyncs);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
     cluster.begin_write(old, stranded, "lost");
     cluster.wait_for_copy(roomy, stranded, "lost");
@@ -156,7 +156,7 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
     }
     let old = cluster.open(cluster.gateway(1), block);
     fill(&mut cluster, old, block);
-    let [absent, ..] = cluster.holders(block);
+    let [absent, ..] = cluster.replicas(block);
     cluster.stop(absent, Ending::Goodbye);
     cluster.stop(old.gateway, Ending::PowerLoss);
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -176,9 +176,9 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
 #[test]
 fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
     let unwarned = Sim::new().tune(|tunings| tunings.replica.plenty_bytes = 0);
-    let (mut cluster, guest, block, [roomy, first, second]) = two_small_holders(unwarned);
-    cluster.hold_all(Traffic::Merges);
-    cluster.hold_all(Traffic::Sweeps);
+    let (mut cluster, guest, block, [roomy, first, second]) = two_small_replicas(unwarned);
+    cluster.hold_all(Traffic::Resyncs);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
     cluster.wait_for_copy(roomy, refused, "tuesday");
 
@@ -187,9 +187,9 @@ fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
 }
 
 #[test]
-fn a_gateway_buries_its_own_failed_write_although_a_full_holder_has_rebooted() {
-    let (mut cluster, guest, block, [roomy, first, _]) = two_small_holders(without_warning());
-    cluster.hold_all(Traffic::Sweeps);
+fn a_gateway_buries_its_own_failed_write_although_a_full_replica_has_rebooted() {
+    let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(without_warning());
+    cluster.hold_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
     cluster.wait_for_copy(roomy, refused, "tuesday");
     reboot(&mut cluster, first);
@@ -199,11 +199,11 @@ fn a_gateway_buries_its_own_failed_write_although_a_full_holder_has_rebooted() {
 
 #[test]
 fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_reserve() {
-    let (mut cluster, old, block, [roomy, first, second]) = two_small_holders(Sim::new());
+    let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
-    cluster.hold_all(Traffic::Merges);
-    cluster.hold_all(Traffic::Sweeps);
+    cluster.hold_all(Traffic::Resyncs);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
     let others = Vec::from_iter((500..508).map(|number| block.plus(number)));
     for stranded in others.iter().copied().chain([block]) {
@@ -223,13 +223,13 @@ fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_res
     assert_eq!(cluster.finish(read), Ok("monday"));
 }
 
-/// The first gateway has left a write on one holder, the others have no reserve, and the second has the disk.
+/// The first gateway has left a write on one replica, the others have no reserve, and the second has the disk.
 fn strand_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
-    let (mut cluster, old, block, holders) = two_small_holders(without_warning());
-    cluster.hold(Traffic::Sweeps, &[old.gateway], &holders);
+    let (mut cluster, old, block, replicas) = two_small_replicas(without_warning());
+    cluster.hold(Traffic::ConsistencyChecks, &[old.gateway], &replicas);
     let refused = fill(&mut cluster, old, block);
     let new = cluster.take_over(cluster.gateway(2), block);
-    (cluster, new, refused, holders)
+    (cluster, new, refused, replicas)
 }
 
 #[test]
@@ -241,7 +241,7 @@ fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_buried() {
 #[test]
 fn a_read_that_can_neither_keep_nor_bury_a_write_waits_and_lets_a_discard_pass() {
     let (mut cluster, guest, block, [_, full, _]) = strand_a_write_without_reserve();
-    // For all that anyone knows, this holder had acknowledged the write and has come back with an older disk.
+    // For all that anyone knows, this replica had acknowledged the write and has come back with an older disk.
     reboot(&mut cluster, full);
     cluster.run_for(MOMENT);
 
@@ -261,7 +261,7 @@ fn discarding_what_was_never_written_stores_nothing() {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk_of("thin", 1 << 30);
     let guest = cluster.open(cluster.gateway(1), block);
-    cluster.wait_until(|cluster| cluster.is_swept(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
     (0..20).for_each(|object| zero(&mut cluster, guest, block.plus(object * 1024)));
 
     cluster.settle();
@@ -273,7 +273,7 @@ fn discarding_what_was_never_written_stores_nothing_while_a_replica_is_away_afte
     let mut cluster = Sim::new().nodes(3).start();
     let block = cluster.create_disk_of("web-1", 1 << 30);
     let guest = cluster.open(cluster.gateway(1), block);
-    let [rebooted, away, _] = cluster.holders(block);
+    let [rebooted, away, _] = cluster.replicas(block);
     cluster.stop(rebooted, Ending::Goodbye);
     cluster.start(rebooted);
     cluster.settle();
@@ -299,11 +299,11 @@ fn a_discard_hides_what_a_snapshot_and_a_clone_s_base_hold() {
 }
 
 #[test]
-fn a_discard_buries_a_dead_writers_write_on_a_holder_that_it_cannot_hear() {
+fn a_discard_buries_a_dead_writers_write_on_a_replica_that_it_cannot_hear() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let (block, [hidden, first, _]) = (block.plus(1), cluster.holders(block));
-    cluster.hold_all(Traffic::Merges);
-    cluster.hold_all(Traffic::Sweeps);
+    let (block, [hidden, first, _]) = (block.plus(1), cluster.replicas(block));
+    cluster.hold_all(Traffic::Resyncs);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     strand_tuesday(&mut cluster, old, block, &[hidden]);
     let new = cluster.take_over(cluster.gateway(2), block);
 
@@ -339,7 +339,7 @@ fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_a
 #[test]
 fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [_, first, second] = cluster.holders(block);
+    let [_, first, second] = cluster.replicas(block);
     cluster.exhaust_drive(first);
     cluster.exhaust_drive(second);
 
@@ -359,15 +359,15 @@ fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_wind
     let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
     (1..=4).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
     cluster.settle();
-    let holders = cluster.holders(block);
-    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    let replicas = cluster.replicas(block);
+    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
 
     let writes = [1, 2, 3, 4].map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
     for _ in 0..12 {
         assert!(cluster.stalls(writes[3]));
         assert_eq!(cluster.read(guest, block), "monday");
     }
-    holders.into_iter().for_each(|node| cluster.free_drive(node));
+    replicas.into_iter().for_each(|node| cluster.free_drive(node));
     assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
 }
 
@@ -378,14 +378,14 @@ fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
     cluster.settle();
-    let holders = cluster.holders(block);
-    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    let replicas = cluster.replicas(block);
+    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
     cluster.comes_within(cluster.lease(), |_| false);
 
     let discard = cluster.begin_zero(guest, block);
     assert!(cluster.stalls(discard));
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
-    holders.into_iter().for_each(|node| cluster.free_drive(node));
+    replicas.into_iter().for_each(|node| cluster.free_drive(node));
     assert_eq!((cluster.finish(discard), cluster.read(guest, block)), (Ok(""), ""));
 }
 
@@ -393,11 +393,11 @@ fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
 fn a_read_with_no_room_to_settle_unwritten_blocks_ends_when_the_third_replica_answers() {
     let (mut cluster, old, block) = monday(Sim::new());
     cluster.settle();
-    let holders = cluster.holders(block);
-    let silence = cluster.hold(Traffic::Io, &[cluster.gateway(2)], &holders[..1]);
+    let replicas = cluster.replicas(block);
+    let silence = cluster.hold(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
     let guest = cluster.take_over(cluster.gateway(2), block);
     cluster.stop(old.gateway, Ending::Kill);
-    holders.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
     cluster.comes_within(cluster.lease(), |_| false);
 
     let read = cluster.begin_read(guest, block.plus(500));
@@ -407,11 +407,11 @@ fn a_read_with_no_room_to_settle_unwritten_blocks_ends_when_the_third_replica_an
 }
 
 #[test]
-fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_room_for_it() {
+fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_room_for_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
     cluster.settle();
-    let [last, wiped @ ..] = cluster.holders(block);
+    let [last, wiped @ ..] = cluster.replicas(block);
     wiped.into_iter().for_each(|node| cluster.wipe(node));
     wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
     cluster.command(Command::AcceptLoss { slots: vec![cluster.slot_id(block)] });
@@ -421,7 +421,7 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_holder_has_roo
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
     let cut = cluster.hold(Traffic::Io, &[guest.gateway], &[last]);
     let read = cluster.begin_read(guest, block.plus(99));
-    assert!(cluster.stalls(read), "the holders without the data must not answer with zeroes");
+    assert!(cluster.stalls(read), "the replicas without the data must not answer with zeroes");
     cluster.release(cut);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 
@@ -435,7 +435,7 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
     cluster.settle();
-    let ([last, small @ ..], slot) = (cluster.holders(block), cluster.slot_id(block));
+    let ([last, small @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
     small.into_iter().for_each(|node| cluster.wipe(node));
     small.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
     cluster.command(Command::AcceptLoss { slots: vec![slot] });
@@ -460,7 +460,7 @@ fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_on
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
     cluster.settle();
-    let ([last, wiped @ ..], slot) = (cluster.holders(block), cluster.slot_id(block));
+    let ([last, wiped @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
     let backup = cluster.back_up(last);
     cluster.write(guest, block, "wednesday");
     cluster.run_for(cluster.lease() * 2);
@@ -480,10 +480,10 @@ fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_on
 }
 
 #[test]
-fn with_one_holder_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly_full_and_waits_if_not() {
+fn with_one_replica_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly_full_and_waits_if_not() {
     for (capacity, is_refused) in [(2 * SMALL_BYTES, true), (1 << 40, false)] {
         let (mut cluster, guest, block) = monday(Sim::new());
-        let [full, absent, third] = cluster.holders(block);
+        let [full, absent, third] = cluster.replicas(block);
         cluster.set_capacity(full, SMALL_BYTES);
         [absent, third].into_iter().for_each(|node| cluster.set_capacity(node, capacity));
         cluster.settle();

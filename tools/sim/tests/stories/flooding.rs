@@ -3,22 +3,22 @@
 use paddock_membership::Command;
 use paddock_sim::story::{Cluster, Sim, Traffic};
 use paddock_types::{BlockRange, ObjectIndex};
-use paddock_wire::{Answer, Ask, Fence, Refusal, Target};
+use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody, Target};
 
 use crate::{MOMENT, monday};
 
 #[test]
 fn a_gateway_that_fills_a_store_s_queue_leaves_room_for_another() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.store_bytes = 64 << 10));
-    let ([node, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
+    let ([node, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
     // A ping is answered only after the writes before it, so each now stays in the queue.
     cluster.hang_disk(node);
     cluster.write(guest, block, "tuesday");
-    cluster.flood(hostile, node, epoch, &Ask::Ping);
-    assert_eq!(cluster.ask_as(hostile, node, Ask::Ping), Answer::Refused(Refusal::NotReady));
+    cluster.flood(hostile, node, epoch, &RequestBody::Ping);
+    assert_eq!(cluster.ask_as(hostile, node, RequestBody::Ping), ReplyBody::Refused(Refusal::NotReady));
 
-    cluster.begin_ask(honest, node, epoch, Ask::Ping);
+    cluster.begin_ask(honest, node, epoch, RequestBody::Ping);
     cluster.run_for(MOMENT / 10);
     cluster.resume(node);
 
@@ -28,11 +28,11 @@ fn a_gateway_that_fills_a_store_s_queue_leaves_room_for_another() {
 #[test]
 fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_room_for_another_s_to_wait() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hold_bytes = 64 << 10));
-    let ([node, ..], next) = (cluster.holders(block), cluster.state().epoch().next());
+    let ([node, ..], next) = (cluster.replicas(block), cluster.state().epoch().next());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
-    cluster.flood(hostile, node, next.next(), &Ask::Ping);
+    cluster.flood(hostile, node, next.next(), &RequestBody::Ping);
 
-    cluster.begin_ask(honest, node, next, Ask::Ping);
+    cluster.begin_ask(honest, node, next, RequestBody::Ping);
     cluster.command(Command::SetWeight { node: cluster.id(node), weight: 7 });
 
     assert!(cluster.answer().is_done());
@@ -41,8 +41,8 @@ fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_room_for_another_s_to
 #[test]
 fn a_gateway_cannot_have_a_node_compare_slots_without_end() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hints.burst = 1000));
-    let ([node, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
-    let hints = Ask::Missed { slots: vec![cluster.slot_id(block); 900] };
+    let ([node, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
+    let hints = RequestBody::Missed { slots: vec![cluster.slot_id(block); 900] };
 
     let is_accepted = [2, 2, 1].map(|gateway| {
         cluster.begin_ask(cluster.gateway(gateway), node, epoch, hints.clone());
@@ -51,32 +51,33 @@ fn a_gateway_cannot_have_a_node_compare_slots_without_end() {
 
     assert_eq!(is_accepted, [true, false, true]);
     let slots = vec![cluster.slot_id(block); 900];
-    let question = Ask::MergedFrom { source: cluster.id(node), since: epoch, slots, held_at: epoch };
-    assert_eq!(cluster.ask_as(cluster.gateway(2), node, question), Answer::Refused(Refusal::NotReady));
+    let question =
+        RequestBody::ResyncedFrom { source: cluster.id(node), since: epoch, slots, held_at: epoch };
+    assert_eq!(cluster.ask_as(cluster.gateway(2), node, question), ReplyBody::Refused(Refusal::NotReady));
 }
 
 #[test]
 fn a_read_beyond_the_end_of_a_disk_is_refused() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [node, ..] = cluster.holders(block);
+    let [node, ..] = cluster.replicas(block);
     let disk = cluster.state().disk(block.disk).unwrap();
     let is_beyond = |index: &ObjectIndex| index.offset() >= disk.size;
     let in_same_slot = |index: &ObjectIndex| disk.slot_of(*index) == cluster.slot_id(block);
     let index = (0..).map(ObjectIndex).filter(is_beyond).find(in_same_slot).unwrap();
 
-    let target = Target::Disk(Fence { disk: disk.id, generation: disk.generation });
-    let read = Ask::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
+    let target = Target::Disk(FencingToken { disk: disk.id, generation: disk.generation });
+    let read = RequestBody::Read { target, index, range: BlockRange::new(0, 1), with_data: true };
 
-    assert_eq!(cluster.ask_as(guest.gateway, node, read), Answer::Refused(Refusal::Invalid));
+    assert_eq!(cluster.ask_as(guest.gateway, node, read), ReplyBody::Refused(Refusal::Invalid));
 }
 
 #[test]
 fn a_gateway_that_keeps_claiming_missed_writes_holds_up_a_wait_only_until_the_nodes_have_compared() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [missing, other, third] = cluster.holders(block);
+    let [missing, other, third] = cluster.replicas(block);
     // To the cluster, a gateway that cannot deliver its hints looks exactly like one that lies about them.
     cluster.hold(Traffic::Io, &[guest.gateway], &[missing]);
-    let merges = cluster.hold(Traffic::Merges, &[missing], &[other, third]);
+    let resyncs = cluster.hold(Traffic::Resyncs, &[missing], &[other, third]);
     cluster.write(guest, block, "tuesday");
     let began = cluster.age();
     let is_settled = |cluster: &mut Cluster| {
@@ -87,7 +88,7 @@ fn a_gateway_that_keeps_claiming_missed_writes_holds_up_a_wait_only_until_the_no
     cluster.run_for(2 * cluster.state().settings().grace);
     assert!(!is_settled(&mut cluster), "the write has only two copies");
 
-    cluster.release(merges);
+    cluster.release(resyncs);
     cluster.run_for(cluster.state().settings().grace);
     assert!(is_settled(&mut cluster));
     assert_eq!(cluster.copy_on(missing, block), Some("tuesday"));

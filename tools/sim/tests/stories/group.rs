@@ -1,6 +1,6 @@
-//! One order of events, leases, and restarted seats (R1 to R3).
+//! One order of events, leases, and restarted voters (R1 to R3).
 
-use paddock_group::SeatState;
+use paddock_consensus::VoterState;
 use paddock_membership::{Command, Intent, MemberState};
 use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
@@ -10,7 +10,7 @@ use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 #[test]
 fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(4).tune(|tuning| tuning.group.log_entries = 4));
-    let [sleeper, other, _] = cluster.holders(block);
+    let [sleeper, other, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
     for number in 0..20 {
         cluster.create_disk(&format!("disk-{number}"));
@@ -49,7 +49,7 @@ fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() 
 #[test]
 fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let ([lonely, ..], epoch) = (cluster.holders(block), cluster.state().epoch());
+    let ([lonely, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
     cluster.hold(Traffic::Everything, &[lonely], &cluster.everyone());
     cluster.hold(Traffic::Everything, &cluster.everyone(), &[lonely]);
     assert_eq!(cluster.read_at(lonely, block, epoch), Ok("monday"));
@@ -100,7 +100,7 @@ fn a_node_whose_lease_ran_out_serves_again_without_waiting_for_a_paused_voter() 
 #[test]
 fn a_node_whose_disk_hangs_is_reported_gone() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [sick, ..] = cluster.holders(block);
+    let [sick, ..] = cluster.replicas(block);
     cluster.hang_disk(sick);
     cluster.write(guest, block, "tuesday");
     cluster.wait_until(|cluster| cluster.member(sick).state == MemberState::Away);
@@ -125,7 +125,7 @@ fn an_election_disturbs_no_lease_and_no_guest() {
 }
 
 #[test]
-fn a_seat_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
+fn a_voter_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let leader = cluster.leader().unwrap();
     let [forgetful, ignorant] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
@@ -142,7 +142,7 @@ fn a_seat_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
     cluster.lose(deaf);
     cluster.launch(forgetful);
     cluster.run_for(minutes(1));
-    assert_eq!(cluster.census(ignorant).leader, None);
+    assert_eq!(cluster.quorum_status(ignorant).leader, None);
 
     cluster.resume(leader);
     cluster.settle();
@@ -150,15 +150,15 @@ fn a_seat_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
 }
 
 #[test]
-fn seats_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
+fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let [first, second, _missing] = cluster.holders(block);
+    let [first, second, _missing] = cluster.replicas(block);
     cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
     [first, second, cluster.gateway(1)].into_iter().for_each(|host| cluster.launch(host));
     cluster.run_for(minutes(1));
-    let census = cluster.census(first);
-    assert_eq!(census.leader, None);
-    assert!(census.seats.contains(&(cluster.id(second), SeatState::Waiting)));
+    let quorum_status = cluster.quorum_status(first);
+    assert_eq!(quorum_status.leader, None);
+    assert!(quorum_status.voters.contains(&(cluster.id(second), VoterState::Waiting)));
 
     cluster.vouch(first);
     cluster.command(Command::PauseRecovery(false));

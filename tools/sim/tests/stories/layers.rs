@@ -1,4 +1,4 @@
-//! Nodes fold and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
+//! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_membership::{Command, Event, Transfer};
 use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Hold, Sim, Thread, Traffic};
@@ -6,15 +6,15 @@ use paddock_types::{
     BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
     Version,
 };
-use paddock_wire::{Answer, Ask, Fence, Refusal, Target, WriteKind};
+use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody, Target, WriteKind};
 
 use crate::{MOMENT, monday};
 
 const OBJECT: u64 = OBJECT_BYTES / BLOCK_BYTES as u64;
 
 #[test]
-fn a_gateway_cannot_write_into_the_layer_that_a_fold_fills() {
-    let Fold { mut cluster, guest, block, clone, transfer, copying } = Fold::begin();
+fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_fills() {
+    let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
     let destination = cluster.gateway(2);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
     cluster.run_for(MOMENT);
@@ -23,12 +23,12 @@ fn a_gateway_cannot_write_into_the_layer_that_a_fold_fills() {
     for generation in [own.fence.generation, transfer.generation()] {
         for content in [Content::Data, Content::Zero, Content::Damaged] {
             let forgery = Forgery {
-                fence: Fence { generation, ..own.fence },
+                fence: FencingToken { generation, ..own.fence },
                 kind: WriteKind::Transfer(transfer.into),
                 version: Version { content, ..own.version },
                 ..own
             };
-            for node in cluster.holders(block) {
+            for node in cluster.replicas(block) {
                 cluster.forge(guest.gateway, node, forgery);
                 cluster.forge(destination, node, forgery);
             }
@@ -42,8 +42,8 @@ fn a_gateway_cannot_write_into_the_layer_that_a_fold_fills() {
 }
 
 #[test]
-fn a_gateway_cannot_end_a_fold_before_its_blocks_are_copied() {
-    let Fold { mut cluster, guest, block, clone, transfer, copying } = Fold::begin();
+fn a_gateway_cannot_end_a_coalesce_before_its_blocks_are_copied() {
+    let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
 
     cluster.propose_as(guest.gateway, Event::Transferred { disk: block.disk, transfer });
     cluster.run_for(MOMENT);
@@ -55,8 +55,8 @@ fn a_gateway_cannot_end_a_fold_before_its_blocks_are_copied() {
 }
 
 #[test]
-fn a_fold_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies() {
-    let Fold { mut cluster, guest, block, copying, .. } = Fold::begin();
+fn a_coalesce_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies() {
+    let Coalesce { mut cluster, guest, block, copying, .. } = Coalesce::begin();
     let first = cluster.state().transfer_node(cluster.state().disk(block.disk).unwrap());
     let first = cluster.nodes().into_iter().find(|&node| Some(cluster.id(node)) == first).unwrap();
     let attachment = cluster.state().disk(block.disk).unwrap().attachment;
@@ -72,22 +72,22 @@ fn a_fold_ends_although_the_disk_s_gateway_hangs_and_the_node_that_began_it_dies
 }
 
 #[test]
-fn a_stamp_that_ties_with_a_sealed_one_cannot_make_a_fold_change_a_snapshot() {
+fn a_stamp_that_ties_with_a_sealed_one_cannot_make_a_coalesce_change_a_snapshot() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let first = take_snapshot(&mut cluster, block, "first");
-    let holders = cluster.holders(block);
-    let (version, _) = cluster.layer_at(holders[0], first, block);
+    let replicas = cluster.replicas(block);
+    let (version, _) = cluster.layer_at(replicas[0], first, block);
 
     let forgery = Forgery { version, ..cluster.forgery(block, "forged") };
-    for node in holders {
+    for node in replicas {
         cluster.forge(guest.gateway, node, forgery);
     }
     let second = take_snapshot(&mut cluster, block, "second");
-    let before = holders.map(|node| cluster.layer_at(node, second, block));
+    let before = replicas.map(|node| cluster.layer_at(node, second, block));
     remove_snapshot(&mut cluster, block, "first");
     finish_transfers(&mut cluster);
 
-    assert_eq!(holders.map(|node| cluster.layer_at(node, first, block)), before);
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, first, block)), before);
 }
 
 #[test]
@@ -101,8 +101,8 @@ fn a_stamp_below_its_base_s_cannot_make_a_flattening_change_a_clone_s_snapshot()
     for content in [Content::Data, Content::Damaged] {
         let version = Version { stamp: Stamp { generation: Generation(1), sequence: 1 }, content };
         let forgery = Forgery { version, ..cluster.forgery(clone, "forged") };
-        for node in cluster.holders(clone) {
-            assert_eq!(cluster.forge(guest.gateway, node, forgery), Answer::Refused(Refusal::Invalid));
+        for node in cluster.replicas(clone) {
+            assert_eq!(cluster.forge(guest.gateway, node, forgery), ReplyBody::Refused(Refusal::Invalid));
         }
     }
     let daily = take_snapshot(&mut cluster, clone, "daily");
@@ -111,32 +111,32 @@ fn a_stamp_below_its_base_s_cannot_make_a_flattening_change_a_clone_s_snapshot()
     cluster.run_for(MOMENT);
     finish_transfers(&mut cluster);
 
-    assert_eq!(cluster.holders(clone).map(|node| cluster.layer_at(node, daily, clone).1), ["monday"; 3]);
+    assert_eq!(cluster.replicas(clone).map(|node| cluster.layer_at(node, daily, clone).1), ["monday"; 3]);
 }
 
 #[test]
-fn a_write_that_a_gateway_hides_on_one_holder_cannot_change_a_snapshot_later() {
+fn a_write_that_a_gateway_hides_on_one_replica_cannot_change_a_snapshot_later() {
     for hider in 0..3 {
         snapshot_of_forgeries_reads_the_same_for_ever(|cluster, guest, block| {
             let forgery = cluster.forgery(block, "forged");
-            assert!(cluster.forge(guest.gateway, cluster.holders(block)[hider], forgery).is_done());
+            assert!(cluster.forge(guest.gateway, cluster.replicas(block)[hider], forgery).is_done());
         });
     }
 }
 
 #[test]
-fn a_damaged_stamp_that_a_gateway_hides_on_one_holder_is_on_all_of_them_once_the_snapshot_is_reconciled() {
+fn a_damaged_stamp_that_a_gateway_hides_on_one_replica_is_on_all_of_them_once_the_snapshot_is_reconciled() {
     let (mut cluster, guest, block) = monday(Sim::new());
     // The audit of copies would rightly complain of a damaged block that a guest had written.
-    let (block, holders) = (block.plus(1), cluster.holders(block));
+    let (block, replicas) = (block.plus(1), cluster.replicas(block));
     let mut forgery = cluster.forgery(block, "");
     forgery.version.content = Content::Damaged;
-    assert!(cluster.forge(guest.gateway, holders[0], forgery).is_done());
+    assert!(cluster.forge(guest.gateway, replicas[0], forgery).is_done());
 
     let layer = take_snapshot(&mut cluster, block, "daily");
     finish_transfers(&mut cluster);
 
-    assert_eq!(holders.map(|node| cluster.layer_at(node, layer, block).1), ["damaged"; 3]);
+    assert_eq!(replicas.map(|node| cluster.layer_at(node, layer, block).1), ["damaged"; 3]);
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn different_data_under_one_stamp_cannot_change_a_snapshot_later() {
     {
         snapshot_of_forgeries_reads_the_same_for_ever(|cluster, guest, block| {
             for (node, (content, word)) in
-                cluster.holders(block).into_iter().zip(kinds.into_iter().cycle().skip(first))
+                cluster.replicas(block).into_iter().zip(kinds.into_iter().cycle().skip(first))
             {
                 let forgery = cluster.forgery(block, word);
                 let forgery = Forgery { version: Version { content, ..forgery.version }, ..forgery };
@@ -164,13 +164,13 @@ fn a_gateway_cannot_use_a_stamp_that_a_reconciliation_could_not_supersede() {
     let mut forgery = cluster.forgery(block, "forged");
     forgery.version.stamp.sequence = u64::MAX;
 
-    let answer = cluster.forge(guest.gateway, cluster.holders(block)[0], forgery);
+    let answer = cluster.forge(guest.gateway, cluster.replicas(block)[0], forgery);
 
-    assert_eq!(answer, Answer::Refused(Refusal::Invalid));
+    assert_eq!(answer, ReplyBody::Refused(Refusal::Invalid));
 }
 
 #[test]
-fn a_holder_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
+fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let deaf = cluster.nodes().into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
     let late = cluster.forgery(block, "forged");
@@ -178,21 +178,21 @@ fn a_holder_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     let layer = take_snapshot(&mut cluster, block, "daily");
 
     let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
-    let read = Ask::Read { target: Target::Sealed(layer), index, range, with_data: true };
-    assert!(matches!(cluster.ask_as(cluster.gateway(2), deaf, read), Answer::Refused(_)));
+    let read = RequestBody::Read { target: Target::Sealed(layer), index, range, with_data: true };
+    assert!(matches!(cluster.ask_as(cluster.gateway(2), deaf, read), ReplyBody::Refused(_)));
     assert!(cluster.forge(guest.gateway, deaf, late).is_done());
     assert!(!cluster.state().is_reconciled(layer));
 
-    let _merges = cluster.hold_all(Traffic::Merges);
+    let _resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.release(news);
     finish_transfers(&mut cluster);
-    assert_eq!(cluster.holders(block).map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
+    assert_eq!(cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
 }
 
 #[test]
-fn a_snapshot_is_usable_while_a_holder_is_away_and_is_reconciled_once_it_returns() {
+fn a_snapshot_is_usable_while_a_replica_is_away_and_is_reconciled_once_it_returns() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let away = cluster.holders(block)[0];
+    let away = cluster.replicas(block)[0];
     cluster.stop(away, Ending::Goodbye);
     take_snapshot(&mut cluster, block, "first");
     cluster.write(guest, block, "tuesday");
@@ -201,7 +201,7 @@ fn a_snapshot_is_usable_while_a_holder_is_away_and_is_reconciled_once_it_returns
     let other = cluster.open(cluster.gateway(2), clone);
     assert_eq!(cluster.read(other, clone), "tuesday");
     remove_snapshot(&mut cluster, block, "first");
-    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_folding());
+    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
 
     let layer = cluster.state().snapshot_named("web-1@second").unwrap().1.layer;
     assert!(!cluster.comes_within(cluster.lease(), |cluster| cluster.state().is_reconciled(layer)));
@@ -231,42 +231,42 @@ fn reconciliations_share_one_rate() {
 }
 
 #[test]
-fn a_fold_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled() {
+fn a_coalesce_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let first = take_snapshot(&mut cluster, block, "first");
     finish_transfers(&mut cluster);
-    cluster.stop(cluster.holders(block)[0], Ending::Goodbye);
+    cluster.stop(cluster.replicas(block)[0], Ending::Goodbye);
     cluster.write(guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "second");
 
     remove_snapshot(&mut cluster, block, "first");
-    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_folding());
+    cluster.wait_until(|cluster| !cluster.state().disk(block.disk).unwrap().history.is_coalescing());
 
     assert!(!cluster.state().is_reconciled(first));
 }
 
 #[test]
-fn a_read_writes_nothing_back_to_a_holder_that_lacks_a_sealed_block() {
+fn a_read_writes_nothing_back_to_a_replica_that_lacks_a_sealed_block() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [lacking, sound, third] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [lacking, sound, third] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.write_to(&[sound, third], guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "daily");
 
     assert_eq!(cluster.read_from(&[lacking, sound], guest, block), "tuesday");
-    cluster.release(merges);
+    cluster.release(resyncs);
     cluster.wait_for_copy(lacking, block, "tuesday");
 }
 
 #[test]
-fn a_fold_copies_an_object_that_one_holder_has_never_heard_of() {
+fn a_coalesce_copies_an_object_that_one_replica_has_never_heard_of() {
     let mut cluster = Sim::new().tune(|tunings| tunings.replica.survey_objects = 1).start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
     take_snapshot(&mut cluster, block, "first");
-    // These objects share a slot, and each holder misses another of them.
+    // These objects share a slot, and each replica misses another of them.
     let blocks = [0, 16, 32].map(|object| block.plus(object * OBJECT));
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     for (block, lacking) in blocks.into_iter().zip(cluster.nodes()) {
         cluster.write_to(&cluster.nodes_but(&[lacking]), guest, block, "monday");
     }
@@ -274,7 +274,7 @@ fn a_fold_copies_an_object_that_one_holder_has_never_heard_of() {
 
     remove_snapshot(&mut cluster, block, "first");
     finish_transfers(&mut cluster);
-    cluster.release(merges);
+    cluster.release(resyncs);
 
     assert_eq!(blocks.map(|block| cluster.read(guest, block)), ["monday"; 3]);
 }
@@ -283,14 +283,14 @@ fn a_fold_copies_an_object_that_one_holder_has_never_heard_of() {
 fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
     let (mut cluster, _, image) = monday(Sim::new().nodes(9));
     take_snapshot(&mut cluster, image, "clean");
-    // No disk shares a holder with its base, so that one flattening can be held up while the other goes on.
+    // No disk shares a replica with its base, so that one flattening can be held up while the other goes on.
     let mut names = (2..).map(|number| format!("web-{number}"));
     let mut clone_apart = |cluster: &mut Cluster, of: Block| loop {
         let name = names.next().unwrap();
         cluster.command(Command::Clone { disk: of.disk, snapshot: "clean".into(), name: name.clone() });
         cluster.wait_until(|cluster| cluster.state().disk_named(&name).is_some());
         let clone = Block { disk: cluster.state().disk_named(&name).unwrap().id, ..of };
-        if !cluster.holders(clone).iter().any(|node| cluster.holders(of).contains(node)) {
+        if !cluster.replicas(clone).iter().any(|node| cluster.replicas(of).contains(node)) {
             break clone;
         }
     };
@@ -299,7 +299,7 @@ fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
     let clone = clone_apart(&mut cluster, middle);
     finish_transfers(&mut cluster);
 
-    let listing = cluster.hold(Traffic::Io, &cluster.holders(clone), &cluster.holders(image));
+    let listing = cluster.hold(Traffic::Io, &cluster.replicas(clone), &cluster.replicas(image));
     cluster.command(Command::Flatten { disk: clone.disk });
     cluster.wait_until(|cluster| cluster.is_holding(listing));
     cluster.command(Command::Flatten { disk: middle.disk });
@@ -310,11 +310,11 @@ fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
 
     let top = cluster.state().disk(clone.disk).unwrap().top;
     assert_eq!(cluster.state().base(top), None);
-    cluster.wait_for_copy(cluster.holders(clone)[0], clone, "monday");
+    cluster.wait_for_copy(cluster.replicas(clone)[0], clone, "monday");
 }
 
 #[test]
-fn flattening_and_folding_read_only_the_objects_that_exist() {
+fn flattening_and_coalescing_read_only_the_objects_that_exist() {
     let mut cluster = Sim::new().start();
     let size = 256 << 30;
     let first = cluster.create_disk_of("web-1", size);
@@ -336,15 +336,15 @@ fn flattening_and_folding_read_only_the_objects_that_exist() {
     assert_eq!([cluster.read(guest, last), cluster.read(other, clone)], ["tuesday"; 2]);
 }
 
-/// The gateway forges writes to an unwritten block, and then says that it has drained. No merge ever runs. The
-/// snapshot must read the same before its reconciliation, and afterwards from any two holders.
+/// The gateway forges writes to an unwritten block, and then says that it has drained. No resync ever runs. The
+/// snapshot must read the same before its reconciliation, and afterwards from any two replicas.
 fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster, Guest, Block)) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");
     let guest = cluster.open(cluster.gateway(1), block);
     cluster.write(guest, block.plus(OBJECT - 1), "monday");
     cluster.settle();
-    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Resyncs);
     forge(&mut cluster, guest, block);
     let reconciliation = cluster.hold(Traffic::Io, &cluster.nodes(), &cluster.nodes());
     take_snapshot(&mut cluster, block, "daily");
@@ -357,14 +357,14 @@ fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster
     cluster.release(reconciliation);
     finish_transfers(&mut cluster);
 
-    for silent in cluster.holders(block) {
+    for silent in cluster.replicas(block) {
         assert_eq!(cluster.read_from(&cluster.nodes_but(&[silent]), reader, clone), first);
     }
 }
 
-/// A fold that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer
+/// A coalesce that has begun and can copy nothing until `copying` ends. It is to bring "tuesday" into the layer
 /// that has "monday", under a snapshot of which `clone` is a clone.
-struct Fold {
+struct Coalesce {
     cluster: Cluster,
     guest: Guest,
     block: Block,
@@ -373,7 +373,7 @@ struct Fold {
     copying: Hold,
 }
 
-impl Fold {
+impl Coalesce {
     fn begin() -> Self {
         let (mut cluster, guest, block) = monday(Sim::new());
         take_snapshot(&mut cluster, block, "first");
@@ -406,6 +406,6 @@ fn remove_snapshot(cluster: &mut Cluster, block: Block, name: &str) {
 }
 
 fn finish_transfers(cluster: &mut Cluster) {
-    cluster.wait_until(|cluster| cluster.state().disks().all(|disk| !disk.history.needs_upkeep()));
+    cluster.wait_until(|cluster| cluster.state().disks().all(|disk| !disk.history.needs_background_job()));
     cluster.run_for(MOMENT);
 }

@@ -1,22 +1,22 @@
 //! Directed tests of rules R1 to R14. Each stages an interleaving that seeded runs meet only rarely.
 
+mod background_jobs;
 mod backlogs;
 mod damage;
 mod filling;
 mod flooding;
 mod group;
 mod layers;
-mod merging;
 mod moving;
 mod old_drives;
 mod ownership;
 mod reading;
 mod rebooting;
+mod resyncing;
 mod returning;
 mod sharing;
 mod size;
 mod stalled_slots;
-mod upkeep;
 mod writing;
 
 use std::time::Duration;
@@ -24,12 +24,12 @@ use std::time::Duration;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Guest, Hold, HostId, Sim, Traffic};
 
-/// Seven nodes and seven seats, so that events are still ordered while three nodes hear nothing.
+/// Seven nodes and seven voters, so that events are still ordered while three nodes hear nothing.
 fn seven_nodes() -> Sim {
     Sim::new().nodes(7)
 }
 
-/// A cluster with one disk, open on the first gateway, whose first block says "monday" on every holder.
+/// A cluster with one disk, open on the first gateway, whose first block says "monday" on every replica.
 fn monday(sim: Sim) -> (Cluster, Guest, Block) {
     let mut cluster = sim.start();
     let block = cluster.create_disk("web-1");
@@ -49,30 +49,30 @@ fn strand_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[
 
 /// A move that stays open until `handover` is released.
 struct Moving {
-    leaver: HostId,
+    outgoing_replica: HostId,
     stayers: [HostId; 2],
-    newcomer: HostId,
+    incoming_replica: HostId,
     handover: Hold,
 }
 
-/// Drains one of the block's holders, and returns once the move is open.
+/// Drains one of the block's replicas, and returns once the move is open.
 fn begin_move(cluster: &mut Cluster, block: Block) -> Moving {
-    let [leaver, stayers @ ..] = cluster.holders(block);
+    let [outgoing_replica, stayers @ ..] = cluster.replicas(block);
     let handover = cluster.hold_all(Traffic::Notices);
-    set_intent(cluster, leaver, Intent::Drain);
-    cluster.wait_until(|cluster| cluster.newcomer(block).is_some());
-    Moving { leaver, stayers, newcomer: cluster.newcomer(block).unwrap(), handover }
+    set_intent(cluster, outgoing_replica, Intent::Drain);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
+    Moving { outgoing_replica, stayers, incoming_replica: cluster.incoming_replica(block).unwrap(), handover }
 }
 
 impl Moving {
-    /// Waits until the newcomer has its copy, and wants to say so.
+    /// Waits until the incoming replica has its copy, and wants to say so.
     fn fill(&self, cluster: &mut Cluster) {
         cluster.wait_until(|cluster| cluster.is_holding(self.handover));
     }
 
     fn hand_over(&self, cluster: &mut Cluster, block: Block) {
         cluster.release(self.handover);
-        cluster.wait_until(|cluster| cluster.holders(block).contains(&self.newcomer));
+        cluster.wait_until(|cluster| cluster.replicas(block).contains(&self.incoming_replica));
         cluster.audit();
     }
 }

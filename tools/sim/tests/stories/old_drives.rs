@@ -1,4 +1,4 @@
-//! A drive that has gone back in time gives no stale read, and an ordinary blackout needs no operator (R10, promise 7).
+//! A drive that has gone back in time gives no stale read, and an ordinary blackout needs no operator (the rejoin rule, promise 7).
 
 use paddock_gateway::IoError;
 use paddock_membership::{Code, Command, Intent, MemberState};
@@ -23,8 +23,8 @@ impl Scene {
     /// The cluster knows that `behind` is away.
     fn during_a_reboot() -> Self {
         let (mut cluster, guest, block) = monday(seven_nodes());
-        let [old, partner, behind] = cluster.holders(block);
-        // Every mark is logged before the reboot, so that nothing in the log hints at a later write.
+        let [old, partner, behind] = cluster.replicas(block);
+        // Every watermark is logged before the reboot, so that nothing in the log hints at a later write.
         cluster.run_for(cluster.lease() * 2);
         cluster.stop(behind, Ending::Goodbye);
         cluster.run_for(cluster.lease() * 2);
@@ -36,7 +36,7 @@ impl Scene {
     /// Only the gateway knows that `behind` lacks the write.
     fn with_a_lost_message() -> Self {
         let (mut cluster, guest, block) = monday(seven_nodes());
-        let [old, partner, behind] = cluster.holders(block);
+        let [old, partner, behind] = cluster.replicas(block);
         cluster.run_for(cluster.lease() * 2);
         let backup = cluster.back_up(old);
         cluster.write_to(&[old, partner], guest, block, "tuesday");
@@ -114,7 +114,7 @@ fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_no
 #[test]
 fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [unverified, verifier, behind] = cluster.holders(block);
+    let [unverified, verifier, behind] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.hold(Traffic::Io, &[guest.gateway], &[unverified]);
@@ -129,7 +129,7 @@ fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     others.iter().for_each(|&node| cluster.launch(node));
     cluster.launch(cluster.gateway(2));
     cluster.run_for(cluster.lease() * 4);
-    // No other epoch comes between this return and the merge that copies the damaged stamp.
+    // No other epoch comes between this return and the resync that copies the damaged stamp.
     cluster.start(unverified);
     cluster.wait_until(|cluster| cluster.member(unverified).state == MemberState::Up);
     cluster.start(behind);
@@ -212,9 +212,9 @@ fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
 fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.stop(old, Ending::Kill);
-    let earlier = cluster.member(old).return_epoch;
+    let earlier = cluster.member(old).rejoin_epoch;
     cluster.launch(old);
-    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    cluster.wait_until(|cluster| cluster.member(old).rejoin_epoch > earlier);
     cluster.stop_all(&[old, partner], Ending::Kill);
     // Every voter installs that return, so that none answers for the one before it.
     cluster.run_for(MOMENT);
@@ -228,12 +228,12 @@ fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
 fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_voters_run_on() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.stop(old, Ending::Kill);
-    let earlier = cluster.member(old).return_epoch;
+    let earlier = cluster.member(old).rejoin_epoch;
     cluster.launch(old);
-    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    cluster.wait_until(|cluster| cluster.member(old).rejoin_epoch > earlier);
     let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
     cluster.wait_until(|cluster| cluster.member(old).state == MemberState::Up);
-    assert_eq!(cluster.member(old).mark.commits, 0);
+    assert_eq!(cluster.member(old).watermark.commits, 0);
     cluster.stop_all(&[old, partner], Ending::Kill);
     cluster.lose(heartbeats);
     cluster.run_for(MOMENT);
@@ -281,7 +281,8 @@ fn waits_for_wednesday(cluster: &mut Cluster, block: Block, partner: HostId) {
 fn cut_off_a_voter_before_the_write(paused: &[Thread]) {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
-    let survivor = cluster.seats().into_iter().find(|seat| ![old, partner, behind].contains(seat)).unwrap();
+    let survivor =
+        cluster.voters().into_iter().find(|voter| ![old, partner, behind].contains(voter)).unwrap();
     cluster.pause(survivor, paused);
     cluster.run_for(cluster.lease() / 4);
     let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[survivor]);
@@ -304,14 +305,14 @@ fn a_voter_that_was_cut_off_long_before_a_write_does_not_vouch_for_the_drive_tha
 
 #[test]
 fn a_voter_does_not_take_a_heartbeat_that_was_queued_during_its_pause_for_a_recent_one() {
-    cut_off_a_voter_before_the_write(&[Thread::Pulse]);
+    cut_off_a_voter_before_the_write(&[Thread::Liveness]);
 }
 
 #[test]
 fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
-    let voter = cluster.seats().into_iter().find(|seat| ![old, partner, behind].contains(seat)).unwrap();
+    let voter = cluster.voters().into_iter().find(|voter| ![old, partner, behind].contains(voter)).unwrap();
     let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[voter]);
     cluster.run_for(cluster.lease() / 2);
     let backup = cluster.back_up(old);
@@ -332,20 +333,21 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
 /// Returns whether the drive with which that voter comes back counts as checked.
 fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
     let (mut cluster, _, block) = monday(Sim::new().nodes(4).grace(minutes(10)));
-    let (holders, leader, beat) = (cluster.holders(block), cluster.leader().unwrap(), cluster.lease() / 8);
-    let behind = holders.into_iter().min_by_key(|it| (cluster.seats().contains(it), *it == leader)).unwrap();
+    let (replicas, leader, beat) = (cluster.replicas(block), cluster.leader().unwrap(), cluster.lease() / 8);
+    let behind =
+        replicas.into_iter().min_by_key(|it| (cluster.voters().contains(it), *it == leader)).unwrap();
     cluster.stop(behind, Ending::Goodbye);
     cluster.run_for(cluster.lease() * 2);
-    let (voters, leader) = (cluster.seats(), cluster.leader().unwrap());
-    let old = voters.iter().copied().find(|it| holders.contains(it) && *it != leader).unwrap();
+    let (voters, leader) = (cluster.voters(), cluster.leader().unwrap());
+    let old = voters.iter().copied().find(|it| replicas.contains(it) && *it != leader).unwrap();
     let restarted = voters.iter().copied().find(|it| ![old, leader].contains(it)).unwrap();
 
-    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Resyncs);
     let to_leader = cluster.hold(Traffic::Heartbeats, &[old], &[leader]);
     let to_restarted = cluster.hold(Traffic::Heartbeats, &[old], &[restarted]);
     cluster.run_for(beat);
     if is_delayed_past_the_restart {
-        cluster.pause(old, &[Thread::Pulse]);
+        cluster.pause(old, &[Thread::Liveness]);
     }
     cluster.stop(restarted, Ending::Kill);
     cluster.start(restarted);
@@ -357,11 +359,11 @@ fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
     }
     cluster.run_for(beat);
 
-    let earlier = cluster.member(old).return_epoch;
+    let earlier = cluster.member(old).rejoin_epoch;
     cluster.stop(old, Ending::Kill);
     cluster.lose(to_leader);
     cluster.launch(old);
-    cluster.wait_until(|cluster| cluster.member(old).return_epoch > earlier);
+    cluster.wait_until(|cluster| cluster.member(old).rejoin_epoch > earlier);
     cluster.state().is_verified(cluster.id(old), cluster.slot_id(block))
 }
 
@@ -404,9 +406,9 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
 }
 
 #[test]
-fn a_node_that_restarts_just_after_it_had_its_own_mark_logged_needs_no_verifier() {
+fn a_node_that_restarts_just_after_it_had_its_own_watermark_logged_needs_no_verifier() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [node, wiped, behind] = cluster.holders(block);
+    let [node, wiped, behind] = cluster.replicas(block);
     // Voters that have restarted since the node joined know it only by its heartbeats.
     for voter in cluster.nodes_but(&[node]) {
         cluster.stop(voter, Ending::Goodbye);
@@ -422,13 +424,13 @@ fn a_node_that_restarts_just_after_it_had_its_own_mark_logged_needs_no_verifier(
     cluster.wait_until(|cluster| cluster.is_holding(notice));
     cluster.lose(notice);
 
-    // The mark that the node proposes next is of a write that no heartbeat has reported.
+    // The watermark that the node proposes next is of a write that no heartbeat has reported.
     let notice = cluster.hold(Traffic::Notices, &[node], &[]);
     cluster.run_for(MOMENT);
     let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &cluster.everyone());
     cluster.write(guest, block, "wednesday");
     cluster.lose(notice);
-    cluster.wait_until(|cluster| !cluster.state().needs_mark_of(cluster.id(node)));
+    cluster.wait_until(|cluster| !cluster.state().needs_watermark_of(cluster.id(node)));
     cluster.stop(node, Ending::PowerLoss);
     cluster.lose(heartbeats);
     cluster.start(node);
@@ -440,7 +442,7 @@ fn a_node_that_restarts_just_after_it_had_its_own_mark_logged_needs_no_verifier(
 }
 
 #[test]
-fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_final() {
+fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_watermark_as_final() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
     let leader = cluster.leader().unwrap();
@@ -460,21 +462,21 @@ fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_mark_as_f
 }
 
 #[test]
-fn an_unverified_copy_is_no_source_for_a_newcomer_and_an_operator_can_give_up_on_its_verifier() {
+fn an_unverified_copy_is_no_source_for_a_incoming_replica_and_an_operator_can_give_up_on_its_verifier() {
     let mut scene = Scene::during_a_reboot();
     scene.black_out_everything();
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     let read = cluster.begin_read(guest, block);
     set_intent(&mut cluster, partner, Intent::Remove);
     cluster.run_for(minutes(1));
-    assert!(cluster.holders(block).contains(&partner) && !cluster.has_ended(read));
+    assert!(cluster.replicas(block).contains(&partner) && !cluster.has_ended(read));
     assert_eq!(cluster.state().lost_slots(), [cluster.slot_id(block)]);
 
     cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
 }
 
 #[test]
@@ -522,7 +524,7 @@ fn is_reported_lost(cluster: &mut Cluster, block: Block) {
 #[test]
 fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_verifies_nothing() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
-    // The goodbye logs the last mark of `partner`, so its return does not show that there was a blackout.
+    // The goodbye logs the last watermark of `partner`, so its return does not show that there was a blackout.
     cluster.stop(partner, Ending::Goodbye);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
@@ -552,7 +554,7 @@ fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
 fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry() {
     // The gap gathers both events, and ends before the leaving process gives up on its goodbye.
     let (mut cluster, _, block) = monday(seven_nodes().tune(|it| it.group.epoch_gap = MOMENT * 2));
-    let [leaving, wiped, behind] = cluster.holders(block);
+    let [leaving, wiped, behind] = cluster.replicas(block);
     cluster.wipe(wiped);
     cluster.begin_goodbye(behind);
     cluster.wait_until(|cluster| !cluster.member(behind).state.is_present());
@@ -570,7 +572,7 @@ fn a_verifier_may_be_lost_if_it_returns_empty_after_a_goodbye_in_the_same_entry(
 #[test]
 fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_nothing() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [old, partner, behind] = cluster.holders(block);
+    let [old, partner, behind] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);
     cluster.wipe(partner);
     cluster.start(partner);
@@ -589,16 +591,16 @@ fn a_blackout_while_the_verifier_is_being_rebuilt_needs_no_operator_and_loses_no
 #[test]
 fn a_blackout_before_the_first_commit_of_a_replaced_store_needs_no_operator() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [intact, wiped, behind] = cluster.holders(block);
+    let [intact, wiped, behind] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, block, "tuesday");
     cluster.wipe(wiped);
     cluster.interrupt_formatting(wiped);
     cluster.launch(wiped);
     cluster.wait_until(|cluster| !is_trusted(cluster, wiped, block));
-    // Until the log has the mark of `intact`, nothing could tell its drive from one that has lost "tuesday".
+    // Until the log has the watermark of `intact`, nothing could tell its drive from one that has lost "tuesday".
     cluster.pause(wiped, &[Thread::Data]);
-    cluster.wait_until(|cluster| !cluster.state().needs_mark_of(cluster.id(intact)));
+    cluster.wait_until(|cluster| !cluster.state().needs_watermark_of(cluster.id(intact)));
     assert!(!cluster.takes_requests(wiped), "the store must not have recorded its return");
 
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
@@ -614,7 +616,7 @@ fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_retu
     for late in [[0, 1], [1, 0], [0, 0], [1, 1]] {
         let (mut cluster, guest, block) = monday(Sim::new().nodes(12));
         cluster.write(guest, block, "tuesday");
-        let [first, second, dead] = cluster.holders(block);
+        let [first, second, dead] = cluster.replicas(block);
         cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
 
         // The late ones are reported gone before they return.
@@ -634,7 +636,7 @@ fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_retu
 #[test]
 fn a_replica_that_stopped_first_in_the_shutdown_of_an_idle_cluster_has_missed_nothing() {
     let (mut cluster, _, block) = monday(seven_nodes());
-    let [first, dead, _] = cluster.holders(block);
+    let [first, dead, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     cluster.stop(first, Ending::Goodbye);
     cluster.stop(dead, Ending::Goodbye);
@@ -666,7 +668,7 @@ fn after_a_blackout_during_a_reboot_the_two_replicas_that_ran_verify_each_other(
 }
 
 #[test]
-fn a_drive_whose_mark_the_voters_remember_serves_beside_a_replica_that_missed_writes() {
+fn a_drive_whose_watermark_the_voters_remember_serves_beside_a_replica_that_missed_writes() {
     let Scene { mut cluster, guest, block, old, partner, .. } = Scene::during_a_reboot();
     cluster.stop_all(&[old, partner], Ending::PowerLoss);
     start_all_but(&mut cluster, partner);
@@ -674,7 +676,7 @@ fn a_drive_whose_mark_the_voters_remember_serves_beside_a_replica_that_missed_wr
 }
 
 #[test]
-fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
+fn a_gateway_that_has_seen_a_later_watermark_reads_from_both_other_replicas() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let read = scene.cluster.begin_read(scene.guest, scene.block);
@@ -688,7 +690,7 @@ fn a_gateway_that_has_seen_a_later_mark_reads_from_both_other_replicas() {
     cluster.start(partner);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 
-    // Once the replicas have merged, any two of them are enough again.
+    // Once the replicas have resynced, any two of them are enough again.
     cluster.settle();
     cluster.stop(behind, Ending::PowerLoss);
     assert_eq!(cluster.read(guest, block), "tuesday");
@@ -720,7 +722,7 @@ fn a_gateway_that_needs_a_destroyed_replica_waits_for_an_operator_before_the_slo
 
     cluster.destroy(partner);
     assert!(cluster.stalls(read));
-    assert!(cluster.holders(block).contains(&partner) && cluster.is_stranded(guest.gateway));
+    assert!(cluster.replicas(block).contains(&partner) && cluster.is_stranded(guest.gateway));
 }
 
 #[test]
@@ -742,7 +744,7 @@ fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
 #[test]
 fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_replicas() {
     let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
-    let [old, silent, third] = cluster.holders(block);
+    let [old, silent, third] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "tuesday");
@@ -757,7 +759,7 @@ fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_re
     // The gateway must get the state as it is now, and not one epoch after another.
     (0..20).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
     cluster.pause(silent, &[Thread::Data]);
-    // A restart makes a replica forget which others it has merged from.
+    // A restart makes a replica forget which others it has resynced from.
     for node in [old, third] {
         cluster.stop(node, Ending::Goodbye);
         cluster.start(node);
@@ -769,12 +771,12 @@ fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_re
 }
 
 #[test]
-fn a_gateway_is_not_satisfied_by_a_newcomer_that_was_filled_from_the_old_drive() {
+fn a_gateway_is_not_satisfied_by_a_incoming_replica_that_was_filled_from_the_old_drive() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     set_intent(&mut cluster, partner, Intent::Remove);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     let read = cluster.begin_read(guest, block);
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
 }
@@ -785,11 +787,11 @@ fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     let read = cluster.begin_read(guest, block);
     cluster.start(partner);
     set_intent(&mut cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
 }
 
@@ -800,10 +802,10 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     let Scene { cluster, guest, block, old, partner, behind, .. } = &mut scene;
     let (guest, block, old, partner, behind) = (*guest, *block, *old, *partner, *behind);
     set_intent(cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     cluster.start(partner);
     set_intent(cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
     cluster.run_for(minutes(1));
 
     let backup = cluster.back_up(behind);
@@ -814,7 +816,7 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     assert!(is_trusted(cluster, behind, block), "only the gateway may know of the second rollback");
 
-    // Merges make up for the second rollback. The read still waits, and only because of the first.
+    // Resyncs make up for the second rollback. The read still waits, and only because of the first.
     let read = cluster.begin_read(guest, block);
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
     let status = scene.reports(Code::RollbackSeen).unwrap();
@@ -822,13 +824,13 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     assert!(scene.cluster.is_stranded(guest.gateway));
 }
 
-/// The replica with the last copy leaves the slot, is filled anew, and leaves again after the others have merged from it.
+/// The replica with the last copy leaves the slot, is filled anew, and leaves again after the others have resynced from it.
 fn refill_and_drain_again(is_gateway_cut_off: bool) {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     let cut_off = if is_gateway_cut_off { vec![guest.gateway] } else { Vec::new() };
@@ -836,42 +838,43 @@ fn refill_and_drain_again(is_gateway_cut_off: bool) {
 
     cluster.start(partner);
     set_intent(&mut cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
     cluster.run_for(minutes(1));
     set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     cluster.lose(cut);
     assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
 }
 
 #[test]
-fn a_gateway_is_not_satisfied_by_a_merge_from_a_refilled_replica_that_has_left_again() {
+fn a_gateway_is_not_satisfied_by_a_resync_from_a_refilled_replica_that_has_left_again() {
     refill_and_drain_again(false);
 }
 
 #[test]
-fn a_gateway_need_not_see_a_replica_being_refilled_to_discount_a_merge_from_it() {
+fn a_gateway_need_not_see_a_replica_being_refilled_to_discount_a_resync_from_it() {
     refill_and_drain_again(true);
 }
 
 #[test]
-fn a_gateway_reads_from_a_newcomer_that_took_over_the_last_copy_until_another_replica_has_it() {
+fn a_gateway_reads_from_a_incoming_replica_that_took_over_the_last_copy_until_another_replica_has_it() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
     cluster.wait_until(|cluster| {
         [old, behind].iter().all(|&node| cluster.member(node).state == MemberState::Up)
     });
-    let repairs = cluster.hold(Traffic::MergeData, &cluster.nodes(), &[old, behind]);
-    cluster.hold(Traffic::Merges, &[behind], &cluster.nodes_but(&[old, partner]));
+    let repairs = cluster.hold(Traffic::ResyncData, &cluster.nodes(), &[old, behind]);
+    cluster.hold(Traffic::Resyncs, &[behind], &cluster.nodes_but(&[old, partner]));
     cluster.start(partner);
     set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
-    let newcomer = cluster.holders(block).into_iter().find(|node| ![old, behind].contains(node)).unwrap();
-    assert_eq!(cluster.copy_on(newcomer, block), Some("tuesday"));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
+    let incoming_replica =
+        cluster.replicas(block).into_iter().find(|node| ![old, behind].contains(node)).unwrap();
+    assert_eq!(cluster.copy_on(incoming_replica, block), Some("tuesday"));
     cluster.run_for(cluster.lease());
 
-    cluster.hold(Traffic::Io, &[guest.gateway], &[newcomer]);
+    cluster.hold(Traffic::Io, &[guest.gateway], &[incoming_replica]);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(repairs);
@@ -891,7 +894,7 @@ fn accepting_a_loss_also_ends_the_wait_of_a_gateway_that_saw_the_rollback() {
     assert_eq!(cluster.finish(read), Err(IoError::Fenced));
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "monday");
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&partner));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
     assert!(cluster.health(scene.behind).exceptions.iter().all(|it| it.code != Code::RollbackSeen));
 }
 
@@ -907,21 +910,21 @@ fn what_remains_is_a_rollback_that_neither_the_cluster_nor_a_gateway_can_know_of
 #[test]
 fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
     let (mut cluster, dead, block) = monday(Sim::new().grace(minutes(1)));
-    let [holder, absent, _] = cluster.holders(block);
-    strand_tuesday(&mut cluster, dead, block, &[holder]);
-    let first_drive = cluster.back_up(holder);
-    cluster.wipe(holder);
-    cluster.start(holder);
+    let [replica, absent, _] = cluster.replicas(block);
+    strand_tuesday(&mut cluster, dead, block, &[replica]);
+    let first_drive = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
     cluster.settle();
     let guest = cluster.take_over(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.is_swept(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(cluster.read(guest, block), "monday");
 
     cluster.stop(absent, Ending::Goodbye);
     cluster.wait_until(|cluster| cluster.member(absent).state == MemberState::Out);
-    let only_store = cluster.back_up(holder).with_store_of(first_drive);
-    cluster.restore(holder, only_store);
-    cluster.start(holder);
+    let only_store = cluster.back_up(replica).with_store_of(first_drive);
+    cluster.restore(replica, only_store);
+    cluster.start(replica);
     cluster.start(absent);
     cluster.settle();
     assert_eq!(cluster.read(guest, block), "monday");
@@ -930,19 +933,19 @@ fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
 #[test]
 fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [holder, dead, behind] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
-    cluster.write_to(&[holder, dead], guest, block, "tuesday");
+    let [replica, dead, behind] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    cluster.write_to(&[replica, dead], guest, block, "tuesday");
     cluster.stop(dead, Ending::PowerLoss);
-    let first_drive = cluster.back_up(holder);
-    cluster.wipe(holder);
-    cluster.start(holder);
+    let first_drive = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
     cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
     set_intent(&mut cluster, dead, Intent::Remove);
 
-    cluster.restore(holder, first_drive);
-    cluster.start(holder);
-    cluster.lose(merges);
+    cluster.restore(replica, first_drive);
+    cluster.start(replica);
+    cluster.lose(resyncs);
     cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
     cluster.wait_for_copy(behind, block, "tuesday");
 }
@@ -954,8 +957,8 @@ fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, G
         cluster.run_for(cluster.lease() * 2);
         (cluster, guest, block)
     });
-    let [reverted, partner, behind] = cluster.holders(block);
-    cluster.hold(Traffic::Merges, &[behind], &cluster.everyone());
+    let [reverted, partner, behind] = cluster.replicas(block);
+    cluster.hold(Traffic::Resyncs, &[behind], &cluster.everyone());
     cluster.write_to(&[reverted, partner], guest, block, "tuesday");
     meanwhile(&mut cluster, reverted);
     cluster.pause(partner, &[Thread::Data]);
@@ -967,8 +970,8 @@ fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, G
 fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again() {
     let (mut cluster, guest, block, [reverted, _]) =
         revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 2));
-    // These carry its store past the mark that it had before the revert.
-    cluster.pause(reverted, &[Thread::Pulse]);
+    // These carry its store past the watermark that it had before the revert.
+    cluster.pause(reverted, &[Thread::Liveness]);
     for _ in 0..3 {
         cluster.write(guest, block.plus(1), "later");
     }
@@ -981,7 +984,7 @@ fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_star
 #[test]
 fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
     let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
-    cluster.pause(reverted, &[Thread::Pulse]);
+    cluster.pause(reverted, &[Thread::Liveness]);
     let read = cluster.begin_read(guest, block);
     assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
     cluster.resume(partner);
@@ -995,23 +998,23 @@ fn a_voter_that_is_reverted_to_before_a_restart_stops_rather_than_vote_with_what
         cluster.stop(node, Ending::Kill);
         cluster.start(node);
     });
-    assert!(cluster.seats().contains(&reverted));
+    assert!(cluster.voters().contains(&reverted));
     assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
 }
 
 #[test]
-fn answers_from_before_the_old_drive_merged_do_not_end_a_read_afterwards() {
+fn answers_from_before_the_old_drive_resynced_do_not_end_a_read_afterwards() {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
     let Scene { mut cluster, guest, block, partner, .. } = scene;
     cluster.hold(Traffic::Io, &[guest.gateway], &[partner]);
-    let merges = cluster.hold(Traffic::Merges, &[partner], &cluster.everyone());
+    let resyncs = cluster.hold(Traffic::Resyncs, &[partner], &cluster.everyone());
     cluster.hold_all(Traffic::Notices);
     cluster.start(partner);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
-    cluster.release(merges);
+    cluster.release(resyncs);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
@@ -1023,7 +1026,7 @@ fn start_small(cluster: &mut Cluster, node: HostId) {
 /// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, while `behind` is away.
 fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [old, partner, behind] = cluster.holders(block);
+    let [old, partner, behind] = cluster.replicas(block);
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
     cluster.settle();
     cluster.run_for(cluster.lease() * 2);
@@ -1049,7 +1052,7 @@ fn catches_up_only_when_it_has_room(cluster: &mut Cluster, node: HostId, block: 
 #[test]
 fn a_replica_with_no_room_to_be_rebuilt_stays_untrusted_while_no_read_needs_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [wiped, ..] = cluster.holders(block);
+    let [wiped, ..] = cluster.replicas(block);
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
     cluster.wipe(wiped);
     start_small(&mut cluster, wiped);
@@ -1079,7 +1082,7 @@ fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
     let mut scene = with_a_verifier_that_cannot_be_rebuilt();
     scene.black_out_everything();
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
-    let merges = cluster.hold(Traffic::Merges, &[partner], &[old, behind]);
+    let resyncs = cluster.hold(Traffic::Resyncs, &[partner], &[old, behind]);
     start_small(&mut cluster, partner);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
@@ -1088,7 +1091,7 @@ fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
         assert_eq!(cluster.read_at(partner, block, cluster.state().epoch()), Err(Refusal::NotReady));
     }
 
-    cluster.release(merges);
+    cluster.release(resyncs);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
@@ -1125,7 +1128,7 @@ fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
 #[test]
 fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [old, partner, behind] = cluster.holders(block);
+    let [old, partner, behind] = cluster.replicas(block);
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
     cluster.settle();
     cluster.wipe(partner);
@@ -1144,12 +1147,12 @@ fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt
     catches_up_only_when_it_has_room(&mut cluster, partner, block);
 }
 
-/// An unverified drive has lost "tuesday" in 100 blocks, and has no room to merge them. Nor has the replica that missed them.
+/// An unverified drive has lost "tuesday" in 100 blocks, and has no room to resync them. Nor has the replica that missed them.
 /// Returns the block before those, and the first of them in which "wednesday" was refused.
 fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
     // Replicas that give no warning let a write reach the one that has room, and fail on the others.
     let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.plenty_bytes = 0));
-    let [old, partner, behind] = cluster.holders(first);
+    let [old, partner, behind] = cluster.replicas(first);
     let blocks = Vec::from_iter((1..=100).map(|number| first.plus(number)));
     cluster.run_for(cluster.lease() * 2);
     cluster.stop(behind, Ending::Goodbye);
@@ -1161,7 +1164,7 @@ fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2])
     if let Some(number) = rotten {
         cluster.rot_block_unnoticed(partner, first.plus(number));
     }
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     for host in cluster.everyone() {
         if [old, behind].contains(&host) {
             cluster.launch_with_capacity(host, 256 << 10);
@@ -1177,14 +1180,14 @@ fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2])
         cluster.finish(write) == Err(IoError::NoSpace)
     };
     let refused = blocks.into_iter().find(is_refused).unwrap();
-    cluster.release(merges);
+    cluster.release(resyncs);
     (cluster, guest, [first, refused])
 }
 
 #[test]
 fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_under_older_data() {
     let (mut cluster, guest, [first, refused]) = fill_an_unverified_drive(None);
-    let [old, ..] = cluster.holders(first);
+    let [old, ..] = cluster.replicas(first);
 
     // The two full replicas have nothing beneath the failed write, so the read must wait for room to keep it.
     let read = cluster.begin_read(guest, refused);
@@ -1203,18 +1206,18 @@ fn a_damaged_last_copy_is_not_buried_under_the_older_data_of_an_unverified_drive
 #[test]
 fn a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnoticed() {
     let (mut cluster, guest, first) = monday(seven_nodes());
-    let ([old, partner, _], block) = (cluster.holders(first), first.plus(1));
+    let ([old, partner, _], block) = (cluster.replicas(first), first.plus(1));
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.write_to(&[old, partner], guest, block, "tuesday");
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.restore(old, backup);
     start_all_but(&mut cluster, partner);
-    assert!(is_trusted(&cluster, old, block) && cluster.is_swept(block));
+    assert!(is_trusted(&cluster, old, block) && cluster.is_clean(block));
 
     // Both running replicas say that the block was never written.
     let guest = cluster.open(cluster.gateway(1), block);
@@ -1229,7 +1232,7 @@ fn a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnotic
 #[test]
 fn a_gateway_that_slept_through_more_returns_than_the_state_lists_still_reads_from_both_other_replicas() {
     let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
-    let [old, partner, _] = cluster.holders(block);
+    let [old, partner, _] = cluster.replicas(block);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
     cluster.write_to(&[old, partner], guest, block, "tuesday");

@@ -1,4 +1,4 @@
-//! Reads never go back, and never change their mind about a dead writer's write (R6, R8).
+//! Reads never go back, and never change their mind about a dead writer's write (quorum-read and unclean-disk rules).
 
 use paddock_gateway::IoError;
 use paddock_membership::{Command, Event};
@@ -7,26 +7,26 @@ use paddock_sim::story::{Ending, Sim, Thread, Traffic};
 use crate::{MOMENT, begin_move, monday, seven_nodes, strand_tuesday};
 
 #[test]
-fn a_read_does_not_wait_for_a_holder_that_has_stopped_dead() {
+fn a_read_does_not_wait_for_a_replica_that_has_stopped_dead() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    for holder in cluster.holders(block) {
-        cluster.pause(holder, Thread::ALL);
+    for replica in cluster.replicas(block) {
+        cluster.pause(replica, Thread::ALL);
         let asked = cluster.age();
         assert_eq!(cluster.read(guest, block), "monday");
         assert!(cluster.age() < asked + MOMENT / 6);
-        cluster.resume(holder);
+        cluster.resume(replica);
         cluster.run_for(MOMENT);
     }
 }
 
 #[test]
-fn small_reads_that_come_together_wake_only_two_holders() {
+fn small_reads_that_come_together_wake_only_two_replicas() {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.settle();
     for read in [(); 6].map(|()| cluster.begin_read(guest, block)) {
         assert_eq!(cluster.finish(read), Ok("monday"));
     }
-    let mut reads = cluster.holders(block).map(|holder| cluster.counters(holder).reads);
+    let mut reads = cluster.replicas(block).map(|replica| cluster.counters(replica).reads);
     reads.sort_unstable();
     assert_eq!(reads, [0, 6, 6]);
 }
@@ -34,9 +34,9 @@ fn small_reads_that_come_together_wake_only_two_holders() {
 #[test]
 fn a_dead_writers_write_that_was_read_once_stays() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [lucky, first, second] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
-    cluster.hold_all(Traffic::Merges);
+    let [lucky, first, second] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.hold_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -47,9 +47,9 @@ fn a_dead_writers_write_that_was_read_once_stays() {
 #[test]
 fn a_dead_writers_write_that_was_missed_once_never_appears() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [lucky, first, second] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
-    cluster.hold_all(Traffic::Merges);
+    let [lucky, first, second] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.hold_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -58,17 +58,17 @@ fn a_dead_writers_write_that_was_missed_once_never_appears() {
 }
 
 #[test]
-fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_swept() {
+fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [lucky, first, second] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
-    cluster.hold_all(Traffic::Merges);
+    let [lucky, first, second] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.hold_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.command(Command::TakeOver { disk: block.disk });
-    cluster.wait_until(|cluster| !cluster.is_swept(block));
+    cluster.wait_until(|cluster| !cluster.is_clean(block));
 
     let generation = cluster.state().disk(block.disk).unwrap().generation;
-    cluster.propose_as(cluster.gateway(2), Event::Swept { disk: block.disk, generation });
+    cluster.propose_as(cluster.gateway(2), Event::MarkedClean { disk: block.disk, generation });
     cluster.run_for(MOMENT);
 
     let new = cluster.open(cluster.gateway(2), block);
@@ -77,41 +77,42 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_swept(
 }
 
 #[test]
-fn a_dead_writers_write_cannot_hide_on_a_newcomer() {
+fn a_dead_writers_write_cannot_hide_on_a_incoming_replica() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::Sweeps);
-    strand_tuesday(&mut cluster, old, block, &[moving.newcomer]);
+    cluster.hold_all(Traffic::ConsistencyChecks);
+    strand_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
-    assert_eq!(cluster.read_from(&cluster.holders(block), new, block), "monday");
+    assert_eq!(cluster.read_from(&cluster.replicas(block), new, block), "monday");
     moving.hand_over(&mut cluster, block);
-    assert_eq!(cluster.read_from(&[moving.newcomer, moving.stayers[0]], new, block), "monday");
+    assert_eq!(cluster.read_from(&[moving.incoming_replica, moving.stayers[0]], new, block), "monday");
 }
 
 #[test]
-fn what_two_old_holders_agree_on_is_written_back_to_the_new_ones() {
+fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::Sweeps);
-    cluster.hold_all(Traffic::Merges);
-    strand_tuesday(&mut cluster, old, block, &[moving.leaver, moving.stayers[0]]);
+    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.hold_all(Traffic::Resyncs);
+    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.stayers[0]]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "tuesday");
     moving.hand_over(&mut cluster, block);
-    assert_eq!(cluster.read_from(&[moving.newcomer, moving.stayers[1]], new, block), "tuesday");
+    assert_eq!(cluster.read_from(&[moving.incoming_replica, moving.stayers[1]], new, block), "tuesday");
 }
 
 #[test]
-fn two_holders_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
+fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
     cluster.run_for(MOMENT);
-    let (behind, ahead) = ([moving.leaver, moving.stayers[0]], [moving.newcomer, moving.stayers[1]]);
+    let (behind, ahead) =
+        ([moving.outgoing_replica, moving.stayers[0]], [moving.incoming_replica, moving.stayers[1]]);
     cluster.hold(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
     let refusals = cluster.hold(Traffic::Io, &[old.gateway], &ahead);
     moving.hand_over(&mut cluster, block);
@@ -125,10 +126,10 @@ fn two_holders_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
 }
 
 #[test]
-fn a_sweep_ends_only_when_no_holder_can_still_take_a_dead_writers_write() {
+fn a_consistency_check_ends_only_when_no_replica_can_still_take_a_dead_writers_write() {
     let (mut cluster, old, block) = monday(seven_nodes());
-    let [behind, first, second] = cluster.holders(block);
-    cluster.hold_all(Traffic::Merges);
+    let [behind, first, second] = cluster.replicas(block);
+    cluster.hold_all(Traffic::Resyncs);
     let late = cluster.hold(Traffic::Writes, &[old.gateway], &[behind]);
     cluster.hold(Traffic::Everything, &[old.gateway], &cluster.nodes_but(&[behind]));
     cluster.begin_write(old, block, "tuesday");
@@ -140,18 +141,18 @@ fn a_sweep_ends_only_when_no_holder_can_still_take_a_dead_writers_write() {
     cluster.wait_for_copy(behind, block, "tuesday");
     cluster.release(news);
     let seen = cluster.read_from(&[first, second], new, block);
-    cluster.wait_until(|cluster| cluster.is_swept(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(cluster.read_from(&[behind, first], new, block), seen);
 }
 
 #[test]
 fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [lucky, first, second] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [lucky, first, second] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.rot_block(lucky, block);
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.run_for(crate::minutes(1));
     assert_eq!([first, second].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
 
@@ -163,12 +164,12 @@ fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
 #[test]
 fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [first, second, _] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
+    let [first, second, _] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     cluster.stop(old.gateway, Ending::Kill);
     let new = cluster.take_over(cluster.gateway(2), block);
 
-    // A read that hears two holders rewrites what it found, which must not bury the write.
+    // A read that hears two replicas rewrites what it found, which must not bury the write.
     cluster.hold(Traffic::Io, &[new.gateway], &cluster.nodes_but(&[first, second]));
     let writes = cluster.hold_all(Traffic::Writes);
     let write = cluster.begin_write(new, block, "tuesday");
@@ -180,12 +181,12 @@ fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
 }
 
 #[test]
-fn a_read_does_not_wait_for_a_holder_that_named_a_newer_stamp_and_fell_silent() {
+fn a_read_does_not_wait_for_a_replica_that_named_a_newer_stamp_and_fell_silent() {
     for lucky in 0..3 {
         let (mut cluster, old, block) = monday(Sim::new());
-        let lucky = cluster.holders(block)[lucky];
-        cluster.hold_all(Traffic::Sweeps);
-        cluster.hold_all(Traffic::Merges);
+        let lucky = cluster.replicas(block)[lucky];
+        cluster.hold_all(Traffic::ConsistencyChecks);
+        cluster.hold_all(Traffic::Resyncs);
         strand_tuesday(&mut cluster, old, block, &[lucky]);
         let new = cluster.take_over(cluster.gateway(2), block);
 

@@ -14,46 +14,46 @@ fn fill_object(cluster: &mut Cluster, guest: Guest, block: Block) {
     (0..OBJECT_BLOCKS.into()).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
 }
 
-/// Reboots a holder that misses a whole object, and returns how many blocks it has copied by the end of `meanwhile`.
+/// Reboots a replica that misses a whole object, and returns how many blocks it has copied by the end of `meanwhile`.
 fn copied_after_a_reboot(sim: Sim, meanwhile: impl FnOnce(&mut Cluster, Guest, Block, [HostId; 2])) -> u64 {
     let (mut cluster, guest, block) = monday(sim);
-    let [sleeper, others @ ..] = cluster.holders(block);
+    let [sleeper, others @ ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
     fill_object(&mut cluster, guest, block);
     cluster.start(sleeper);
     meanwhile(&mut cluster, guest, block, others);
-    cluster.counters(sleeper).merge_received_bytes.catch_up / BLOCK_BYTES as u64
+    cluster.counters(sleeper).resync_received_bytes.catch_up / BLOCK_BYTES as u64
 }
 
-fn slow_merges() -> Sim {
+fn slow_resyncs() -> Sim {
     Sim::new().tune(|tuning| tuning.replica.slowest_bytes_per_second = 1 << 20)
 }
 
 #[test]
 fn a_returning_node_keeps_its_pace_before_any_guest_has_found_it() {
-    let blocks = copied_after_a_reboot(slow_merges(), |cluster, _, _, _| cluster.run_for(200 * MILLISECOND));
+    let blocks = copied_after_a_reboot(slow_resyncs(), |cluster, _, _, _| cluster.run_for(200 * MILLISECOND));
     assert!(blocks < 200, "it copied {blocks} blocks");
 }
 
 #[test]
 fn a_node_keeps_its_pace_on_its_first_slots_before_any_guest_has_found_it() {
-    let (mut cluster, guest, block) = monday(slow_merges().nodes(4));
+    let (mut cluster, guest, block) = monday(slow_resyncs().nodes(4));
     fill_object(&mut cluster, guest, block);
-    let [newcomer, ..] = cluster.holders(block);
-    set_intent(&mut cluster, newcomer, Intent::Drain);
+    let [incoming_replica, ..] = cluster.replicas(block);
+    set_intent(&mut cluster, incoming_replica, Intent::Drain);
     cluster.settle();
     cluster.run_for(cluster.lease());
 
-    set_intent(&mut cluster, newcomer, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.newcomer(block) == Some(newcomer));
+    set_intent(&mut cluster, incoming_replica, Intent::Serve);
+    cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(incoming_replica));
     cluster.run_for(200 * MILLISECOND);
-    let blocks = cluster.counters(newcomer).merge_received_bytes.moves / BLOCK_BYTES as u64;
+    let blocks = cluster.counters(incoming_replica).resync_received_bytes.moves / BLOCK_BYTES as u64;
     assert!((1..200).contains(&blocks), "it copied {blocks} blocks");
 }
 
 #[test]
-fn a_holder_that_is_a_little_late_does_not_make_a_returning_node_break_its_pace() {
-    let blocks = copied_after_a_reboot(slow_merges(), |cluster, guest, block, others| {
+fn a_replica_that_is_a_little_late_does_not_make_a_returning_node_break_its_pace() {
+    let blocks = copied_after_a_reboot(slow_resyncs(), |cluster, guest, block, others| {
         cluster.run_for(100 * MILLISECOND);
         let late = cluster.hold(Traffic::Io, &others[..1], &[guest.gateway]);
         let read = cluster.begin_read(guest, block);
@@ -66,9 +66,10 @@ fn a_holder_that_is_a_little_late_does_not_make_a_returning_node_break_its_pace(
 }
 
 #[test]
-fn a_holder_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
-    let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.patrol_step *= 100));
-    let [paused, ..] = cluster.holders(block);
+fn a_replica_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
+    let (mut cluster, guest, block) =
+        monday(Sim::new().tune(|tuning| tuning.replica.anti_entropy_step *= 100));
+    let [paused, ..] = cluster.replicas(block);
     cluster.pause(paused, &[Thread::Data]);
     cluster.write(guest, block, "tuesday");
     cluster.run_for(cluster.lease() / 2);
@@ -87,21 +88,21 @@ fn a_holder_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
 }
 
 #[test]
-fn the_seats_hear_at_once_that_a_node_has_caught_up() {
+fn the_voters_hear_at_once_that_a_node_has_caught_up() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let [sleeper, other, _] = cluster.holders(block);
+    let [sleeper, other, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.start(sleeper);
     let is_behind = |cluster: &mut Cluster| {
         let peer = Peer::Node(cluster.id(sleeper));
-        let heard = cluster.census(other).heard.into_iter().find(|heard| heard.peer == peer);
+        let heard = cluster.quorum_status(other).heard.into_iter().find(|heard| heard.peer == peer);
         heard.and_then(|heard| heard.report.store).is_some_and(|store| store.slots_behind > 0)
     };
     cluster.run_for(cluster.lease() / 3);
     assert!(is_behind(&mut cluster));
 
-    cluster.release(merges);
+    cluster.release(resyncs);
     cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
     cluster.run_for(30 * MILLISECOND);
     assert!(!is_behind(&mut cluster));
@@ -119,21 +120,23 @@ fn a_cap_on_recovery_outlasts_a_restart_of_every_node() {
 
     let moving = begin_move(&mut cluster, block);
     let began = cluster.age();
-    cluster.wait_until(|cluster| cluster.counters(moving.newcomer).merge_received_bytes.moves >= 3 << 20);
+    cluster.wait_until(|cluster| {
+        cluster.counters(moving.incoming_replica).resync_received_bytes.moves >= 3 << 20
+    });
     assert!(cluster.age() - began > 2500 * MILLISECOND);
 }
 
 #[test]
 fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up_covers() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [sleeper, ..] = cluster.holders(block);
+    let [sleeper, ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Kill);
     cluster.write(guest, block, "tuesday");
     let hints = cluster.hold(Traffic::Io, &[guest.gateway], &[sleeper]);
 
     cluster.start(sleeper);
     cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
-    let repaired = |cluster: &Cluster| cluster.counters(sleeper).merge_received_bytes.repair;
+    let repaired = |cluster: &Cluster| cluster.counters(sleeper).resync_received_bytes.repair;
     let before = repaired(&cluster);
     cluster.release(hints);
     cluster.run_for(cluster.lease() / 2);
@@ -144,7 +147,7 @@ fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up
 #[test]
 fn a_write_that_a_node_refuses_only_after_its_return_leaves_no_hint() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [sleeper, ..] = cluster.holders(block);
+    let [sleeper, ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Kill);
     let events = cluster.hold_all(Traffic::Events);
     cluster.launch(sleeper);
@@ -156,7 +159,7 @@ fn a_write_that_a_node_refuses_only_after_its_return_leaves_no_hint() {
     cluster.release(events);
     cluster.wait_until(|cluster| cluster.copy_on(sleeper, block) == Some("tuesday"));
     cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
-    let repaired = |cluster: &Cluster| cluster.counters(sleeper).merge_received_bytes.repair;
+    let repaired = |cluster: &Cluster| cluster.counters(sleeper).resync_received_bytes.repair;
     let before = repaired(&cluster);
     cluster.release(requests);
     cluster.run_for(cluster.lease() * 2);

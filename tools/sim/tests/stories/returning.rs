@@ -1,4 +1,4 @@
-//! A node that comes back catches up first, and is trusted only with what it still has (R9, R10, R12).
+//! A node that comes back catches up first, and is trusted only with what it still has (catch-up, rejoin and no-silent-loss rules).
 
 use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
@@ -15,26 +15,26 @@ fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
 #[test]
 fn a_rebooted_node_never_serves_what_it_slept_through() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(6).zones(3).grace(minutes(10)));
-    let [sleeper, ..] = cluster.holders(block);
+    let [sleeper, ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::PowerLoss);
     cluster.write(guest, block, "tuesday");
     cluster.run_for(minutes(4));
 
     // Catch-up is held back so that the read arrives while the stale copy is still there.
-    let catch_up = cluster.hold_all(Traffic::Merges);
+    let catch_up = cluster.hold_all(Traffic::Resyncs);
     cluster.start(sleeper);
     assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Err(Refusal::NotReady));
 
     cluster.release(catch_up);
     cluster.settle();
     assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Ok("tuesday"));
-    assert!(cluster.nodes().iter().all(|&node| cluster.counters(node).merge_received_bytes.moves == 0));
+    assert!(cluster.nodes().iter().all(|&node| cluster.counters(node).resync_received_bytes.moves == 0));
 }
 
 #[test]
-fn a_returning_node_does_not_wait_for_a_holder_that_hangs_unreported() {
+fn a_returning_node_does_not_wait_for_a_replica_that_hangs_unreported() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [sleeper, hung, _] = cluster.holders(block);
+    let [sleeper, hung, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
     cluster.write(guest, block, "tuesday");
     cluster.pause(hung, &[Thread::Data]);
@@ -48,10 +48,10 @@ fn a_returning_node_does_not_wait_for_a_holder_that_hangs_unreported() {
 #[test]
 fn a_node_that_stays_away_past_grace_is_replaced_and_another_can_then_be_lost() {
     let (mut cluster, guest, block) = monday(seven_nodes().grace(minutes(1)));
-    let [lost, next, _] = cluster.holders(block);
+    let [lost, next, _] = cluster.replicas(block);
     cluster.stop(lost, Ending::PowerLoss);
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.newcomer(block).is_some()));
-    cluster.wait_until(|cluster| !cluster.holders(block).contains(&lost));
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.incoming_replica(block).is_some()));
+    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&lost));
 
     cluster.stop(next, Ending::PowerLoss);
     assert_eq!(cluster.read(guest, block), "monday");
@@ -60,12 +60,12 @@ fn a_node_that_stays_away_past_grace_is_replaced_and_another_can_then_be_lost() 
 #[test]
 fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(9));
-    let victim = cluster.holders(block)[0];
+    let victim = cluster.replicas(block)[0];
     let backup = cluster.back_up(victim);
     cluster.write(guest, block, "tuesday");
     cluster.run_for(cluster.lease() / 2);
 
-    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Resyncs);
     cluster.restore(victim, backup);
     cluster.start(victim);
     assert!(!is_trusted(&cluster, victim, block));
@@ -74,14 +74,14 @@ fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
 #[test]
 fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [wiped, other, behind] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [wiped, other, behind] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.write_to(&[wiped, other], guest, block, "tuesday");
     cluster.wipe(wiped);
     cluster.start(wiped);
     cluster.stop(wiped, Ending::Kill);
     cluster.stop(other, Ending::Kill);
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.start(wiped);
 
     // The only copy of "tuesday" is away, and the other two must not agree on "monday".
@@ -95,27 +95,27 @@ fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
 #[test]
 fn a_node_that_went_out_is_still_checked_when_it_returns() {
     let (mut cluster, _, block) = monday(Sim::new().grace(minutes(1)));
-    let [wiped, ..] = cluster.holders(block);
+    let [wiped, ..] = cluster.replicas(block);
     cluster.wipe(wiped);
     cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Out);
 
-    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Resyncs);
     cluster.start(wiped);
     assert!(!is_trusted(&cluster, wiped, block));
 }
 
 #[test]
-fn a_newcomer_is_no_source_for_a_wiped_holder() {
+fn a_incoming_replica_is_no_source_for_a_wiped_replica() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [leaver, wiped, _] = cluster.holders(block);
-    cluster.hold(Traffic::Merges, &[leaver], &cluster.everyone());
-    let merges = cluster.hold_all(Traffic::Merges);
-    cluster.write_to(&[leaver, wiped], guest, block, "tuesday");
+    let [outgoing_replica, wiped, _] = cluster.replicas(block);
+    cluster.hold(Traffic::Resyncs, &[outgoing_replica], &cluster.everyone());
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    cluster.write_to(&[outgoing_replica, wiped], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.wipe(wiped);
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.lose(moving.handover);
-    cluster.hold(Traffic::Notices, &[moving.newcomer], &[]);
+    cluster.hold(Traffic::Notices, &[moving.incoming_replica], &[]);
 
     cluster.start(wiped);
     cluster.run_for(cluster.lease());
@@ -128,11 +128,11 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     let mut cluster = Sim::new().tiny_stores().start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
-    let [rotten, late, _] = cluster.holders(block);
-    // Until it has heard that they have room, a gateway sends its holders no data.
+    let [rotten, late, _] = cluster.replicas(block);
+    // Until it has heard that they have room, a gateway sends its replicas no data.
     cluster.write(guest, block, "monday");
     cluster.settle();
-    let merges = cluster.hold_all(Traffic::Merges);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
     let write = cluster.begin_write(guest, block, "tuesday");
     // Other writes push the stamp out of the journal, and out of the cache.
@@ -147,7 +147,7 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     cluster.rot_stamps(rotten, block);
     cluster.scrub(rotten);
     cluster.run_for(MOMENT);
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.run_for(cluster.lease());
     cluster.audit();
     cluster.lose(rest);
@@ -158,14 +158,14 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
 #[test]
 fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [first, second, _] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [first, second, _] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.write_to(&[first, second], guest, block, "tuesday");
     for node in [first, second] {
         cluster.wipe(node);
         cluster.start(node);
     }
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     let read = cluster.begin_read(guest, block);
     cluster.run_for(minutes(1));
     assert!(!cluster.has_ended(read));
@@ -180,20 +180,20 @@ fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
 }
 
 #[test]
-fn a_disk_that_is_put_back_after_its_replacement_was_swept_brings_no_dead_writers_write_with_it() {
+fn a_disk_that_is_put_back_after_its_replacement_was_clean_brings_no_dead_writers_write_with_it() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [holder, ..] = cluster.holders(block);
-    strand_tuesday(&mut cluster, old, block, &[holder]);
-    let first_disk = cluster.back_up(holder);
-    cluster.wipe(holder);
-    cluster.start(holder);
+    let [replica, ..] = cluster.replicas(block);
+    strand_tuesday(&mut cluster, old, block, &[replica]);
+    let first_disk = cluster.back_up(replica);
+    cluster.wipe(replica);
+    cluster.start(replica);
     cluster.settle();
     let new = cluster.take_over(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.is_swept(block));
+    cluster.wait_until(|cluster| cluster.is_clean(block));
     assert_eq!(cluster.read(new, block), "monday");
 
-    cluster.restore(holder, first_disk);
-    cluster.start(holder);
+    cluster.restore(replica, first_disk);
+    cluster.start(replica);
     cluster.settle();
     assert_eq!(cluster.read(new, block), "monday");
 }
@@ -201,8 +201,8 @@ fn a_disk_that_is_put_back_after_its_replacement_was_swept_brings_no_dead_writer
 #[test]
 fn disks_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [first, second, behind] = cluster.holders(block);
-    let merges = cluster.hold_all(Traffic::Merges);
+    let [first, second, behind] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::Resyncs);
     cluster.write_to(&[first, second], guest, block, "tuesday");
     let disks = [first, second].map(|node| (node, cluster.back_up(node)));
     for node in [first, second] {
@@ -216,7 +216,7 @@ fn disks_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() 
         cluster.restore(node, disk);
         cluster.start(node);
     }
-    cluster.lose(merges);
+    cluster.lose(resyncs);
     cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
     cluster.settle();
     assert_eq!(cluster.copy_on(behind, block), Some("tuesday"));

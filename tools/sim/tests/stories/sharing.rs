@@ -55,14 +55,14 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     );
     let other = cluster.create_disk("web-2");
     let quiet = cluster.open(busy.gateway, other);
-    let [holder, others @ ..] = cluster.holders(block);
-    // Only one holder hears of the writes, so none ends, and that holder shows how many have started.
+    let [replica, others @ ..] = cluster.replicas(block);
+    // Only one replica hears of the writes, so none ends, and that replica shows how many have started.
     let started_of_fifty = |cluster: &mut Cluster, word| {
         let blocks = (0..50).map(|number| Block { number, ..block });
         let hold = cluster.hold(Traffic::Io, &[busy.gateway], &others);
         let writes: Vec<_> = blocks.clone().map(|block| cluster.begin_write(busy, block, word)).collect();
         cluster.run_for(MOMENT / 10);
-        let started = blocks.filter(|&block| cluster.copy_on(holder, block) == Some(word)).count();
+        let started = blocks.filter(|&block| cluster.copy_on(replica, block) == Some(word)).count();
         cluster.release(hold);
         writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
         started

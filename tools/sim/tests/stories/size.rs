@@ -4,13 +4,13 @@
 
 use std::time::Duration;
 
-use paddock_group::{Control, Tuning};
+use paddock_consensus::{Control, Tuning};
 use paddock_membership::MemberState;
 use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim};
 
 const WORDS: [&str; 7] = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
-/// The quiet hours of each day are left out, since nothing is logged in them but marks.
+/// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
 #[test]
 #[ignore = "takes minutes"]
 fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_returns() {
@@ -58,7 +58,7 @@ fn two_thousand_nodes_agree_and_no_control_traffic_grows_faster_than_their_numbe
     let traffic = [500, 1000, 2000]
         .map(|nodes| std::thread::spawn(move || traffic_of_a_wave(nodes)))
         .map(|run| run.join().unwrap());
-    println!("bytes sent by the busiest seat and the busiest other node: {traffic:?}");
+    println!("bytes sent by the busiest voter and the busiest other node: {traffic:?}");
     for (smaller, larger) in traffic.iter().zip(&traffic[1..]) {
         assert!(larger.0 <= smaller.0 * 21 / 10 && larger.1 <= smaller.1 * 21 / 10);
     }
@@ -69,15 +69,15 @@ fn traffic_of_a_wave(nodes: usize) -> (usize, usize) {
     let mut cluster = Sim::new().nodes(nodes).zones(16).start();
     let blocks = create_disks(&mut cluster, 50);
     write_all(&mut cluster, 0, &blocks, "monday");
-    // Seats hold back entries that make no epoch, and these must not be counted with the wave's.
+    // Voters hold back entries that make no epoch, and these must not be counted with the wave's.
     cluster.run_for(Duration::from_secs(1));
-    let (seats, end) = (cluster.seats(), cluster.age() + Duration::from_secs(10));
+    let (voters, end) = (cluster.voters(), cluster.age() + Duration::from_secs(10));
     let before: Vec<_> =
         cluster.nodes().into_iter().map(|node| (node, cluster.control_bytes(node))).collect();
 
-    let zone = cluster.member(cluster.holders(blocks[0])[0]).zone.clone();
+    let zone = cluster.member(cluster.replicas(blocks[0])[0]).zone.clone();
     let in_zone = |&node: &HostId| cluster.member(node).zone == zone;
-    let mut wave: Vec<_> = cluster.nodes_but(&seats).into_iter().filter(in_zone).collect();
+    let mut wave: Vec<_> = cluster.nodes_but(&voters).into_iter().filter(in_zone).collect();
     wave.sort_by_key(|&node| cluster.state().held_by(cluster.id(node)) == 0);
     wave.truncate(30);
     cluster.stop_all(&wave, Ending::Goodbye);
@@ -85,8 +85,8 @@ fn traffic_of_a_wave(nodes: usize) -> (usize, usize) {
     bring_back(&mut cluster, &wave);
     cluster.run_for(end - cluster.age());
 
-    let most = |is_seat| {
-        let nodes = before.iter().filter(|(node, _)| seats.contains(node) == is_seat);
+    let most = |is_voter| {
+        let nodes = before.iter().filter(|(node, _)| voters.contains(node) == is_voter);
         nodes.map(|&(node, before)| cluster.control_bytes(node) - before).max().unwrap()
     };
     let traffic = (most(true), most(false));

@@ -15,10 +15,10 @@ fn with_a_small_window() -> Sim {
 /// A block of the same disk that has no replica on `node`.
 fn block_without(cluster: &Cluster, first: Block, node: HostId) -> Block {
     let mut blocks = (0..OBJECTS).map(|object| first.plus(object * OBJECT_BYTES / BLOCK_BYTES as u64));
-    blocks.find(|&block| !cluster.holders(block).contains(&node)).expect("the disk is spread over all nodes")
+    blocks.find(|&block| !cluster.replicas(block).contains(&node)).expect("the disk is spread over all nodes")
 }
 
-/// An open, swept disk. Reads of `stalled` wait for `verifier`, which is paused, and those of `sound` need not.
+/// An open, clean disk. Reads of `stalled` wait for `verifier`, which is paused, and those of `sound` need not.
 struct Scene {
     cluster: Cluster,
     guest: Guest,
@@ -31,7 +31,7 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     let mut cluster = sim.start();
     let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), stalled);
-    let [_, verifier, behind] = cluster.holders(stalled);
+    let [_, verifier, behind] = cluster.replicas(stalled);
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, stalled, "monday");
     cluster.close(guest);
@@ -45,7 +45,7 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     let (guest, sound) =
         (cluster.open(cluster.gateway(1), stalled), block_without(&cluster, stalled, verifier));
     cluster.write(guest, sound, "monday");
-    assert!(cluster.is_swept(stalled));
+    assert!(cluster.is_clean(stalled));
     Scene { cluster, guest, stalled, sound, verifier }
 }
 
@@ -71,7 +71,7 @@ fn writes_that_wait_for_a_second_replica_do_not_fill_the_window_and_outlast_thei
     let mut cluster = with_a_small_window().start();
     let stalled = cluster.create_disk_of("web-1", OBJECTS * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), stalled);
-    let [_, absent @ ..] = cluster.holders(stalled);
+    let [_, absent @ ..] = cluster.replicas(stalled);
     let sound = block_without(&cluster, stalled, absent[0]);
     cluster.stop_all(&absent, Ending::Goodbye);
     let writes =

@@ -1,4 +1,4 @@
-//! The fence, and what it takes to acknowledge a write (R4, R5, R7).
+//! The fence, and what it takes to acknowledge a write (fencing, quorum-write and write-barrier rules).
 
 use paddock_gateway::{IoError, OpenError};
 use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
@@ -9,8 +9,8 @@ use crate::{MOMENT, begin_move, minutes, monday, seven_nodes};
 #[test]
 fn a_request_of_an_older_epoch_is_refused_with_the_events_that_it_lacks() {
     let (mut cluster, _, block) = monday(Sim::new());
-    let ([leaver, asked, _], epoch) = (cluster.holders(block), cluster.state().epoch());
-    cluster.stop(leaver, Ending::Goodbye);
+    let ([outgoing_replica, asked, _], epoch) = (cluster.replicas(block), cluster.state().epoch());
+    cluster.stop(outgoing_replica, Ending::Goodbye);
     cluster.run_for(MOMENT);
 
     assert!(matches!(cluster.read_at(asked, block, epoch), Err(Refusal::Stale(_))));
@@ -19,9 +19,9 @@ fn a_request_of_an_older_epoch_is_refused_with_the_events_that_it_lacks() {
 }
 
 #[test]
-fn a_write_that_reaches_one_holder_waits_for_a_second() {
+fn a_write_that_reaches_one_replica_waits_for_a_second() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [first, second, _] = cluster.holders(block);
+    let [first, second, _] = cluster.replicas(block);
     cluster.stop(first, Ending::PowerLoss);
     cluster.stop(second, Ending::PowerLoss);
     let write = cluster.begin_write(guest, block, "tuesday");
@@ -47,10 +47,10 @@ fn a_second_writer_is_refused_and_a_fenced_one_never_writes_again() {
 }
 
 #[test]
-fn a_holder_serves_a_new_generation_only_once_it_refuses_the_old_one() {
+fn a_replica_serves_a_new_generation_only_once_it_refuses_the_old_one() {
     let (mut cluster, old, block) = monday(seven_nodes());
-    let [first, second, _] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
+    let [first, second, _] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
     cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[first, second]));
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -65,14 +65,14 @@ fn a_holder_serves_a_new_generation_only_once_it_refuses_the_old_one() {
 #[test]
 fn answers_under_different_epochs_are_no_quorum() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [early, late, _] = cluster.holders(block);
-    cluster.hold_all(Traffic::Merges);
+    let [early, late, _] = cluster.replicas(block);
+    cluster.hold_all(Traffic::Resyncs);
     let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[early]));
     let write = cluster.begin_write(guest, block, "tuesday");
     cluster.wait_for_copy(early, block, "tuesday");
     cluster.run_for(MOMENT);
 
-    // The holder that has answered loses the write, and an epoch says so.
+    // The replica that has answered loses the write, and an epoch says so.
     cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[late]));
     cluster.wipe(early);
     cluster.start(early);
@@ -82,10 +82,10 @@ fn answers_under_different_epochs_are_no_quorum() {
 }
 
 #[test]
-fn a_holder_answers_a_new_generation_only_after_the_old_ones_writes_are_durable() {
+fn a_replica_answers_a_new_generation_only_after_the_old_ones_writes_are_durable() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let [slow, quick, _] = cluster.holders(block);
-    cluster.hold_all(Traffic::Sweeps);
+    let [slow, quick, _] = cluster.replicas(block);
+    cluster.hold_all(Traffic::ConsistencyChecks);
     cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
     cluster.hang_disk(slow);
     cluster.begin_write(old, block, "tuesday");
@@ -101,13 +101,13 @@ fn a_holder_answers_a_new_generation_only_after_the_old_ones_writes_are_durable(
 }
 
 #[test]
-fn a_write_during_a_move_waits_for_two_of_the_new_holders_too() {
+fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::Merges);
+    cluster.hold_all(Traffic::Resyncs);
 
-    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.newcomer]);
+    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.incoming_replica]);
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     cluster.release(rest);
@@ -118,12 +118,12 @@ fn a_write_during_a_move_waits_for_two_of_the_new_holders_too() {
 #[test]
 fn a_write_is_acknowledged_only_once_it_is_durable() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let holders = cluster.holders(block);
-    holders.into_iter().for_each(|holder| cluster.hang_disk(holder));
+    let replicas = cluster.replicas(block);
+    replicas.into_iter().for_each(|replica| cluster.hang_disk(replica));
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
 
-    holders.into_iter().for_each(|holder| cluster.resume(holder));
+    replicas.into_iter().for_each(|replica| cluster.resume(replica));
     assert_eq!(cluster.finish(write), Ok(""));
     cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
@@ -132,7 +132,7 @@ fn a_write_is_acknowledged_only_once_it_is_durable() {
 }
 
 #[test]
-fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_holder() {
+fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_replica() {
     let mut cluster = Sim::new().tiny_stores().start();
     let block = cluster.create_disk_of("web-1", 8 << 20);
     let guest = cluster.open(cluster.gateway(1), block);
@@ -146,8 +146,8 @@ fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_h
     (1024..1040).for_each(|elsewhere| write(&mut cluster, elsewhere, 1, "a checkpoint's worth"));
     cluster.run_for(MOMENT);
 
-    let holders = cluster.holders(block);
-    cluster.stop_all(&holders, Ending::PowerLoss);
-    holders.into_iter().for_each(|holder| cluster.launch(holder));
+    let replicas = cluster.replicas(block);
+    cluster.stop_all(&replicas, Ending::PowerLoss);
+    replicas.into_iter().for_each(|replica| cluster.launch(replica));
     assert_eq!([255, 256].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
 }

@@ -1,4 +1,4 @@
-//! A map from slots to their holders, which every request reads and every node keeps whole.
+//! A map from slots to their replicas, which every request reads and every node keeps whole.
 //!
 //! Rows lie in pages, so a lookup is two steps. A change copies the pages that it touches and shares the rest.
 //! A page holds only the rows in use, so a small cluster's are small. A large cluster's span several of the
@@ -40,12 +40,12 @@ pub(super) struct Row {
     /// How many lineages use the slot.
     pub(super) users: u32,
     pub(super) nodes: [NodeId; 3],
-    pub(super) tenures: [Tenure; 3],
+    pub(super) assignments: [Assignment; 3],
 }
 
 /// An epoch in five bytes, so that a row has 32. At twenty epochs a second they last for 1,700 years.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Tenure([u8; 5]);
+pub(super) struct Assignment([u8; 5]);
 
 impl Default for Rows {
     fn default() -> Self {
@@ -154,7 +154,7 @@ fn room_for(rows: usize) -> usize {
     rows.next_multiple_of(rows.next_power_of_two().min(GROWTH_ROWS))
 }
 
-impl Tenure {
+impl Assignment {
     const LAST: Epoch = Epoch((1 << 40) - 1);
 
     pub(super) fn since(epoch: Epoch) -> Self {
@@ -242,7 +242,7 @@ mod tests {
                 let row = Row {
                     users: random.u32(..3),
                     nodes: [NodeId(random.u32(..)); 3],
-                    tenures: [Tenure::since(Epoch(1)); 3],
+                    assignments: [Assignment::since(Epoch(1)); 3],
                 };
                 rows.set(slot, row);
                 model.insert(slot, row);

@@ -9,7 +9,7 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Row, Rows, Tenure};
+use super::{Assignment, Row, Rows};
 
 /// A row in a snapshot, made of small numbers because those encode in few bytes.
 #[derive(Serialize, Deserialize)]
@@ -20,14 +20,14 @@ struct PackedRow {
     /// Places in the list of nodes in order of first mention.
     nodes: [usize; 3],
     first_mentions: Vec<NodeId>,
-    tenures: [Epoch; 3],
+    assignments: [Epoch; 3],
 }
 
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut rows = serializer.serialize_seq(Some(self.len))?;
         let (mut places, mut next) = (BTreeMap::new(), 0);
-        for (slot, &Row { users, nodes, tenures }) in self.starting_at(SlotId(0)) {
+        for (slot, &Row { users, nodes, assignments }) in self.starting_at(SlotId(0)) {
             let mut first_mentions = Vec::new();
             let nodes = nodes.map(|node| {
                 let place = places.len();
@@ -36,8 +36,14 @@ impl Serialize for Rows {
                     place
                 })
             });
-            let tenures = tenures.map(Tenure::epoch);
-            rows.serialize_element(&PackedRow { gap: slot.0 - next, users, nodes, first_mentions, tenures })?;
+            let assignments = assignments.map(Assignment::epoch);
+            rows.serialize_element(&PackedRow {
+                gap: slot.0 - next,
+                users,
+                nodes,
+                first_mentions,
+                assignments,
+            })?;
             next = slot.0 + 1;
         }
         rows.end()
@@ -59,14 +65,14 @@ impl<'de> Visitor<'de> for Rows {
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
         let (mut mentioned, mut next) = (Vec::new(), 0);
-        while let Some(PackedRow { gap, users, nodes, first_mentions, tenures }) = rows.next_element()? {
+        while let Some(PackedRow { gap, users, nodes, first_mentions, assignments }) = rows.next_element()? {
             mentioned.extend(first_mentions);
             let slot = SlotId(gap.saturating_add(next));
             let are_known = nodes.iter().all(|&place| place < mentioned.len());
             if slot.0 >= SLOT_COUNT
                 || users == 0
                 || !are_known
-                || tenures.iter().any(|&epoch| epoch > Tenure::LAST)
+                || assignments.iter().any(|&epoch| epoch > Assignment::LAST)
             {
                 return Err(de::Error::custom("a row of the slot table is out of range"));
             }
@@ -75,7 +81,7 @@ impl<'de> Visitor<'de> for Rows {
                 Row {
                     users,
                     nodes: nodes.map(|place| mentioned[place]),
-                    tenures: tenures.map(Tenure::since),
+                    assignments: assignments.map(Assignment::since),
                 },
             );
             next = slot.0 + 1;

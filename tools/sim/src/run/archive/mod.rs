@@ -1,4 +1,4 @@
-//! A second load, for snapshots, clones, rollbacks, folds and migrations, under the same faults.
+//! A second load, for snapshots, clones, rollbacks, coalesces and migrations, under the same faults.
 //!
 //! Its disks have one operation under way at a time, so a plain model says what every disk and snapshot
 //! may hold. Overlapping operations are the first load's business.
@@ -279,7 +279,7 @@ impl Archive {
         for Client { host, operation, .. } in clients {
             let Some(operation) = operation else { continue };
             operation.straddles = true;
-            // The rollback fences the holder. Only a destination, which has yet to attach, can write after it.
+            // The rollback fences the owner. Only a destination, which has yet to attach, can write after it.
             if self.destinations.contains(&(disk.into(), GatewayId::of(&world.host(*host).name))) {
                 operation.writes.into_iter().for_each(|value| contents.allow(operation.place, value));
             }

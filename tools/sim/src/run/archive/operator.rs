@@ -66,7 +66,7 @@ impl Archive {
         self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
     }
 
-    /// Lets any gateway have any disk again. Not before their upkeep has ended, which must need no such help.
+    /// Lets any gateway have any disk again. Not before their background jobs has ended, which must need no such help.
     pub(in crate::run) fn free_disks(&mut self, world: &mut World) {
         self.are_free = true;
         self.keep_disks_free(world);
@@ -148,7 +148,7 @@ impl Archive {
                 }
             }
             Event::Command(Command::SetAccess { .. }) => world.totals.did(Work::AccessChanges, 1),
-            // Every snapshot is reconciled, which would hide it if no seed ever folded or flattened.
+            // Every snapshot is reconciled, which would hide it if no seed ever coalesced or flattened.
             Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}
             Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
             Event::SwitchOver { .. } => world.totals.did(Work::Migrations, 1),

@@ -1,0 +1,64 @@
+//! What becomes of the voters when hosts are restored or lost for good (voter-recovery rule).
+
+use std::fs;
+
+use paddock_api::types::{Status, Voter};
+
+use super::{Site, free_address, node_arguments};
+use crate::rig::until;
+
+impl Site {
+    fn until_voters_wait(&self, count: usize) {
+        until("the voters wait", || {
+            let output = self.command("status --json").output().unwrap();
+            serde_json::from_slice::<Status>(&output.stdout).is_ok_and(|status| {
+                !status.quorum
+                    && status.voters.iter().filter(|it| it.voter == Voter::Waiting).count() >= count
+            })
+        });
+    }
+}
+
+#[test]
+fn a_founder_whose_folder_is_put_back_to_its_first_day_begins_no_second_history() {
+    let site = Site::founded();
+    let first_day = fs::read(site.path("n1/data/events")).unwrap();
+    let mut site = Site::grow(site, 3);
+    site.run("disk create vm 4M");
+    site.client("n2", "vm").write(0, b"monday").unwrap();
+    ["n3", "n2", "n1"].into_iter().for_each(|node| _ = site.stop(node));
+
+    fs::remove_file(site.path("n1/data/store")).unwrap();
+    fs::write(site.path("n1/data/events"), first_day).unwrap();
+    site.start("node", "n1");
+    site.until_voters_wait(1);
+
+    ["n2", "n3"].into_iter().for_each(|node| site.start("node", node));
+    site.run("wait --timeout 120s");
+    assert_eq!(site.client("n1", "vm").read(0, 6).unwrap(), b"monday");
+}
+
+#[test]
+fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() {
+    let mut site = Site::with_nodes(3);
+    site.run("disk create vm 4M");
+    site.client("n1", "vm").write(0, b"monday").unwrap();
+    site.run("wait --timeout 120s");
+    for lost in ["n2", "n3"] {
+        site.stop(lost);
+        fs::remove_dir_all(site.path(lost)).unwrap();
+    }
+
+    for lost in ["n2", "n3"] {
+        let token = site.run(&format!("token create --name {lost}"));
+        site.run_with(&token, &format!("join node {}", node_arguments(lost, free_address())));
+        site.start("node", lost);
+    }
+    site.until_voters_wait(2);
+    site.run("vouch --yes");
+    until("all three are back", || site.status().quorum && site.status().nodes.away == 0);
+
+    site.run("accept-loss --yes");
+    site.run("wait --timeout 120s");
+    assert_eq!(site.client("n2", "vm").read(0, 6).unwrap(), b"monday");
+}

@@ -1,0 +1,52 @@
+//! The encoding of messages: a version, then postcard.
+
+use paddock_membership::Event;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// No encoded [`Message`](crate::Message) or [`Beat`](crate::Beat) is longer.
+pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
+
+const WIRE_VERSION: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("format version {0} is not one that this program understands; upgrade it")]
+    Version(u8),
+    #[error("the bytes are malformed")]
+    Malformed,
+}
+
+pub(crate) fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
+    frame.push(WIRE_VERSION);
+    postcard::to_io(value, frame).expect("writing to memory cannot fail");
+}
+
+/// Also returns what follows the value.
+pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<(T, &[u8]), FormatError> {
+    match frame {
+        [WIRE_VERSION, body @ ..] => postcard::take_from_bytes(body).map_err(|_| FormatError::Malformed),
+        [version, ..] => Err(FormatError::Version(*version)),
+        [] => Err(FormatError::Malformed),
+    }
+}
+
+pub(crate) fn size_of(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
+/// The voters drop a larger event, since an entry that no message can carry would stop the cluster.
+pub fn fits_an_entry(event: &Event) -> bool {
+    size_of(event) < MAX_MESSAGE_BYTES * 3 / 4
+}
+
+/// A filter for `take_while` that lets through as many bytes as fit, and always the first item.
+pub(crate) fn budget(bytes: usize) -> impl FnMut(usize) -> bool {
+    let mut used = 0;
+    move |size| {
+        let first = used == 0;
+        used += size;
+        first || used <= bytes
+    }
+}

@@ -1,0 +1,234 @@
+//! The one file that a node keeps: a header, a snapshot, and then one frame for each append.
+//!
+//! ```text
+//! header  magic (8) | version (1) | checksum of both (8)
+//! frame   length (8) | checksum of the length (8) | checksum of the body (8) | body
+//! ```
+//!
+//! Recovery keeps everything before the first bad frame. Only one append is ever unsynced, so a bad
+//! frame with more behind it was once good, and the disk is known to have lost something.
+
+use std::sync::Arc;
+
+use paddock_membership::{Entry, Event, Proposal, ProposalId, Settings, State, View};
+use paddock_types::{NodeId, Position};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::FormatError;
+use crate::ledger::{Ledger, Snapshot};
+use crate::order::{Ballot, Log};
+
+const MAGIC: &[u8; 8] = b"PADDOCKG";
+const VERSION: u8 = 1;
+const HEADER_BYTES: usize = 17;
+pub(crate) const FRAME_HEAD_BYTES: usize = 24;
+
+/// The byte that pads a file at this offset, and that whoever reads the file strips off.
+///
+/// No [`Write`] ends in such a byte, because each ends in a varint. A constant would not do, because a sector that
+/// rots to all zeroes or all ones must not pass for unused.
+pub fn padding(offset: usize) -> u8 {
+    0x80 | offset.to_le_bytes()[0]
+}
+
+/// One change to the node's file.
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub(crate) snapshot: Option<Arc<Snapshot>>,
+    pub(crate) change: Change,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Change {
+    pub(crate) ballot: Ballot,
+    /// False from when the disk is known to have lost something until it has caught up (voter-recovery rule).
+    pub(crate) whole: bool,
+    /// They replace whatever the log had from the first one on.
+    pub(crate) entries: Vec<Arc<Entry>>,
+    /// Must stay last, for [`padding`].
+    pub(crate) committed: Position,
+}
+
+impl Write {
+    /// If so, replace the file atomically (write another, sync, exchange, sync the folder). If not, append and sync.
+    pub fn replaces_file(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    /// This may encode the whole state, so call it on the thread that writes.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        if let Some(snapshot) = &self.snapshot {
+            bytes.extend(header(VERSION));
+            push_frame(&mut bytes, snapshot);
+        }
+        push_frame(&mut bytes, &self.change);
+        bytes
+    }
+}
+
+/// The file of a cluster's first node, which is its only voter. It joins like any other node.
+pub fn genesis(settings: Settings, founder: NodeId) -> Vec<u8> {
+    let mut state = State::genesis(settings);
+    let proposals = vec![Proposal { id: ProposalId(0), event: Event::AddVoter(founder) }];
+    state.apply(&Entry { position: state.position().next(), term: 1, proposals });
+    let ballot = Ballot { term: 1, vote: 0 };
+    let change = Change { ballot, whole: true, entries: Vec::new(), committed: state.position() };
+    Write { snapshot: Some(Arc::new(Snapshot { state, term: 1, ..Snapshot::blank() })), change }.to_bytes()
+}
+
+/// The view that a stopped node's file leads to, if it holds any.
+pub fn recorded_view(file: &[u8]) -> Result<Option<Arc<View>>, FormatError> {
+    let Recovered { snapshot, log, last, .. } = recover(file)?;
+    let ledger = Ledger::replaying(snapshot, &log, last.committed, 1);
+    Ok((!ledger.is_blank()).then(|| ledger.view().clone()))
+}
+
+/// What a file still holds.
+pub(crate) struct Recovered {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) log: Log,
+    /// The last change, without its entries.
+    pub(crate) last: Change,
+    /// How much follows the snapshot; `None` if the file cannot be appended to.
+    pub(crate) appended_bytes: Option<usize>,
+}
+
+pub(crate) fn recover(file: &[u8]) -> Result<Recovered, FormatError> {
+    let mut rest = after_header(file)?;
+    let (snapshot, mut sound) = match take_frame::<Snapshot>(&mut rest) {
+        Ok(snapshot) => (snapshot, true),
+        Err(_) => (Snapshot::blank(), false),
+    };
+    let (appended_bytes, mut log) = (rest.len(), Log::new(snapshot.tip()));
+    let mut last = Change { committed: snapshot.state.position(), ..Change::default() };
+    while sound && !rest.is_empty() {
+        match take_frame::<Change>(&mut rest).and_then(|change| replay(change, &last, &mut log)) {
+            Ok(change) => last = change,
+            Err(flaw) => (sound, last.whole) = (false, last.whole && flaw == Flaw::Torn),
+        }
+    }
+    log.take_unwritten();
+    last.ballot = last.ballot.at_least(log.tip().term);
+    Ok(Recovered { snapshot, log, last, appended_bytes: sound.then_some(appended_bytes) })
+}
+
+fn replay(mut change: Change, last: &Change, log: &mut Log) -> Result<Change, Flaw> {
+    let entries = std::mem::take(&mut change.entries);
+    let first = entries.first().map_or(log.tip().position.next(), |entry| entry.position);
+    let fits = (last.committed.next()..=log.tip().position.next()).contains(&first)
+        && entries.iter().zip(first.0..).all(|(entry, position)| entry.position.0 == position)
+        && (last.committed.0..first.0 + entries.len() as u64).contains(&change.committed.0);
+    if !fits {
+        return Err(Flaw::Rotten);
+    }
+    entries.into_iter().for_each(|entry| log.put(entry));
+    Ok(change)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flaw {
+    /// May be an append that a crash cut short.
+    Torn,
+    Rotten,
+}
+
+fn header(version: u8) -> Vec<u8> {
+    let mut header = [MAGIC.as_slice(), &[version]].concat();
+    header.extend(xxh3_64(&header).to_le_bytes());
+    header
+}
+
+/// Nothing if the header is damaged, which must not pass for a newer version.
+fn after_header(file: &[u8]) -> Result<&[u8], FormatError> {
+    match file.split_at_checked(HEADER_BYTES) {
+        Some((head, rest)) if head == header(VERSION) => Ok(rest),
+        Some((head, _)) if head == header(head[MAGIC.len()]) => Err(FormatError::Version(head[MAGIC.len()])),
+        _ => Ok(&[]),
+    }
+}
+
+fn push_frame(file: &mut Vec<u8>, value: &impl Serialize) {
+    let start = file.len();
+    file.extend([0; FRAME_HEAD_BYTES]);
+    postcard::to_io(value, &mut *file).expect("writing to memory cannot fail");
+    let (head, body) = file[start..].split_at_mut(FRAME_HEAD_BYTES);
+    let length = (body.len() as u64).to_le_bytes();
+    head.copy_from_slice(
+        [length, xxh3_64(&length).to_le_bytes(), xxh3_64(body).to_le_bytes()].as_flattened(),
+    );
+}
+
+fn take_frame<T: DeserializeOwned>(file: &mut &[u8]) -> Result<T, Flaw> {
+    let (head, rest) = file.split_at_checked(FRAME_HEAD_BYTES).ok_or(Flaw::Torn)?;
+    let (words, _) = head.as_chunks::<8>();
+    let begins_frame = |head: &[u8]| xxh3_64(&head[..8]).to_le_bytes() == head[8..16];
+    if !begins_frame(head) {
+        return Err(if rest.windows(FRAME_HEAD_BYTES).any(begins_frame) { Flaw::Rotten } else { Flaw::Torn });
+    }
+    let length = usize::try_from(u64::from_le_bytes(words[0])).map_err(|_| Flaw::Rotten)?;
+    let (body, rest) = rest.split_at_checked(length).ok_or(Flaw::Torn)?;
+    if xxh3_64(body).to_le_bytes() != words[2] {
+        return Err(if rest.is_empty() { Flaw::Torn } else { Flaw::Rotten });
+    }
+    *file = rest;
+    postcard::from_bytes(body).map_err(|_| Flaw::Rotten)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A founder's file with five appends of one entry each, and where each append begins.
+    fn sample() -> (Vec<u8>, Vec<usize>) {
+        let mut file = genesis(Settings::default(), NodeId(1));
+        let mut starts = Vec::new();
+        for position in (2..7).map(Position) {
+            let entries = vec![Arc::new(Entry { position, term: 1, proposals: Vec::new() })];
+            let change =
+                Change { ballot: Ballot { term: 1, vote: 0 }, whole: true, entries, committed: position };
+            starts.push(file.len());
+            file.extend(Write { snapshot: None, change }.to_bytes());
+        }
+        (file, starts)
+    }
+
+    #[test]
+    fn a_torn_append_costs_only_itself() {
+        let (file, starts) = sample();
+        for end in starts[0]..file.len() {
+            let recovered = recover(&file[..end]).unwrap();
+            let begun = starts.iter().filter(|&&start| start <= end).count();
+            assert!(recovered.last.whole && recovered.log.tip().position == Position(begun as u64));
+            assert_eq!(recovered.appended_bytes.is_some(), starts.contains(&end));
+        }
+    }
+
+    #[test]
+    fn any_flipped_bit_is_noticed_and_before_the_last_append_is_known_to_be_rot() {
+        let (file, starts) = sample();
+        for bit in 0..file.len() * 8 {
+            let mut file = file.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            let recovered = recover(&file).unwrap();
+            assert!(recovered.appended_bytes.is_none() && recovered.log.tip().position < Position(6));
+            assert_eq!(recovered.last.whole, bit / 8 >= starts[4]);
+        }
+    }
+
+    #[test]
+    fn no_write_ends_in_padding() {
+        for committed in (0..64).map(|shift| Position(u64::MAX >> shift)) {
+            let write = Write { snapshot: None, change: Change { committed, ..Change::default() } };
+            let last = write.to_bytes().pop();
+            assert!((0..256).all(|offset| Some(padding(offset)) != last));
+        }
+    }
+
+    #[test]
+    fn a_file_of_a_newer_format_is_refused() {
+        assert_eq!(recover(&header(VERSION + 1)).err(), Some(FormatError::Version(VERSION + 1)));
+    }
+}

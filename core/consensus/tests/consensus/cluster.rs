@@ -1,0 +1,442 @@
+//! The simulated world. Whatever a test does, the entries that anybody installs are checked against the
+//! one sequence (in-order-log rule).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use paddock_consensus::{
+    Beat, Config, Encoded, Exit, Message, QuorumStatus, Role, Tuning, VoterState, genesis,
+};
+use paddock_membership::{Command, Entry, Event, Outcome, Session, Settings, State, View};
+use paddock_types::{GatewayId, NodeId, Peer, Position, Time, Watermark};
+
+use crate::process::{Address, Effect, Lane, Process};
+use crate::{millis, seconds};
+
+pub(crate) struct Cluster {
+    pub(crate) now: Time,
+    pub(crate) random: fastrand::Rng,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) tuning: Tuning,
+    /// So many of the first nodes are everybody's contacts.
+    pub(crate) contacts: usize,
+    /// Pairs of (from, to) between which everything is lost.
+    pub(crate) cuts: BTreeSet<(usize, usize)>,
+    /// The same for all but heartbeats.
+    pub(crate) control_cuts: BTreeSet<(usize, usize)>,
+    pub(crate) loss: f64,
+    /// In microseconds.
+    pub(crate) latency: Range<u64>,
+    pub(crate) sync_time: Range<u64>,
+    pub(crate) encoding_time: Duration,
+    /// The latest that anybody has installed.
+    pub(crate) newest: Arc<View>,
+    /// The test makes two histories on purpose.
+    pub(crate) may_fork: bool,
+    entries: BTreeMap<Position, Arc<Entry>>,
+    by_peer: BTreeMap<Peer, usize>,
+    agenda: BTreeMap<(Time, u64), (usize, Happening)>,
+    scheduled: u64,
+}
+
+pub(crate) struct Host {
+    pub(crate) name: String,
+    role: Role,
+    pub(crate) file: Vec<u8>,
+    pub(crate) watermark: Watermark,
+    pub(crate) process: Option<Process>,
+    pub(crate) exit: Option<Exit>,
+    pub(crate) sent_bytes: usize,
+    /// What has happened to it since it was paused.
+    paused: Option<Vec<Happening>>,
+    /// Its machine runs, and so refuses dials while the process does not.
+    powered: bool,
+    starts: u64,
+    wake_at: Time,
+}
+
+enum Happening {
+    Frame(Peer, Lane, Vec<u8>),
+    Closed(Peer),
+    Synced { start: u64 },
+    Encoded { start: u64, snapshot: Encoded },
+    Wake,
+}
+
+impl Cluster {
+    /// Node 0 is the founder. Zones are consecutive groups of nodes.
+    pub(crate) fn new(seed: u64, nodes: usize, zones: usize, tuning: Tuning) -> Self {
+        let mut cluster = Self {
+            now: Time::ZERO,
+            random: fastrand::Rng::with_seed(seed),
+            hosts: Vec::new(),
+            tuning,
+            contacts: nodes.min(3),
+            cuts: BTreeSet::new(),
+            control_cuts: BTreeSet::new(),
+            loss: 0.0,
+            latency: 50..300,
+            sync_time: 200..2000,
+            encoding_time: Duration::ZERO,
+            newest: Arc::new(View::new(State::genesis(Settings::default()))),
+            may_fork: false,
+            entries: BTreeMap::new(),
+            by_peer: BTreeMap::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+        };
+        (0..nodes).for_each(|node| _ = cluster.add_node(node * zones / nodes));
+        cluster.hosts[0].file = genesis(Settings::default(), cluster.id(0));
+        cluster.start(0..nodes);
+        cluster.settle(seconds(3));
+        cluster
+    }
+
+    pub(crate) fn of(nodes: usize, zones: usize) -> Self {
+        Self::new(1, nodes, zones, Tuning::default())
+    }
+
+    pub(crate) fn add_node(&mut self, zone: usize) -> usize {
+        let name = format!("n{}", self.hosts.len());
+        let role = Role::Node { zone: format!("z{zone}"), weight: 1, address: name.clone() };
+        self.add(Peer::Node(NodeId::of(&name)), name, role)
+    }
+
+    pub(crate) fn add_gateway(&mut self) -> usize {
+        let name = format!("g{}", self.hosts.len());
+        self.add(Peer::Gateway(GatewayId::of(&name)), name, Role::Gateway)
+    }
+
+    fn add(&mut self, peer: Peer, name: String, role: Role) -> usize {
+        self.by_peer.insert(peer, self.hosts.len());
+        let (file, watermark, process, exit, paused) = Default::default();
+        self.hosts.push(Host {
+            name,
+            role,
+            file,
+            watermark,
+            process,
+            exit,
+            sent_bytes: 0,
+            paused,
+            powered: false,
+            starts: 0,
+            wake_at: Time::NEVER,
+        });
+        self.hosts.len() - 1
+    }
+
+    pub(crate) fn id(&self, host: usize) -> NodeId {
+        NodeId::of(&self.hosts[host].name)
+    }
+
+    pub(crate) fn all(&self) -> Range<usize> {
+        0..self.hosts.len()
+    }
+
+    pub(crate) fn process(&self, host: usize) -> &Process {
+        self.hosts[host].process.as_ref().expect("it runs")
+    }
+
+    pub(crate) fn runs(&self, host: usize) -> bool {
+        self.hosts[host].process.is_some() && self.hosts[host].paused.is_none()
+    }
+
+    pub(crate) fn position(&self, host: usize) -> Position {
+        self.process(host).control.view().map_or(Position(0), |view| view.position())
+    }
+
+    pub(crate) fn events_ordered(&self) -> usize {
+        self.entries.values().map(|entry| entry.proposals.len()).sum()
+    }
+
+    pub(crate) fn voters(&self) -> Vec<usize> {
+        self.all().filter(|&host| self.newest.is_voter(self.id(host))).collect()
+    }
+
+    pub(crate) fn leader(&self) -> usize {
+        let leads =
+            |&host: &usize| self.runs(host) && self.process(host).control.leader() == Some(self.id(host));
+        self.all().find(leads).expect("somebody leads")
+    }
+
+    /// Gives a running process an input.
+    pub(crate) fn tell<T>(&mut self, host: usize, input: impl FnOnce(&mut Process, Time) -> T) -> T {
+        let result = input(self.hosts[host].process.as_mut().expect("it runs"), self.now);
+        self.drive(host);
+        result
+    }
+
+    pub(crate) fn start(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        for index in hosts {
+            let host = &mut self.hosts[index];
+            assert!(host.process.is_none(), "it runs already");
+            let (name, role, session) = (host.name.clone(), host.role.clone(), Session(self.random.u64(..)));
+            let contacts = (0..self.contacts).map(|node| format!("n{node}")).collect();
+            let config = Config { name, role, session, contacts, tuning: self.tuning };
+            (host.process, host.exit) =
+                (Some(Process::start(config, &host.file, host.watermark, self.now)), None);
+            host.starts += 1;
+            self.drive(index);
+        }
+    }
+
+    /// The others see its links close.
+    pub(crate) fn kill(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        for host in hosts {
+            let peer = self.process(host).peer;
+            self.power_off([host]);
+            self.hosts[host].powered = true;
+            for other in self.all().filter(|&other| other != host) {
+                self.transmit(host, other, Happening::Closed(peer));
+            }
+        }
+    }
+
+    /// Nobody is told. An unsynced write lands whole, in part or not at all.
+    pub(crate) fn power_off(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        for host in hosts {
+            let host = &mut self.hosts[host];
+            (host.paused, host.powered) = (None, false);
+            let Some(write) = host.process.take().and_then(|process| process.writing) else { continue };
+            let bytes = write.to_bytes();
+            match write.replaces_file() {
+                true if self.random.bool() => host.file = bytes,
+                true => {}
+                false => host.file.extend(&bytes[..self.random.usize(..=bytes.len())]),
+            }
+        }
+    }
+
+    /// SIGTERM to all at once. Returns how long the last took to exit.
+    pub(crate) fn stop(&mut self, hosts: impl IntoIterator<Item = usize>) -> Duration {
+        let hosts: Vec<_> = hosts.into_iter().collect();
+        for &host in &hosts {
+            self.tell(host, |process, now| process.control.goodbye(now, None));
+        }
+        self.wait(millis(1001), "all have exited", |cluster| hosts.iter().all(|&host| !cluster.runs(host)))
+    }
+
+    pub(crate) fn pause(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        hosts.into_iter().for_each(|host| _ = self.hosts[host].paused.get_or_insert_default());
+    }
+
+    pub(crate) fn resume(&mut self, hosts: impl IntoIterator<Item = usize>) {
+        for host in hosts {
+            for happening in self.hosts[host].paused.take().into_iter().flatten() {
+                self.schedule(self.now, host, happening);
+            }
+        }
+    }
+
+    /// Cuts these hosts off from all the others, both ways.
+    pub(crate) fn cut_off(&mut self, hosts: &[usize]) {
+        for other in self.all().filter(|other| !hosts.contains(other)) {
+            self.cuts.extend(hosts.iter().flat_map(|&host| [(host, other), (other, host)]));
+        }
+    }
+
+    /// Whatever is on its way to these hosts never arrives.
+    pub(crate) fn lose_frames_for(&mut self, hosts: &[usize]) {
+        self.agenda
+            .retain(|_, (to, happening)| !hosts.contains(to) || !matches!(happening, Happening::Frame(..)));
+    }
+
+    pub(crate) fn order(&mut self, host: usize, event: Event, within: Duration) -> Outcome {
+        let id = self.tell(host, |process, now| process.control.propose(now, event));
+        self.wait(within, "the event is ordered", |cluster| cluster.process(host).outcomes.contains_key(&id));
+        self.process(host).outcomes[&id].clone()
+    }
+
+    pub(crate) fn create_disk(&mut self, host: usize, name: &str) {
+        self.order(host, creation(name), seconds(3)).expect("the disk is created");
+    }
+
+    pub(crate) fn quorum_status(&mut self, host: usize) -> Arc<QuorumStatus> {
+        self.tell(host, |process, now| {
+            process.quorum_status = None;
+            process.control.request_quorum_status(now);
+        });
+        self.wait(seconds(1), "the quorum status is in", |cluster| {
+            cluster.process(host).quorum_status.is_some()
+        });
+        self.process(host).quorum_status.clone().expect("it is in")
+    }
+
+    /// Waits until every running process is counted in and has a lease and the latest entry, and every
+    /// running voter votes and stays where it is.
+    #[track_caller]
+    pub(crate) fn settle(&mut self, within: Duration) -> Duration {
+        let began = self.now;
+        let running = |cluster: &Self| cluster.all().filter(|&host| cluster.runs(host)).collect::<Vec<_>>();
+        loop {
+            if running(self).into_iter().all(|host| self.is_in(host)) {
+                let quorum_status = self.quorum_status(running(self)[0]);
+                let votes = |&(voter, state): &(NodeId, VoterState)| {
+                    state == VoterState::Voting || !self.runs(self.by_peer[&Peer::Node(voter)])
+                };
+                if quorum_status.leader.is_some()
+                    && !quorum_status.voters_moving
+                    && quorum_status.voters.iter().all(votes)
+                {
+                    return self.now - began;
+                }
+            }
+            let out: Vec<_> = running(self).into_iter().filter(|&host| !self.is_in(host)).collect();
+            assert!(
+                self.now - began < within,
+                "not settled in {within:?}: {out:?} are not in; voters {:?}",
+                self.voters()
+            );
+            self.run_for(millis(10));
+        }
+    }
+
+    fn is_in(&self, host: usize) -> bool {
+        let process = self.process(host);
+        let counted = match process.peer {
+            Peer::Node(node) => self.newest.member(node).is_some_and(|member| {
+                member.state.is_present() && Some(member.rejoin_epoch) == process.returned
+            }),
+            Peer::Gateway(gateway) => self.newest.gateway(gateway).is_some_and(|gateway| gateway.live),
+        };
+        counted && process.lease > self.now && self.position(host) == self.newest.position()
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub(crate) fn wait(&mut self, within: Duration, what: &str, holds: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.now;
+        while !holds(self) {
+            assert!(self.step(began + within), "not within {within:?}: {what}");
+        }
+        self.now - began
+    }
+
+    pub(crate) fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.step(end) {}
+    }
+
+    fn step(&mut self, end: Time) -> bool {
+        let Some(next) = self.agenda.first_entry().filter(|next| next.key().0 <= end) else {
+            self.now = end;
+            return false;
+        };
+        let ((at, _), (index, happening)) = next.remove_entry();
+        self.now = at;
+        let host = &mut self.hosts[index];
+        let Some(process) = &mut host.process else {
+            if let Happening::Frame(from, Lane::Liveness, _) = happening
+                && host.powered
+            {
+                self.transmit(index, self.by_peer[&from], Happening::Closed(Peer::Node(self.id(index))));
+            }
+            return true;
+        };
+        if let Some(backlog) = &mut host.paused {
+            backlog.push(happening);
+            return true;
+        }
+        match happening {
+            Happening::Frame(from, Lane::Control, frame) => {
+                process.control.receive(at, from, Message::decode(&frame).unwrap())
+            }
+            Happening::Frame(from, Lane::Liveness, frame) => {
+                process.liveness.receive(at, from, Beat::decode(&frame).unwrap())
+            }
+            Happening::Closed(peer) => {
+                process.control.disconnected(at, peer);
+                process.liveness.closed(at, peer);
+            }
+            Happening::Synced { start } if start == host.starts => {
+                let write = process.writing.take().expect("a write is outstanding");
+                host.file.truncate(if write.replaces_file() { 0 } else { usize::MAX });
+                host.file.extend(write.to_bytes());
+                process.control.persisted(at);
+            }
+            Happening::Encoded { start, snapshot } if start == host.starts => {
+                process.control.encoded(at, snapshot)
+            }
+            Happening::Wake if at >= host.wake_at => host.wake_at = Time::NEVER,
+            Happening::Synced { .. } | Happening::Encoded { .. } | Happening::Wake => return true,
+        }
+        self.drive(index);
+        true
+    }
+
+    fn drive(&mut self, host: usize) {
+        let now = self.now;
+        let process = self.hosts[host].process.as_mut().expect("it runs");
+        let (effects, peer, deadline) = (process.drain(now), process.peer, process.deadline());
+        assert!(deadline > now, "it would spin");
+        if deadline < self.hosts[host].wake_at || self.hosts[host].wake_at <= now {
+            self.hosts[host].wake_at = deadline;
+            self.schedule(deadline, host, Happening::Wake);
+        }
+        for effect in effects {
+            match effect {
+                Effect::Send(address, lane, frame) => {
+                    self.hosts[host].sent_bytes += frame.len();
+                    let to = match address {
+                        Address::Peer(peer) => peer,
+                        Address::Contact(name) => Peer::Node(NodeId::of(&name)),
+                    };
+                    if let Some(&to) = self.by_peer.get(&to) {
+                        self.transmit(host, to, Happening::Frame(peer, lane, frame));
+                    }
+                }
+                Effect::Write => {
+                    let synced = now + Duration::from_micros(self.random.u64(self.sync_time.clone()));
+                    self.schedule(synced, host, Happening::Synced { start: self.hosts[host].starts });
+                }
+                Effect::Encode(snapshot) => {
+                    let (start, snapshot) = (self.hosts[host].starts, snapshot.encode());
+                    self.schedule(now + self.encoding_time, host, Happening::Encoded { start, snapshot });
+                }
+                Effect::Install(_) if self.may_fork => {}
+                Effect::Install(view) => self.check(view),
+                Effect::Exit(exit) => {
+                    self.hosts[host].exit = Some(exit);
+                    return self.kill([host]);
+                }
+            }
+        }
+    }
+
+    fn check(&mut self, view: Arc<View>) {
+        let position = view.position().0;
+        let reach = (1..=position.min(4)).rev().map(|back| view.entries_after(Position(position - back)));
+        for entry in reach.into_iter().find(|entries| !entries.is_empty()).unwrap_or_default() {
+            let first = self.entries.entry(entry.position).or_insert_with(|| entry.clone());
+            assert_eq!(*first, entry, "two entries were installed at one position");
+        }
+        if view.position() == self.newest.position() {
+            assert_eq!(view.epoch_record(), self.newest.epoch_record(), "two states at one position");
+        }
+        if view.position() > self.newest.position() {
+            self.newest = view;
+        }
+    }
+
+    fn transmit(&mut self, from: usize, to: usize, happening: Happening) {
+        let is_control = matches!(happening, Happening::Frame(_, Lane::Control, _));
+        let is_cut =
+            self.cuts.contains(&(from, to)) || (is_control && self.control_cuts.contains(&(from, to)));
+        if !is_cut && self.random.f64() >= self.loss {
+            let arrival = self.now + Duration::from_micros(self.random.u64(self.latency.clone()));
+            self.schedule(arrival, to, happening);
+        }
+    }
+
+    fn schedule(&mut self, at: Time, host: usize, happening: Happening) {
+        self.scheduled += 1;
+        self.agenda.insert((at, self.scheduled), (host, happening));
+    }
+}
+
+pub(crate) fn creation(name: &str) -> Event {
+    Event::Command(Command::CreateDisk { name: name.into(), size: 4 << 20 })
+}

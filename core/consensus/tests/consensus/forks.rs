@@ -1,0 +1,47 @@
+//! Two histories never mix, even where the voter-recovery rule could not prevent them.
+
+use paddock_consensus::{Exit, Tuning, genesis};
+use paddock_membership::{Event, Settings};
+
+use crate::cluster::Cluster;
+use crate::seconds;
+
+#[test]
+fn a_founder_that_began_again_in_solitude_stops_when_it_meets_the_cluster() {
+    let mut cluster = Cluster::of(3, 3);
+    (0..10).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
+    cluster.kill([0]);
+    cluster.hosts[0].file = genesis(Settings::default(), cluster.id(0));
+    (cluster.contacts, cluster.may_fork) = (0, true);
+    cluster.cut_off(&[0]);
+    cluster.run_for(seconds(1));
+    cluster.start([0]);
+    cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+
+    cluster.cuts.clear();
+    cluster.wait(seconds(2), "it stops", |cluster| cluster.hosts[0].exit == Some(Exit::Forked));
+    cluster.create_disk(1, "later");
+    assert!(cluster.runs(2));
+}
+
+#[test]
+fn a_voter_whose_entries_an_operator_has_given_up_stops_when_it_returns() {
+    for log_entries in [4, Tuning::default().log_entries] {
+        let mut cluster = Cluster::new(1, 3, 3, Tuning { log_entries, ..Tuning::default() });
+        let old_disk = cluster.hosts[1].file.clone();
+        cluster.power_off([2]);
+        cluster.wait(seconds(9), "it is gone", |cluster| !cluster.newest.is_present(cluster.id(2)));
+        cluster.create_disk(0, "given-up");
+        cluster.run_for(seconds(1));
+        cluster.kill([0, 1]);
+        (cluster.hosts[1].file, cluster.may_fork) = (old_disk, true);
+        cluster.start([1, 2]);
+        cluster.run_for(seconds(1));
+        cluster.tell(1, |process, now| process.control.vouch(now));
+        (0..30).for_each(|disk| cluster.create_disk(1, &format!("d{disk}")));
+
+        cluster.start([0]);
+        cluster.wait(seconds(2), "it stops", |cluster| cluster.hosts[0].exit == Some(Exit::Forked));
+        cluster.create_disk(1, "later");
+    }
+}

@@ -1,0 +1,219 @@
+//! The lease rule, and the watermarks that heartbeats carry (rejoin rule).
+
+use paddock_membership::{Command, Event, Report, StoreReport};
+use paddock_types::{GatewayId, Peer, Watermark};
+
+use crate::cluster::Cluster;
+use crate::{LEASE, millis, seconds};
+
+#[test]
+fn a_cut_off_node_loses_its_lease_before_it_is_reported_gone() {
+    for victim in 0..9 {
+        let mut cluster = Cluster::of(9, 3);
+        cluster.cut_off(&[victim]);
+        cluster
+            .wait(LEASE + seconds(2), "it is gone", |cluster| !cluster.newest.is_present(cluster.id(victim)));
+        assert!(cluster.process(victim).lease < cluster.now);
+        cluster.cuts.clear();
+        cluster.settle(seconds(2));
+    }
+}
+
+#[test]
+fn in_a_large_cluster_a_node_sends_half_the_heartbeats_until_one_goes_unanswered() {
+    let sent_in_ten_seconds = |cluster: &mut Cluster, host: usize| {
+        let (before, end) = (cluster.hosts[host].sent_bytes, cluster.now + seconds(10));
+        while cluster.now < end {
+            cluster.run_for(millis(50));
+            assert!(cluster.process(host).lease > cluster.now + LEASE * 7 / 10);
+        }
+        cluster.hosts[host].sent_bytes - before
+    };
+    let [(_, _, in_small), (mut cluster, victim, in_large)] = [20, 410].map(|nodes| {
+        let mut cluster = Cluster::of(nodes, 10);
+        cluster.run_for(LEASE);
+        let host = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
+        let sent = sent_in_ten_seconds(&mut cluster, host);
+        (cluster, host, sent)
+    });
+    assert!(in_large < in_small * 6 / 10, "{in_large} bytes against {in_small}");
+
+    cluster.cut_off(&[victim]);
+    cluster.run_for(LEASE * 6 / 10);
+    cluster.cuts.clear();
+    let (epoch, end) = (cluster.newest.epoch(), cluster.process(victim).lease);
+    cluster.wait(end - cluster.now, "the lease is renewed in time", |cluster| {
+        cluster.process(victim).lease > end
+    });
+    cluster.run_for(LEASE);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_lease_that_the_former_voters_granted_runs_out_before_anyone_is_reported_gone() {
+    let mut cluster = Cluster::of(4, 4);
+    cluster.run_for(LEASE * 2);
+    let leader = cluster.leader();
+    let incoming_replica = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
+    let others: Vec<_> = cluster.voters().into_iter().filter(|&voter| voter != leader).collect();
+    let command =
+        Command::BeginMaintenance { nodes: vec![cluster.id(others[0])], lasts: seconds(60), grace: None };
+    cluster.tell(leader, |process, now| process.control.propose(now, Event::Command(command)));
+    // The two acknowledge the incoming replica's voter, and never hear that it is committed.
+    cluster.latency = 20_000..20_001;
+    cluster.wait(seconds(1), "it is reserved", |cluster| {
+        cluster.newest.member(cluster.id(others[0])).unwrap().reservation.is_some()
+    });
+    cluster.wait(seconds(1), "it is seated", |cluster| cluster.voters().len() == 4);
+    cluster.cut_off(&others);
+    cluster.lose_frames_for(&others);
+    cluster.control_cuts.insert((others[0], others[1]));
+    cluster.run_for(LEASE * 3);
+    assert!(cluster.voters().contains(&incoming_replica) && cluster.process(others[1]).lease > cluster.now);
+
+    // Only the node that gives up its voter is heard again.
+    cluster.cuts.retain(|&(from, to)| from == others[1] || to == others[1]);
+    cluster.wait(LEASE * 3, "it is gone", |cluster| !cluster.newest.is_present(cluster.id(others[1])));
+    assert!(cluster.process(others[1]).lease < cluster.now);
+}
+
+#[test]
+fn a_node_that_a_majority_hears_is_never_reported_gone() {
+    let mut cluster = Cluster::of(9, 3);
+    let (leader, epoch) = (cluster.leader(), cluster.newest.epoch());
+    let victim = cluster.all().find(|host| !cluster.voters().contains(host)).unwrap();
+    let deaf = cluster.voters().into_iter().filter(|&voter| voter != leader).take(2).chain([leader]);
+    cluster.cuts.extend(deaf.map(|voter| (victim, voter)));
+    cluster.run_for(LEASE * 4);
+    assert!(cluster.newest.epoch() == epoch && cluster.process(victim).lease > cluster.now);
+}
+
+#[test]
+fn an_election_disturbs_no_lease() {
+    let mut cluster = Cluster::of(9, 3);
+    let leader = cluster.leader();
+    cluster.pause([leader]);
+    for _ in 0..100 {
+        cluster.run_for(millis(100));
+        let ample = cluster.now + LEASE / 2;
+        assert!(cluster.all().all(|host| host == leader || cluster.process(host).lease > ample));
+    }
+}
+
+#[test]
+fn voters_that_were_paused_blame_nobody_for_the_silence() {
+    let mut cluster = Cluster::of(9, 3);
+    let epoch = cluster.newest.epoch();
+    cluster.pause(cluster.all());
+    cluster.run_for(LEASE * 3);
+    cluster.resume(cluster.voters());
+    cluster.run_for(LEASE / 2);
+    cluster.resume(cluster.all());
+    cluster.run_for(LEASE * 2);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_node_whose_store_is_stuck_is_gone_until_it_works_again() {
+    let mut cluster = Cluster::of(3, 3);
+    let (leader, epoch) = (cluster.leader(), cluster.newest.epoch());
+    cluster.tell(leader, |process, _| process.liveness.set_store_stuck(true));
+    cluster.run_for(LEASE * 4);
+    assert!(cluster.newest.epoch() == epoch.next() && !cluster.newest.is_present(cluster.id(leader)));
+    cluster.tell(leader, |process, _| process.liveness.set_store_stuck(false));
+    cluster.settle(seconds(2));
+}
+
+#[test]
+fn gateways_come_and_go_without_an_epoch() {
+    let mut cluster = Cluster::of(3, 3);
+    let (gateway, epoch) = (cluster.add_gateway(), cluster.newest.epoch());
+    let is_gone = |cluster: &Cluster| !cluster.newest.gateway(GatewayId::of("g3")).unwrap().live;
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    assert!(cluster.stop([gateway]) < millis(50) && is_gone(&cluster));
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    cluster.power_off([gateway]);
+    assert!(cluster.wait(LEASE + seconds(2), "it is gone", is_gone) > LEASE * 7 / 8);
+    assert_eq!(cluster.newest.epoch(), epoch);
+}
+
+#[test]
+fn a_dead_gateways_late_hello_does_not_outlast_a_lease() {
+    let mut cluster = Cluster::of(3, 3);
+    let gateway = cluster.add_gateway();
+    let session = |cluster: &Cluster| cluster.newest.gateway(GatewayId::of("g3")).unwrap().session;
+    cluster.start([gateway]);
+    cluster.settle(seconds(1));
+    let dead = session(&cluster);
+    cluster.kill([gateway]);
+    cluster.start([gateway]);
+    cluster.wait(seconds(1), "its successor has said hello", |cluster| session(cluster) != dead);
+    cluster.order(0, Event::GatewayHello { name: "g3".into(), session: dead }, seconds(1)).unwrap();
+    assert_eq!(session(&cluster), dead);
+    cluster
+        .wait(LEASE + seconds(2), "its successor has said hello again", |cluster| session(cluster) != dead);
+}
+
+#[test]
+fn a_store_that_is_behind_its_last_heartbeat_is_not_trusted() {
+    for (commits, cause) in [(100, "n4 returned"), (99, "n4 returned with data missing")] {
+        let mut cluster = Cluster::of(9, 3);
+        let watermark =
+            Watermark { boot: cluster.process(4).returned.unwrap(), commits: 100, ..Watermark::default() };
+        let report =
+            Report { store: Some(StoreReport { watermark, ..StoreReport::default() }), ..Report::default() };
+        cluster.tell(4, |process, _| process.liveness.set_report(report));
+        cluster.run_for(LEASE / 8 + millis(1));
+        assert_ne!(
+            cluster.newest.member(cluster.id(4)).unwrap().watermark,
+            watermark,
+            "only the voters know it"
+        );
+        cluster.kill([4]);
+        cluster.hosts[4].watermark = Watermark { commits, ..watermark };
+        cluster.start([4]);
+        cluster.settle(seconds(1));
+        assert_eq!(cluster.newest.epoch_record().cause, cause);
+    }
+}
+
+#[test]
+fn a_returning_voter_learns_of_a_watermark_that_only_one_other_heard() {
+    let mut cluster = Cluster::of(3, 3);
+    let leader = cluster.leader();
+    let (returner, informed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let watermark =
+        Watermark { boot: cluster.process(returner).returned.unwrap(), commits: 100, ..Watermark::default() };
+    let report =
+        Report { store: Some(StoreReport { watermark, ..StoreReport::default() }), ..Report::default() };
+    cluster.cuts.insert((returner, leader));
+    cluster.tell(returner, |process, _| process.liveness.set_report(report));
+    cluster.run_for(LEASE / 8 + millis(1));
+    cluster.kill([returner]);
+    cluster.hosts[returner].watermark = Watermark { commits: 99, ..watermark };
+    cluster.cuts = [(informed, returner)].into();
+    cluster.start([returner]);
+    cluster.run_for(millis(400));
+    cluster.cuts.clear();
+    cluster.settle(seconds(2));
+    assert_eq!(cluster.newest.epoch_record().cause, format!("n{returner} returned with data missing"));
+}
+
+#[test]
+fn any_process_can_tell_who_was_heard_since_it_began_to_wait() {
+    let mut cluster = Cluster::of(9, 3);
+    let asker = cluster.add_gateway();
+    cluster.start([asker]);
+    cluster.settle(seconds(1));
+    let silent = (cluster.leader() + 1) % 9;
+    cluster.pause([silent]);
+    cluster.run_for(millis(1));
+    let began = cluster.now;
+    cluster.run_for(LEASE / 3);
+    let quorum_status = cluster.quorum_status(asker);
+    let unheard: Vec<_> =
+        quorum_status.heard.iter().filter(|heard| heard.at < began).map(|heard| heard.peer).collect();
+    assert_eq!((quorum_status.heard.len(), unheard), (10, vec![Peer::Node(cluster.id(silent))]));
+}

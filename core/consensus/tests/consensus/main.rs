@@ -1,0 +1,25 @@
+//! Whole clusters of the group layer, on a simulated clock, network and disk.
+
+mod attesters;
+mod cluster;
+mod floods;
+mod following;
+mod forks;
+mod leases;
+mod process;
+mod random;
+mod restarts;
+mod size;
+mod voters;
+
+use std::time::Duration;
+
+const LEASE: Duration = Duration::from_secs(5);
+
+fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}

@@ -1,0 +1,143 @@
+//! One simulated process: both machines, wired together as a daemon would.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use paddock_consensus::{
+    Config, Control, Exit, Liveness, LivenessOutput, Output, QuorumStatus, Unencoded, Write,
+};
+use paddock_membership::{Outcome, ProposalId, View};
+use paddock_types::{Epoch, Losses, Peer, Time, Watermark};
+
+pub(crate) struct Process {
+    pub(crate) control: Control,
+    pub(crate) liveness: Liveness,
+    pub(crate) peer: Peer,
+    /// What it says that it found in its store.
+    pub(crate) found: Watermark,
+    pub(crate) lease: Time,
+    pub(crate) returned: Option<Epoch>,
+    pub(crate) outcomes: BTreeMap<ProposalId, Outcome>,
+    pub(crate) quorum_status: Option<Arc<QuorumStatus>>,
+    pub(crate) writing: Option<Write>,
+    returning: bool,
+}
+
+/// What a process does to the world.
+pub(crate) enum Effect {
+    Send(Address, Lane, Vec<u8>),
+    Write,
+    Encode(Unencoded),
+    Install(Arc<View>),
+    Exit(Exit),
+}
+
+pub(crate) enum Address {
+    Peer(Peer),
+    Contact(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Control,
+    Liveness,
+}
+
+impl Process {
+    pub(crate) fn start(config: Config, file: &[u8], found: Watermark, now: Time) -> Self {
+        Self {
+            peer: config.peer(),
+            liveness: Liveness::new(&config, now),
+            control: Control::new(config, file, now).expect("the file is of this version"),
+            found,
+            lease: Time::ZERO,
+            returned: None,
+            outcomes: BTreeMap::new(),
+            quorum_status: None,
+            writing: None,
+            returning: false,
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Time {
+        self.control.deadline().min(self.liveness.deadline())
+    }
+
+    pub(crate) fn drain(&mut self, now: Time) -> Vec<Effect> {
+        let mut effects = Vec::new();
+        loop {
+            if let Some(output) = self.control.poll(now) {
+                effects.extend(self.act(now, output));
+            } else if let Some(output) = self.liveness.poll(now) {
+                match output {
+                    LivenessOutput::Send { to, beat } => {
+                        effects.push(Effect::Send(
+                            Address::Peer(to),
+                            Lane::Liveness,
+                            frame(|frame| beat.encode(frame)),
+                        ));
+                    }
+                    LivenessOutput::Lease(until) => self.lease = until,
+                    LivenessOutput::Control(news) => self.control.news(now, news),
+                }
+            } else {
+                return effects;
+            }
+        }
+    }
+
+    fn act(&mut self, now: Time, output: Output) -> Option<Effect> {
+        match output {
+            Output::Send { to, message } => {
+                return Some(Effect::Send(
+                    Address::Peer(to),
+                    Lane::Control,
+                    frame(|frame| message.encode(frame)),
+                ));
+            }
+            Output::Contact { address, message } => {
+                return Some(Effect::Send(
+                    Address::Contact(address),
+                    Lane::Control,
+                    frame(|frame| message.encode(frame)),
+                ));
+            }
+            Output::Persist(write) => {
+                assert!(self.writing.replace(write).is_none(), "two writes are outstanding");
+                return Some(Effect::Write);
+            }
+            Output::Encode(snapshot) => return Some(Effect::Encode(snapshot)),
+            Output::Install(view) => {
+                self.return_if_absent(now, &view);
+                return Some(Effect::Install(view));
+            }
+            Output::Exit(exit) => return Some(Effect::Exit(exit)),
+            Output::Ordered { id, outcome, .. } => assert!(self.outcomes.insert(id, outcome).is_none()),
+            Output::Rejoined { epoch, .. } => {
+                (self.returned, self.returning) = (Some(epoch), false);
+                let view = self.control.view().expect("it has returned").clone();
+                assert!(view.epoch() >= epoch, "a return is told of before it is installed");
+                self.return_if_absent(now, &view);
+            }
+            Output::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
+            Output::Liveness(notice) => self.liveness.notice(now, notice),
+        }
+        None
+    }
+
+    /// As a replica would.
+    fn return_if_absent(&mut self, now: Time, view: &View) {
+        let Peer::Node(node) = self.peer else { return };
+        if !self.returning && (self.returned.is_none() || !view.is_present(node)) {
+            self.returning = true;
+            self.control.request_rejoin(now, self.found, Losses::None);
+        }
+    }
+}
+
+fn frame(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut frame = Vec::new();
+    encode(&mut frame);
+    assert!(frame.len() <= paddock_consensus::MAX_MESSAGE_BYTES);
+    frame
+}

@@ -1,0 +1,104 @@
+//! What grows with the years and with the number of nodes, and what must not.
+
+use paddock_consensus::Tuning;
+use paddock_membership::{Attachment, ClientIdentity, ClientList, Event};
+use paddock_types::GatewayId;
+
+use crate::cluster::Cluster;
+use crate::seconds;
+
+/// The quiet hours of each day are left out, since nothing is logged in them but watermarks.
+#[test]
+fn a_year_of_waves_and_attaches_leaves_files_bounded_and_a_node_that_slept_through_it_returns() {
+    const DISKS: usize = 300;
+    let (mut cluster, tuning) = (Cluster::of(6, 3), Tuning::default());
+    let sleeper = cluster.add_node(0);
+    cluster.start([sleeper]);
+    cluster.settle(seconds(2));
+    (0..DISKS).for_each(|disk| cluster.create_disk(0, &format!("d{disk}")));
+    cluster.stop([sleeper]);
+
+    let mut largest_file = 0;
+    for _day in 0..365 {
+        for host in 0..6 {
+            cluster.stop([host]);
+            cluster.start([host]);
+            cluster.settle(seconds(2));
+        }
+        attach_every_disk(&mut cluster, 0);
+        largest_file = cluster.hosts.iter().map(|host| host.file.len()).fold(largest_file, usize::max);
+    }
+    let (epoch, position) = (cluster.newest.epoch().0, cluster.newest.position().0);
+    println!("{epoch} epochs and {position} entries; the largest file had {largest_file} bytes");
+    assert!(epoch > tuning.history_epochs as u64);
+    assert!(largest_file < 2 * tuning.log_bytes + (256 << 10));
+
+    cluster.start([sleeper]);
+    cluster.settle(seconds(2));
+    let epochs = cluster.process(sleeper).control.epochs();
+    assert_eq!(epochs.len(), tuning.history_epochs);
+    assert_eq!(epochs, cluster.process(0).control.epochs());
+}
+
+fn attach_every_disk(cluster: &mut Cluster, host: usize) {
+    let gateway = GatewayId::of(&cluster.hosts[host].name);
+    let to = Attachment { gateway, session: cluster.newest.gateway(gateway).expect("a node is one").session };
+    let view = cluster.newest.clone();
+    for disk in view.disks() {
+        let clients = Box::new([ClientIdentity::Process { boot: u32::MAX, pid: 1 << 20 }]);
+        let (disk, replaces) = (disk.id, disk.ownership_changed);
+        let list = ClientList {
+            disk,
+            snapshot: None,
+            by: to,
+            replaces,
+            serial: 1,
+            clients,
+            has_connections: true,
+            replaced: Box::default(),
+        };
+        cluster.tell(host, |process, now| process.control.propose(now, Event::Clients(Box::new(list))));
+    }
+    cluster.wait(seconds(1), "all are claimed", |cluster| {
+        cluster.newest.disks().all(|disk| disk.ownership.is_owned_by(to))
+    });
+    for disk in view.disks() {
+        let attach = Event::Attach { disk: disk.id, to, replaces: disk.generation };
+        cluster.tell(host, |process, now| process.control.propose(now, attach));
+    }
+    cluster.wait(seconds(1), "all are attached", |cluster| {
+        cluster.newest.disks().all(|disk| disk.attachment == Some(to))
+    });
+}
+
+#[test]
+#[ignore = "takes half a minute, and much memory"]
+fn two_thousand_nodes_agree_and_no_traffic_grows_faster_than_their_number() {
+    let traffic = [500, 1000, 2000].map(traffic_of_a_wave);
+    println!("bytes sent by the busiest voter and the busiest other node: {traffic:?}");
+    for (smaller, larger) in traffic.iter().zip(&traffic[1..]) {
+        assert!(larger.0 <= smaller.0 * 21 / 10 && larger.1 <= smaller.1 * 21 / 10);
+    }
+}
+
+/// Thirty nodes without a voter reboot.
+fn traffic_of_a_wave(nodes: usize) -> (usize, usize) {
+    let mut cluster = Cluster::of(nodes, 20);
+    cluster.run_for(seconds(6));
+    cluster.hosts.iter_mut().for_each(|host| host.sent_bytes = 0);
+    let (voters, end) = (cluster.voters(), cluster.now + seconds(10));
+    let wave: Vec<_> = cluster.all().filter(|host| !voters.contains(host)).take(30).collect();
+    cluster.stop(wave.clone());
+    cluster.run_for(seconds(3));
+    cluster.start(wave);
+    cluster.settle(seconds(2));
+    cluster.run_for(end - cluster.now);
+
+    let epochs = cluster.process(0).control.epochs();
+    assert!(cluster.all().all(|host| cluster.process(host).control.epochs() == epochs));
+    let most = |is_voter| {
+        let hosts = cluster.all().filter(|host| voters.contains(host) == is_voter);
+        hosts.map(|host| cluster.hosts[host].sent_bytes).max().unwrap()
+    };
+    (most(true), most(false))
+}

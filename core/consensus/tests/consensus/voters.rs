@@ -1,0 +1,198 @@
+//! Voters fill, move and heal by themselves.
+
+use paddock_consensus::Exit;
+use paddock_membership::{Command, Event, Intent, Refusal};
+
+use crate::cluster::{Cluster, creation};
+use crate::{LEASE, millis, seconds};
+
+/// How many voters each zone that has any holds, most first.
+fn spread(cluster: &Cluster) -> Vec<usize> {
+    let mut zones: Vec<_> =
+        cluster.newest.voters().map(|voter| &cluster.newest.member(voter).unwrap().zone).collect();
+    zones.sort();
+    let mut counts: Vec<_> = zones.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+    counts.sort_by(|a, b| b.cmp(a));
+    counts
+}
+
+#[test]
+fn voters_are_odd_in_number_and_spread_over_the_zones() {
+    for (nodes, zones, expected) in [
+        (1, 1, &[1][..]),
+        (2, 2, &[1]),
+        (3, 3, &[1, 1, 1]),
+        (4, 1, &[3]),
+        (6, 3, &[2, 2, 1]),
+        (9, 3, &[3, 2, 2]),
+        (40, 20, &[1; 7]),
+    ] {
+        assert_eq!(spread(&Cluster::of(nodes, zones)), expected, "{nodes} nodes in {zones} zones");
+    }
+}
+
+#[test]
+fn no_zone_of_three_holds_a_majority_however_large_it_is() {
+    let mut cluster = Cluster::of(7, 1);
+    let small_zones = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(small_zones);
+    cluster.settle(seconds(3));
+    assert_eq!(spread(&cluster), [1, 1, 1]);
+}
+
+#[test]
+fn a_leader_that_stops_hands_over_its_lead_and_its_voter_first() {
+    let mut cluster = Cluster::of(12, 3);
+    let leader = cluster.leader();
+    assert!(cluster.stop([leader]) < millis(200));
+    assert!(!cluster.voters().contains(&leader) && !cluster.newest.is_present(cluster.id(leader)));
+    assert_eq!(cluster.order((leader + 1) % 12, Event::Barrier, millis(50)), Ok(()));
+    cluster.settle(seconds(1));
+    assert_eq!(spread(&cluster), [3, 2, 2]);
+}
+
+#[test]
+fn a_zone_says_goodbye_in_one_epoch() {
+    for zone in [0..3, 3..6, 6..9] {
+        let mut cluster = Cluster::of(9, 3);
+        let epoch = cluster.newest.epoch();
+        assert!(cluster.stop(zone.clone()) < millis(200));
+        assert_eq!(cluster.newest.epoch(), epoch.next());
+        assert!(zone.into_iter().all(|host| !cluster.newest.is_present(cluster.id(host))));
+    }
+}
+
+#[test]
+fn lost_voters_are_replaced_so_that_all_seven_can_be_lost_in_turn() {
+    let mut cluster = Cluster::of(20, 20);
+    for voters in cluster.voters().chunks(3) {
+        cluster.power_off(voters.iter().copied());
+        cluster.wait(LEASE + seconds(2), "they are replaced", |cluster| {
+            cluster.voters().iter().all(|&voter| cluster.runs(voter))
+        });
+        cluster.settle(seconds(1));
+        assert_eq!(cluster.voters().len(), 7);
+    }
+}
+
+#[test]
+fn a_reservation_moves_voters_away_before_the_nodes_stop() {
+    let mut cluster = Cluster::of(20, 10);
+    let leader = cluster.leader();
+    let command =
+        Command::BeginMaintenance { nodes: vec![cluster.id(leader)], lasts: seconds(60), grace: None };
+    cluster.order(leader, Event::Command(command), seconds(1)).unwrap();
+    cluster.wait(millis(200), "the voter has moved", |cluster| !cluster.voters().contains(&leader));
+    assert_eq!(spread(&cluster), [1; 7]);
+}
+
+#[test]
+fn a_node_that_is_destroyed_as_it_gets_one_of_the_first_voters_takes_no_quorum_with_it() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "there are more voters", |cluster| cluster.voters().len() > 1);
+    cluster.power_off([cluster.voters()[1]]);
+    cluster.create_disk(0, "later");
+}
+
+#[test]
+fn the_log_leaves_the_founder_s_disk_as_soon_as_two_nodes_of_three_can_hold_data() {
+    let mut cluster = Cluster::of(2, 2);
+    cluster.stop([1]);
+    let third = cluster.add_node(2);
+    cluster.start([third]);
+    cluster.wait(seconds(1), "there are three voters", |cluster| cluster.voters().len() == 3);
+    cluster.create_disk(0, "kept");
+    cluster.kill([0]);
+    cluster.hosts[0].file.clear();
+    cluster.start([0, 1]);
+    cluster.settle(seconds(3));
+    assert!(cluster.newest.disk_named("kept").is_some());
+}
+
+#[test]
+fn a_cold_start_just_as_the_first_voters_are_given_needs_no_operator() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "there are more voters", |cluster| cluster.voters().len() > 1);
+    cluster.power_off(cluster.all());
+    cluster.start(cluster.all());
+    cluster.settle(seconds(3));
+}
+
+#[test]
+fn no_disk_is_made_while_the_founder_is_the_only_voter() {
+    let mut cluster = Cluster::of(1, 1);
+    let joiners = [cluster.add_node(1), cluster.add_node(2)];
+    cluster.start(joiners);
+    cluster.wait(seconds(3), "all have joined", |cluster| cluster.newest.members().len() == 3);
+    cluster.tell(0, |process, now| process.control.propose(now, creation("first")));
+    cluster.cut_off(&[0]);
+    cluster.run_for(seconds(2));
+    assert!(cluster.newest.disk_named("first").is_none());
+    cluster.cuts.clear();
+    cluster.wait(seconds(3), "it is made", |cluster| cluster.newest.disk_named("first").is_some());
+}
+
+#[test]
+fn a_removed_node_that_still_has_its_voter_can_be_put_back_in_service() {
+    let mut cluster = Cluster::of(3, 3);
+    for intent in [Intent::Remove, Intent::Serve] {
+        cluster
+            .order(0, Event::Command(Command::SetIntent { node: cluster.id(1), intent }), seconds(1))
+            .unwrap();
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.newest.is_present(cluster.id(1)), intent == Intent::Serve);
+    }
+}
+
+#[test]
+fn the_founder_never_gives_a_majority_to_absent_nodes() {
+    let mut cluster = Cluster::of(2, 2);
+    cluster.stop([1]);
+    let (brief, neighbour) = (cluster.add_node(2), cluster.add_node(0));
+    cluster.start([brief]);
+    cluster.wait(seconds(1), "it has joined", |cluster| cluster.newest.members().len() == 3);
+    cluster.power_off([brief]);
+    cluster.run_for(LEASE * 2);
+    cluster.start([neighbour]);
+    cluster.run_for(seconds(3));
+    cluster.order(0, Event::Barrier, seconds(1)).unwrap();
+}
+
+#[test]
+fn removing_a_voter_just_as_another_is_destroyed_takes_no_quorum_with_it() {
+    for (removed, destroyed) in (0..3).flat_map(|host| [(host, (host + 1) % 3), (host, (host + 2) % 3)]) {
+        let mut cluster = Cluster::of(3, 3);
+        let survivor = 3 - removed - destroyed;
+        let command = Command::SetIntent { node: cluster.id(removed), intent: Intent::Remove };
+        cluster.tell(survivor, |process, now| process.control.propose(now, Event::Command(command)));
+        cluster.wait(seconds(30), "it is out", |cluster| !cluster.newest.is_present(cluster.id(removed)));
+        cluster.power_off([destroyed]);
+        cluster.run_for(seconds(30));
+        cluster.order(survivor, Event::Barrier, seconds(1)).unwrap();
+    }
+}
+
+#[test]
+fn a_removed_node_gives_up_its_voter_and_learns_that_it_is_removed() {
+    for nodes in [2, 3, 4] {
+        let mut cluster = Cluster::of(nodes, nodes);
+        let leader = cluster.leader();
+        let command = Command::SetIntent { node: cluster.id(leader), intent: Intent::Remove };
+        cluster.order((leader + 1) % nodes, Event::Command(command), seconds(1)).unwrap();
+        if nodes < 4 {
+            // Fewer than three would not survive the loss of one.
+            cluster.run_for(seconds(30));
+            assert!(cluster.runs(leader) && cluster.voters().contains(&leader));
+            let successors: Vec<_> = (nodes..4).map(|zone| cluster.add_node(zone)).collect();
+            cluster.start(successors);
+        }
+        cluster.wait(seconds(30), "it exits", |cluster| !cluster.runs(leader));
+        assert!(matches!(cluster.hosts[leader].exit, Some(Exit::Refused(Refusal::Removed { .. }))));
+        cluster.settle(seconds(1));
+        assert!(cluster.voters().len() == 3 && !cluster.voters().contains(&leader));
+    }
+}

@@ -1,0 +1,177 @@
+//! The planner that whichever voter leads runs: it times absences, plans moves and logs watermarks.
+//!
+//! It has no authority. All that it yields are proposals, which `apply` checks again, so a deposed or
+//! mistaken balancer can waste a little time and nothing more. It keeps nothing that its successor needs.
+
+mod mover;
+mod round;
+mod stopwatches;
+mod survey;
+
+use std::time::Duration;
+
+use paddock_types::{Epoch, NodeId, Position, Time};
+
+use self::mover::Mover;
+use self::stopwatches::{Stopwatches, Wait};
+use crate::report::store_of;
+use crate::{Event, HoldUsed, Member, MemberState, Reports, State, Used};
+
+/// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
+#[derive(Clone, Debug)]
+pub struct Balancer {
+    tuning: Tuning,
+    absences: Stopwatches<NodeId, Epoch>,
+    reservations: Stopwatches<NodeId, Position>,
+    holds: Stopwatches<Position, ()>,
+    mover: Mover,
+    watermarks_checked: Time,
+    all_watermarks_checked: Option<Time>,
+    watermarks_due: Time,
+    raise_not_before: Time,
+}
+
+/// Bounds and timers, which a simulation may shrink. None bears on safety.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// How often clocks are read while any runs, and how soon a lost proposal is made again.
+    pub tick: Duration,
+    /// The least time between two batches of moves, because each epoch restarts the I/O in flight.
+    pub pace: Duration,
+    /// Targets must stand still this long before moves begin, so that a join storm is one rebalance.
+    pub settle: Duration,
+    /// Moves begin after this long even so.
+    pub settle_at_most: Duration,
+    /// The least time between two logs of the watermarks. It grows with the cluster.
+    pub watermark_interval: Duration,
+    /// Open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
+    pub moves_into_node: usize,
+    pub moves_in_all: usize,
+    /// How many slots one call of `poll` looks at.
+    pub slice: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            tick: Duration::from_secs(1),
+            pace: Duration::from_millis(250),
+            settle: Duration::from_secs(2),
+            settle_at_most: Duration::from_secs(20),
+            watermark_interval: Duration::from_secs(5),
+            moves_into_node: 128,
+            moves_in_all: 2048,
+            slice: 4096,
+        }
+    }
+}
+
+impl Balancer {
+    pub fn new(tuning: Tuning) -> Self {
+        Self {
+            tuning,
+            absences: Stopwatches::new(tuning.tick),
+            reservations: Stopwatches::new(tuning.tick),
+            holds: Stopwatches::new(tuning.tick),
+            mover: Mover::new(tuning),
+            watermarks_checked: Time::ZERO,
+            all_watermarks_checked: None,
+            watermarks_due: Time::ZERO,
+            raise_not_before: Time::ZERO,
+        }
+    }
+
+    /// The events to propose, once each. Call this after every install and at the deadline.
+    /// It takes a few milliseconds at most.
+    pub fn poll(&mut self, now: Time, state: &State, reports: &Reports) -> Vec<Event> {
+        let absences = state.members().filter_map(|(node, member)| {
+            let absence = member.absence?;
+            let run = (member.state == MemberState::Away).then_some(member.rejoin_epoch);
+            Some(Wait {
+                key: node,
+                since: absence.since,
+                logged: absence.used,
+                limit: state.grace_of(member),
+                run,
+            })
+        });
+        let reservations = state.members().filter_map(|(node, member)| {
+            let held = member.reservation?;
+            Some(Wait {
+                key: node,
+                since: held.since,
+                logged: held.used,
+                limit: held.lasts,
+                run: Some(Epoch::default()),
+            })
+        });
+        let holds = state.claims.holds().map(|(since, logged)| Wait {
+            key: since,
+            since: (),
+            logged,
+            limit: state.settings().hold,
+            run: Some(Epoch::default()),
+        });
+        let mut events = self.mover.poll(now, state, reports);
+        let absences = self.absences.read(now, absences, |node, since, used| Used { node, since, used });
+        events.extend(absences.map(Event::GraceUsed));
+        let reservations =
+            self.reservations.read(now, reservations, |node, since, used| Used { node, since, used });
+        events.extend(reservations.map(Event::ReservationUsed));
+        let holds = self.holds.read(now, holds, |since, (), used| HoldUsed { since, used });
+        events.extend(holds.map(Event::HoldsUsed));
+        events.extend(self.watermarks(now, state, reports));
+        events.extend(self.raise_format(now, state, reports));
+        events
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.absences
+            .deadline()
+            .min(self.reservations.deadline())
+            .min(self.holds.deadline())
+            .min(self.mover.deadline())
+            .min(self.watermarks_due)
+    }
+
+    /// It needs no deadline: new reports, which are all that it waits for, bring a poll.
+    fn raise_format(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
+        if now < self.raise_not_before {
+            return None;
+        }
+        self.raise_not_before = now + self.tuning.tick;
+        let understood = state.readers(reports).map(|(_, format)| format).min()?;
+        (understood > state.format()).then_some(Event::RaiseFormat(understood))
+    }
+
+    /// Logs the watermarks that have moved. The first after a return is logged at once: until then, a
+    /// cold start could not tell the node's store from the one that it came back with. The others wait
+    /// their turn, since to send every node's watermark to every node costs the square of their number.
+    fn watermarks(&mut self, now: Time, state: &State, reports: &Reports) -> Option<Event> {
+        let members = u32::try_from(state.members().count()).unwrap_or(u32::MAX);
+        let interval = self.tuning.watermark_interval * members.div_ceil(100).max(1);
+        let just_rejoined =
+            |member: &Member| member.state.is_present() && member.watermark.boot != member.rejoin_epoch;
+        let all_due = *self.all_watermarks_checked.get_or_insert(now) + interval;
+        let is_urgent = state.members().any(|(_, member)| just_rejoined(member));
+        self.watermarks_due =
+            if is_urgent { all_due.min(self.watermarks_checked + self.tuning.tick) } else { all_due };
+        if now < self.watermarks_due {
+            return None;
+        }
+        self.watermarks_checked = now;
+        self.watermarks_due = now + if is_urgent { self.tuning.tick.min(interval) } else { interval };
+        let takes_all = now >= all_due;
+        if takes_all {
+            self.all_watermarks_checked = Some(now);
+        }
+        let wanted = state.members().filter(|(_, member)| takes_all || just_rejoined(member));
+        let news = wanted.filter_map(|(node, member)| {
+            store_of(reports, node)
+                .filter(|store| member.is_news(store.watermark))
+                .map(|store| (node, store.watermark))
+        });
+        let watermarks: Vec<_> = news.collect();
+        (!watermarks.is_empty()).then_some(Event::Watermarks(watermarks))
+    }
+}

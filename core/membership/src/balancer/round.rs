@@ -1,0 +1,124 @@
+//! One batch of steps: hand over what is filled, call off what is pointless, and open what there is room for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use paddock_types::{NodeId, SlotId};
+
+use super::Tuning;
+use super::survey::Want;
+use crate::apply::MAX_MOVES_INTO_NODE;
+use crate::space::Space;
+use crate::{Move, Rebalance, State, Step};
+
+/// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
+/// finished, and a copy gained, soon after it is begun.
+const BYTES_INTO_NODE: u64 = 32 << 30;
+const FEWEST_MOVES_INTO_NODE: usize = 4;
+/// I/O waits until the slowest of its nodes has applied an epoch, and every node applies every step.
+/// So the more nodes, the fewer moves one round opens, and the fewer it hands over.
+const MOVES_TIMES_MEMBERS: usize = 1 << 16;
+const FEWEST_MOVES_IN_ROUND: usize = 256;
+/// A node's first moves have it link to its sources, and the gateways link to it. Guests would feel the
+/// handshakes of a whole join storm at once, so a round gives only so many nodes their first.
+const DEBUTS_IN_ROUND: usize = 3;
+
+#[derive(Clone, Debug)]
+pub(super) struct Round {
+    pub(super) steps: Rebalance,
+    /// The wants before this one have been looked at.
+    next: usize,
+    /// The moves that will be open after this round, by incoming replica and in all.
+    incoming: BTreeMap<NodeId, usize>,
+    open: usize,
+    opened: BTreeSet<SlotId>,
+    most_moves: usize,
+    debuts: usize,
+}
+
+impl Round {
+    pub(super) fn begin(state: &State) -> Self {
+        let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
+        let most_moves = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(FEWEST_MOVES_IN_ROUND);
+        for (slot, Move { epoch, outgoing_replica, incoming_replica, filled }) in state.moves() {
+            if filled && steps.hand_over.len() < most_moves {
+                steps.hand_over.push((slot, epoch));
+                // It holds nothing until this round is applied, but has had its debut.
+                incoming.entry(incoming_replica).or_default();
+            } else if state.is_lost(slot)
+                || !state.is_wanted(Step { slot, outgoing_replica, incoming_replica })
+            {
+                steps.call_off.push((slot, epoch));
+            } else {
+                *incoming.entry(incoming_replica).or_default() += 1;
+                open += 1;
+            }
+        }
+        Self { steps, next: 0, incoming, open, opened: BTreeSet::new(), most_moves, debuts: 0 }
+    }
+
+    /// Looks at a slice of the wants, and forgets those that are met. Returns whether the round is complete.
+    pub(super) fn advance(
+        &mut self,
+        state: &State,
+        space: &Space,
+        wants: &mut Vec<Want>,
+        tuning: &Tuning,
+    ) -> bool {
+        let by_size = usize::try_from(BYTES_INTO_NODE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
+        let per_node = by_size.max(FEWEST_MOVES_INTO_NODE).min(tuning.moves_into_node);
+        let (mut kept, mut budget) = (self.next, tuning.slice);
+        while budget > 0 && self.next < wants.len() {
+            let want = wants[self.next];
+            self.next += 1;
+            let leeway = if want.urgent { 2 } else { 1 };
+            let incoming = self.incoming.get(&want.incoming_replica).copied().unwrap_or(0);
+            // Most wants wait for their incoming replica, and passing over one costs too little to count.
+            if self.open < tuning.moves_in_all * leeway
+                && self.opened.len() < self.most_moves
+                && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
+            {
+                budget -= 1;
+                let unmet = state
+                    .slots
+                    .nodes(want.slot)
+                    .filter(|replicas| !replicas.contains(&want.incoming_replica));
+                let Some(replicas) = unmet else { continue };
+                if space.room_on(want.incoming_replica).is_some_and(|room| incoming < room) {
+                    self.try_open(state, space, want, replicas);
+                }
+            }
+            wants[kept] = want;
+            kept += 1;
+        }
+        wants.drain(kept..self.next);
+        self.next = kept;
+        self.next == wants.len()
+    }
+
+    fn try_open(&mut self, state: &State, space: &Space, want: Want, mut replicas: [NodeId; 3]) {
+        let Want { slot, incoming_replica, target, .. } = want;
+        let is_debut = state.held_by(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
+        if state.slots.moving(slot).is_some()
+            || self.opened.contains(&slot)
+            || is_debut && self.debuts == DEBUTS_IN_ROUND
+        {
+            return;
+        }
+        replicas.sort_by_key(|&node| state.is_source(node, slot));
+        let step = replicas
+            .map(|outgoing_replica| Step { slot, outgoing_replica, incoming_replica })
+            .into_iter()
+            .find(|&step| {
+                state.leads_to(target, replicas, step)
+                    && state.may_open(replicas, step)
+                    && !space.holds_back(step.outgoing_replica)
+            });
+        if let Some(step) = step {
+            self.steps.open.push(step);
+            self.opened.insert(slot);
+            *self.incoming.entry(incoming_replica).or_default() += 1;
+            self.open += 1;
+            self.debuts += usize::from(is_debut);
+        }
+    }
+}

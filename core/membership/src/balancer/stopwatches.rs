@@ -1,0 +1,94 @@
+//! Times absences, reservations and holds, but ends none: clocks disagree, so a reading is only a proposal.
+//!
+//! Readings are logged as they grow, and a new balancer starts from the last one. An election can
+//! lengthen a wait by the part that was not logged yet, and never shortens or restarts one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use paddock_types::{Epoch, Time};
+
+#[derive(Clone, Debug)]
+pub(super) struct Stopwatches<Key, Since> {
+    tick: Duration,
+    last_read: Time,
+    watches: BTreeMap<Key, Watch<Key, Since>>,
+}
+
+/// Something to time, as the state has it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait<Key, Since> {
+    pub(super) key: Key,
+    pub(super) since: Since,
+    pub(super) logged: Duration,
+    pub(super) limit: Duration,
+    /// Changes whenever it stops and starts again, and is `None` while it stands still.
+    pub(super) run: Option<Epoch>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Watch<Key, Since> {
+    wait: Wait<Key, Since>,
+    used: Duration,
+    /// The last reading proposed since it last started to run.
+    proposed: Option<Duration>,
+}
+
+impl<Key: Copy + Ord, Since: Copy + Eq> Stopwatches<Key, Since> {
+    pub(super) fn new(tick: Duration) -> Self {
+        Self { tick, last_read: Time::ZERO, watches: BTreeMap::new() }
+    }
+
+    /// The readings to propose, if it is time for any.
+    pub(super) fn read<T>(
+        &mut self,
+        now: Time,
+        waits: impl Iterator<Item = Wait<Key, Since>>,
+        reading: impl Fn(Key, Since, Duration) -> T,
+    ) -> Option<Vec<T>> {
+        // A long gap means that this process was frozen, and cannot say that there was a quorum.
+        let elapsed = (now - self.last_read).min(self.tick * 2);
+        self.last_read = now;
+        let advance = |wait: Wait<Key, Since>| match self.watches.get(&wait.key) {
+            Some(watch) if watch.wait.since == wait.since => {
+                // Any number of entries may pass between two readings, so only an unbroken run counts.
+                let ran = wait.run.is_some() && wait.run == watch.wait.run;
+                let used = watch.used + if ran { elapsed } else { Duration::ZERO };
+                Watch { wait, used: used.max(wait.logged), proposed: watch.proposed.filter(|_| ran) }
+            }
+            _ => Watch { wait, used: wait.logged, proposed: None },
+        };
+        self.watches = waits.map(|wait| (wait.key, advance(wait))).collect();
+        if !self.watches.values().any(|watch| watch.runs() && watch.until_due(self.tick).is_zero()) {
+            return None;
+        }
+        // All at once, so that the log grows by time and not by the size of a wave.
+        let worth_logging = |watch: &&mut Watch<Key, Since>| watch.runs() || watch.used > watch.wait.logged;
+        let readings = self.watches.values_mut().filter(worth_logging).map(|watch| {
+            watch.proposed = Some(watch.used);
+            reading(watch.wait.key, watch.wait.since, watch.used)
+        });
+        Some(readings.collect())
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        let running = self.watches.values().filter(|watch| watch.runs());
+        let soonest = running.map(|watch| watch.until_due(self.tick)).min();
+        soonest.map_or(Time::NEVER, |span| self.last_read + span.clamp(Duration::from_micros(1), self.tick))
+    }
+}
+
+impl<Key, Since> Watch<Key, Since> {
+    fn runs(&self) -> bool {
+        self.wait.run.is_some()
+    }
+
+    fn until_due(&self, tick: Duration) -> Duration {
+        let Wait { logged, limit, .. } = self.wait;
+        let due = match self.proposed {
+            Some(proposed) if proposed >= limit => proposed + tick,
+            proposed => (proposed.unwrap_or(logged) + (limit / 10).clamp(tick, tick * 10)).min(limit),
+        };
+        due.saturating_sub(self.used)
+    }
+}

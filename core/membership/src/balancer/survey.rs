@@ -1,0 +1,44 @@
+//! Finds the copies that are not where they should be, a slice at a time.
+//!
+//! One survey serves until the targets change: new slots start at their target, and moves only lead to it.
+
+use paddock_types::{NodeId, SlotId};
+
+use crate::State;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Survey {
+    next: SlotId,
+    urgent: Vec<Want>,
+    routine: Vec<Want>,
+}
+
+/// A node of a slot's target that does not hold the slot.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Want {
+    pub(super) slot: SlotId,
+    pub(super) incoming_replica: NodeId,
+    pub(super) target: [NodeId; 3],
+    /// The slot is short of a copy.
+    pub(super) urgent: bool,
+}
+
+impl Survey {
+    /// After the last slice, yields all the wants, the urgent ones first.
+    pub(super) fn advance(&mut self, state: &State, slice: usize) -> Option<Vec<Want>> {
+        let mut slots = state.slots.starting_at(self.next);
+        for (slot, replicas) in slots.by_ref().take(slice) {
+            let Some(target) = state.placement().target(slot) else { return Some(Vec::new()) };
+            for incoming_replica in target.into_iter().filter(|node| !replicas.contains(node)) {
+                let urgent = replicas.iter().any(|&node| state.is_out(node) || !state.trusts(node, slot));
+                let wants = if urgent { &mut self.urgent } else { &mut self.routine };
+                wants.push(Want { slot, incoming_replica, target, urgent });
+            }
+        }
+        if let Some((next, _)) = slots.next() {
+            self.next = next;
+            return None;
+        }
+        Some([&self.urgent[..], &self.routine].concat())
+    }
+}

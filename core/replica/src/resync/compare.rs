@@ -1,0 +1,79 @@
+//! Finding where two copies differ, from coarse to fine: objects, runs of blocks, blocks.
+//!
+//! Each level costs a few hundred bytes, so a resync's cost follows the difference and not the amount stored.
+
+use std::iter;
+use std::ops::RangeInclusive;
+
+use paddock_store::Store;
+use paddock_types::{
+    BlockRange, Blocks, BlocksBuilder, Digest, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
+};
+use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
+
+pub(crate) fn digest(store: &Store, objects: RangeInclusive<ObjectId>) -> Digest {
+    let slot = objects.start().slot;
+    if objects == whole_slot(slot) {
+        return store.slot_digest(slot);
+    }
+    store.objects(objects).map(|(_, digest)| digest).sum()
+}
+
+pub(crate) fn summarise(
+    store: &Store,
+    range: RangeInclusive<ObjectId>,
+    theirs: Digest,
+    most_parts: usize,
+) -> Summary {
+    if digest(store, range.clone()) == theirs {
+        return Summary::Same;
+    }
+    let objects: Vec<_> = store.objects(range).collect();
+    let part = |group: &[(ObjectId, Digest)]| {
+        let (ObjectId { layer, index, .. }, _) = group[group.len() - 1];
+        Part { layer, index, digest: group.iter().map(|&(_, digest)| digest).sum() }
+    };
+    match objects.len().div_ceil(most_parts) {
+        0 | 1 => Summary::Objects(objects.chunks(1).map(part).collect()),
+        group => Summary::Groups(objects.chunks(group).map(part).collect()),
+    }
+}
+
+pub(crate) fn runs(object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
+    let mut runs = Box::new([Digest::EMPTY; RUNS]);
+    for (block, version) in iter::zip(blocks.start.., blocks.versions()) {
+        runs[usize::from(block / RUN_BLOCKS)] += Digest::of_block(object, block, version);
+    }
+    runs
+}
+
+/// The ranges in which the source has something, and not what we have.
+pub(crate) fn differing_runs(ours: &[Digest; RUNS], theirs: &[Digest; RUNS]) -> Vec<BlockRange> {
+    let differs = |block: &u16| {
+        let run = usize::from(block / RUN_BLOCKS);
+        theirs[run] != ours[run] && theirs[run] != Digest::EMPTY
+    };
+    BlockRange::covering(BlockRange::OBJECT.iter().filter(differs), OBJECT_BLOCKS).collect()
+}
+
+/// What the source has that is newer than ours.
+pub(crate) struct Lacking {
+    pub to_fetch: Vec<BlockRange>,
+    /// Versions that have no data, and so can be stored as they are.
+    pub bare: Option<Blocks>,
+}
+
+pub(crate) fn lacking(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Lacking {
+    let newer = || {
+        let pairs = iter::zip(ours.versions(), theirs.versions());
+        pairs.map(|(ours, theirs)| if theirs > ours { theirs } else { Version::UNWRITTEN })
+    };
+    let with_data = iter::zip(theirs.start.., newer()).filter(|(_, version)| version.has_data());
+    let to_fetch = BlockRange::covering(with_data.map(|(block, _)| block), page_blocks).collect();
+    let mut bare = BlocksBuilder::new(theirs.start);
+    newer()
+        .for_each(|version| bare.push(if version.has_data() { Version::UNWRITTEN } else { version }, None));
+    let bare =
+        Some(bare.finish()).filter(|bare| bare.versions().any(|version| version != Version::UNWRITTEN));
+    Lacking { to_fetch, bare }
+}

@@ -1,0 +1,143 @@
+//! A disk that no guest has still gets its background jobs, from a caretaker.
+
+use paddock_gateway::IoError;
+use paddock_membership::{Access, Code, Command};
+use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
+use paddock_types::GatewayId;
+
+use crate::{MOMENT, monday};
+
+#[test]
+fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_up() {
+    let mut cluster = Sim::new().start();
+    let disks = Vec::from_iter((0..8).map(|number| cluster.create_disk(&format!("web-{number}"))));
+    let block =
+        disks.into_iter().find(|&block| Some(cluster.replicas(block)[0]) != cluster.leader()).unwrap();
+    let (disk, [caretaker, ..]) = (block.disk, cluster.replicas(block));
+    cluster.open(cluster.gateway(1), block);
+    cluster.command(Command::TakeOver { disk });
+    cluster.run_for(MOMENT);
+
+    // The guest's attachment is asked for, and refused.
+    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[caretaker]);
+    cluster.command(Command::SetAccess { disk, access: Access::Nobody });
+    let guest = cluster.begin_open(caretaker, block);
+    cluster.run_for(MOMENT);
+    cluster.close(guest);
+    cluster.release(news);
+    cluster.command(Command::Migrate { disk, to: Some(GatewayId::of(&cluster.member(caretaker).name)) });
+    cluster.run_for(MOMENT);
+
+    cluster.command(Command::Snapshot { disk, name: "daily".into() });
+    cluster.wait_until(|cluster| !cluster.state().disk(disk).unwrap().history.snapshots.is_empty());
+}
+
+#[test]
+fn a_guest_that_comes_to_a_gateway_which_is_cut_off_is_not_fenced_with_those_before_it() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let cut = cluster.hold(Traffic::Everything, &cluster.everyone(), &[old.gateway]);
+    let elsewhere = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(elsewhere, block, "tuesday");
+    cluster.close(elsewhere);
+    cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
+    cluster.readmit(old.gateway, block);
+
+    let new = cluster.begin_open(old.gateway, block);
+    cluster.run_for(cluster.lease());
+    cluster.lose(cut);
+    cluster.finish_open(new).unwrap();
+    assert_eq!(cluster.read(new, block), "tuesday");
+    let write = cluster.begin_write(old, block, "stale");
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+}
+
+#[test]
+fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_to_its_gateway() {
+    let (mut cluster, old, block) = monday(Sim::new());
+    let (disk, everyone) = (block.disk, cluster.everyone());
+    let is_live = |cluster: &Cluster| cluster.state().gateway(GatewayId::of("g1")).unwrap().live;
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old.gateway], &everyone);
+    cluster.wait_until(|cluster| !is_live(cluster));
+    let proposals = cluster.hold(Traffic::Events, &[old.gateway], &everyone);
+    cluster.command(Command::Snapshot { disk, name: "daily".into() });
+    cluster.wait_until(|cluster| {
+        cluster.disk(block).attachment.is_none_or(|held| held.gateway != GatewayId::of("g1"))
+    });
+    cluster.lose(heartbeats);
+    let write = cluster.begin_write(old, block, "stale");
+    assert!(cluster.stalls(write));
+
+    // The gateway hears of all this at once.
+    let news = cluster.hold(Traffic::Events, &everyone, &[old.gateway]);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.write(new, block, "tuesday");
+    cluster.release(proposals);
+    cluster.wait_until(is_live);
+    cluster.readmit(old.gateway, block);
+    cluster.command(Command::Migrate { disk, to: Some(GatewayId::of("g1")) });
+    cluster.wait_until(|cluster| cluster.disk(block).ownership.migration().is_some());
+    cluster.lose(news);
+
+    assert_eq!(cluster.finish(write), Err(IoError::Fenced));
+    assert_eq!(cluster.read(new, block), "tuesday");
+}
+
+#[test]
+fn a_caretaker_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_back() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let (everyone, owner, [.., replica]) = (cluster.everyone(), GatewayId::of("g1"), cluster.replicas(block));
+    let _heartbeats = cluster.hold(Traffic::Heartbeats, &[guest.gateway], &everyone);
+    cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
+    // No consistency check can end without this replica, so the snapshot stays pending.
+    let cut = cluster.hold(Traffic::Everything, &everyone, &[replica]);
+    let proposals = cluster.hold(Traffic::Events, &[guest.gateway], &everyone);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|held| held.gateway != owner));
+    cluster.release(proposals);
+    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|held| held.gateway == owner));
+
+    let generation = cluster.disk(block).generation;
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.disk(block).generation, generation, "the caretaker took the disk again");
+    cluster.write(guest, block, "tuesday");
+
+    // If the owner then really falls silent, no new report says so, and the caretaker must still come back.
+    let _silence = cluster.hold(Traffic::Everything, &[guest.gateway], &everyone);
+    cluster.lose(cut);
+    cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
+}
+
+#[test]
+fn a_caretaker_forgets_a_rollback_when_it_gives_the_disk_back() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [caretaker, old, third] = cluster.replicas(block);
+    let other = cluster.create_disk("web-2");
+    let writer = cluster.open(cluster.gateway(2), other);
+    let consistency_check = cluster.hold(Traffic::ConsistencyChecks, &[caretaker], &[old]);
+    cluster.hold(Traffic::ConsistencyChecks, &[caretaker], &[third]);
+    cluster.stop(guest.gateway, Ending::Kill);
+    cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
+    cluster.wait_until(|cluster| cluster.is_holding(consistency_check));
+
+    // The caretaker sees a watermark that the voters never hear, and then the drive goes back behind it.
+    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
+    let backup = cluster.back_up(old);
+    cluster.write(writer, other, "tuesday");
+    cluster.release(consistency_check);
+    cluster.run_for(MOMENT);
+    cluster.restore(old, backup);
+    cluster.lose(heartbeats);
+    cluster.hold_all(Traffic::Resyncs);
+    cluster.start(old);
+    let reports_it = |cluster: &mut Cluster| {
+        cluster.run_for(cluster.lease());
+        let (exceptions, name) = (cluster.health(third).exceptions, &cluster.member(caretaker).name);
+        exceptions.iter().any(|it| it.code == Code::RollbackSeen && it.message.contains(name))
+    };
+    assert!(reports_it(&mut cluster));
+
+    cluster.take_over(writer.gateway, block);
+    // The caretaker keeps its record of the disk while it backs off.
+    cluster.run_for(cluster.lease() * 4);
+    assert!(!reports_it(&mut cluster));
+}

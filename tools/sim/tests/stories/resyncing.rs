@@ -1,0 +1,181 @@
+//! Resyncs pass the same fence as guests do (fencing rule), and repair what scrubbing finds.
+
+use std::time::Duration;
+
+use paddock_sim::story::{Block, Cluster, Ending, HostId, Sim, Traffic};
+use paddock_types::{OBJECT_BLOCKS, OBJECT_BYTES};
+
+use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
+
+#[test]
+fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
+    let patient = seven_nodes().tune(|tuning| tuning.replica.resend = minutes(5));
+    let (mut cluster, old, block) = monday(patient);
+    let moving = begin_move(&mut cluster, block);
+    moving.fill(&mut cluster);
+    let page = cluster.hold(Traffic::ResyncData, &[moving.outgoing_replica], &moving.stayers);
+    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
+    cluster.wait_until(|cluster| cluster.is_holding(page));
+    moving.hand_over(&mut cluster, block);
+
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.wait_until(|cluster| cluster.is_clean(block));
+    assert_eq!(cluster.read(new, block), "monday");
+    cluster.release(page);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.read_from(&moving.stayers, new, block), "monday");
+}
+
+#[test]
+fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
+    let eager = seven_nodes().tune(|tuning| {
+        (tuning.replica.anti_entropy_step, tuning.replica.anti_entropy_rest) = (MOMENT / 4, MOMENT / 4)
+    });
+    let (mut cluster, old, block) = monday(eager);
+    let [ahead, first, second] = cluster.replicas(block);
+    cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    cluster.hold(Traffic::Io, &[old.gateway], &[ahead]);
+    let new = cluster.take_over(cluster.gateway(2), block);
+    cluster.begin_write(new, block, "wednesday");
+    cluster.wait_for_copy(ahead, block, "wednesday");
+    cluster.run_for(MOMENT * 2);
+
+    // To these two the old gateway is still the writer, so its reads must follow its writes.
+    assert_eq!(cluster.read(old, block), "monday");
+    cluster.write(old, block, "tuesday");
+    assert_eq!(cluster.read(old, block), "tuesday");
+}
+
+#[test]
+fn a_damaged_block_is_never_returned_and_is_repaired() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, sound, _] = cluster.replicas(block);
+    let resyncs = cluster.hold_all(Traffic::ResyncData);
+    cluster.rot_block(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+    assert_eq!(cluster.read_from(&[sound, rotten], guest, block), "monday");
+
+    cluster.release(resyncs);
+    cluster.scrub(rotten);
+    cluster.wait_for_copy(rotten, block, "monday");
+}
+
+#[test]
+fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, ..] = cluster.replicas(block);
+    cluster.write(guest, block.plus(1), "tuesday");
+    cluster.run_for(MOMENT);
+    cluster.rot_block_unnoticed(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
+    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+}
+
+#[test]
+fn a_scrub_finds_rot_in_a_table_that_is_in_memory() {
+    let (mut cluster, guest, block) = monday(Sim::new());
+    let [rotten, ..] = cluster.replicas(block);
+    cluster.write(guest, block.plus(2), "tuesday");
+    cluster.settle();
+    cluster.scrub(rotten);
+    cluster.run_for(MOMENT);
+    cluster.rot_stamps(rotten, block);
+    assert_eq!(cluster.copy_on(rotten, block), None);
+
+    cluster.scrub(rotten);
+    cluster.run_for(cluster.lease());
+    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+}
+
+#[test]
+fn a_scrub_that_is_asked_for_again_and_again_still_reaches_the_last_block() {
+    let (mut cluster, node, last) = slow_to_scrub();
+    for _ in 0..20 {
+        cluster.scrub(node);
+        cluster.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(cluster.copy_on(node, last), Some("monday"));
+}
+
+#[test]
+fn a_node_that_reboots_before_each_scrub_has_ended_still_comes_to_the_last_block() {
+    let (mut cluster, node, last) = slow_to_scrub();
+    for _ in 0..30 {
+        cluster.stop(node, Ending::Goodbye);
+        cluster.start(node);
+        cluster.run_for(Duration::from_secs(5));
+    }
+    assert_eq!(cluster.copy_on(node, last), Some("monday"));
+}
+
+/// A node that takes over 10 s to scrub, and the last block in its order, which has rotted.
+fn slow_to_scrub() -> (Cluster, HostId, Block) {
+    let mut cluster = Sim::new()
+        .auditing_one_write_in(0)
+        .tune(|tunings| {
+            let replica = &mut tunings.replica;
+            (replica.busy_bytes_per_second, replica.idle_bytes_per_second) = (16 << 10, 16 << 10);
+            replica.scrub_rest = Duration::from_secs(2);
+        })
+        .start();
+    let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
+    let guest = cluster.open(cluster.gateway(1), first);
+    let blocks = Vec::from_iter((0..64).map(|object| first.plus(object * u64::from(OBJECT_BLOCKS))));
+    blocks.iter().for_each(|&block| cluster.write(guest, block, "monday"));
+    let last = blocks.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
+    let [node, ..] = cluster.replicas(last);
+    cluster.settle();
+    cluster.stop(node, Ending::Goodbye);
+    cluster.start(node);
+    cluster.settle();
+    cluster.rot_block_unnoticed(node, last);
+    (cluster, node, last)
+}
+
+#[test]
+fn a_anti_entropy_reaches_the_last_slot_although_its_peers_are_late_again_and_again() {
+    let tick = Duration::from_millis(5);
+    let mut cluster = Sim::new()
+        .tune(|tunings| {
+            let replica = &mut tunings.replica;
+            (replica.passes, replica.late, replica.retry) = (1, tick, tick / 5);
+            (replica.anti_entropy_step, replica.anti_entropy_rest) = (tick, tick);
+        })
+        .start();
+    let disks = Vec::from_iter((0..60).map(|number| cluster.create_disk(&format!("disk-{number}"))));
+    let block = disks.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
+    let ([reached, other, _], guest) = (cluster.replicas(block), cluster.open(cluster.gateway(1), block));
+    cluster.write(guest, block, "monday");
+    cluster.run_for(tick);
+    let mut resyncs = cluster.hold_all(Traffic::Resyncs);
+    strand_tuesday(&mut cluster, guest, block, &[reached]);
+
+    for _ in 0..100 {
+        cluster.run_for(tick * 4);
+        cluster.release(resyncs);
+        cluster.run_for(tick);
+        resyncs = cluster.hold_all(Traffic::Resyncs);
+    }
+    assert_eq!(cluster.copy_on(other, block), Some("tuesday"));
+}
+
+#[test]
+fn a_anti_entropy_that_never_rests_does_not_hold_up_a_rebuild() {
+    let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
+        tunings.replica.passes = 1;
+        tunings.replica.anti_entropy_step = Duration::from_millis(2);
+        tunings.replica.anti_entropy_rest = tunings.replica.anti_entropy_step;
+    }));
+    cluster.create_disk_of("wide", 1 << 30);
+    let [wiped, ..] = cluster.replicas(block);
+    cluster.wipe(wiped);
+    cluster.start(wiped);
+    let node = cluster.id(wiped);
+    assert!(cluster.state().distrusted_slots(node).next().is_some());
+
+    let is_rebuilt = |cluster: &Cluster| cluster.state().distrusted_slots(node).next().is_none();
+    assert!(cluster.comes_within(cluster.lease() * 5, is_rebuilt));
+}
