@@ -12,6 +12,7 @@ guesses. An entry tells how things stood then. [The design](../docs/design.md) t
 | [The overflow area](overflow-area.md) | How does a node start and delete while another program takes every free block? |
 | [Remaining limits](remaining-limits.md) | Which limits on hostile gateways and full file systems were defects, and why do the others remain? |
 | [The merge](merge.md) | How does a node copy only what it missed? |
+| [The field's own words](vocabulary.md) | Why were things renamed, and what do the older files' words mean now? |
 | [The group layer](group-layer.md) | Who orders events, and when may a seat that restarted vote? |
 | [Witnesses](witnesses.md) | How can one seat be sure of another's disk, and what if it is wrong? |
 | [Old drives](old-drives.md) | When should a read wait for a drive that cannot be checked? |
