@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
-use paddock_api::Client;
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
 
 pub(crate) type Outcome<T = ()> = Result<T, Problem>;

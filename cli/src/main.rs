@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 
 use crate::commands::Command;
 use crate::context::Context;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use comfy_table::{Table, presets};
-pub(crate) use paddock_load::units::{parse_size, size};
 pub(crate) use paddock_membership::words::{count, list};
+pub(crate) use paddock_units::{parse_size, size};
 
 pub(crate) fn parse_lease(text: &str) -> Result<Duration, String> {
     let lease = humantime::parse_duration(text).map_err(|error| error.to_string())?;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
-use paddock_api::types::{Kind, NewToken, Problem, Revocation};
+use paddock_admin_types::{Kind, NewToken, Problem, Revocation};
 use paddock_credentials::{Authority, Credential, Role, Token, secret};
 use paddock_net::enrolment::{self, EnrolError};
 use serde_json::json;

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use paddock_api::types::Kind;
+use paddock_admin_types::Kind;
 use paddock_dev::{Cluster, Error, Lifetime, Options};
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use paddock_api::types::{Attachment, Connection, Disk, Limits};
+use paddock_admin_types::{Attachment, Connection, Disk, Limits};
 use serde_json::json;
 
 use super::{history, images};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_api::types::{Gateway, SettingsChange};
+use paddock_admin_types::{Gateway, SettingsChange};
 
 use super::host::RunGateway;
 use crate::context::{Consent, Context, Outcome};

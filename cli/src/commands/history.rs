@@ -4,8 +4,8 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, thread};
 
-use paddock_api::Client;
-use paddock_api::types::{Disk, Kind, Problem, nbd_uri};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Disk, Kind, Problem, nbd_uri};
 use serde_json::json;
 
 use crate::context::{Consent, Context, Outcome, spinner};

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 use paddock_device::{FileError, StoreFile};
 use paddock_membership::View;
 use paddock_store::{InspectedBlock, Inspection};

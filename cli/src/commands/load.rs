@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::process;
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 use paddock_load::verify;
 use serde::Serialize;
 

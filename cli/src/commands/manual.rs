@@ -41,7 +41,7 @@ impl Command {
                     format!("wrote the man pages to {}", folder.display()),
                 );
             }
-            Self::Openapi => print_json(&paddock_api::description()),
+            Self::Openapi => print_json(&paddock_admin_server::description()),
         }
         Ok(())
     }

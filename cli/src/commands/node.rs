@@ -1,4 +1,4 @@
-use paddock_api::types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Voter};
+use paddock_admin_types::{Intent, NewNode, NewToken, Node, NodeChange, NodeState, Role, Voter};
 use paddock_daemon::NodeConfig;
 use serde_json::json;
 

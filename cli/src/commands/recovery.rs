@@ -1,7 +1,7 @@
 use std::time::Duration;
 
-use paddock_api::Client;
-use paddock_api::types::{Node, Preview, Settings, SettingsChange, Status};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Node, Preview, Settings, SettingsChange, Status};
 use paddock_membership::Code;
 
 use crate::context::{Context, Outcome, progress_bar, spinner};

@@ -1,6 +1,6 @@
 //! The two last resorts. Each says exactly what is at risk, and acts only when confirmed.
 
-use paddock_api::types::{Kind, Problem, Voter};
+use paddock_admin_types::{Kind, Problem, Voter};
 use serde_json::json;
 
 use crate::context::{Consent, Context, Outcome};

@@ -1,8 +1,8 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_api::Client;
-use paddock_api::types::{Kind, Node, NodeState, Problem, Scrub};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Kind, Node, NodeState, Problem, Scrub};
 use serde_json::json;
 
 use crate::context::{Context, Outcome, spinner};

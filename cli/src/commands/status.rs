@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use console::style;
-use paddock_api::types::{EpochRecord, Health, Status};
+use paddock_admin_types::{EpochRecord, Health, Status};
 
 use crate::context::{Context, Outcome, spinner};
 use crate::words::{seconds, size, table};

@@ -2,8 +2,9 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use humantime::{format_duration, format_rfc3339_seconds, parse_duration};
-use paddock_api::types::{Kind, Problem};
-use paddock_api::{Client, Relay};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Kind, Problem};
+use paddock_web::Relay;
 use serde_json::json;
 
 use crate::context::{Context, Outcome, failed};
@@ -59,9 +60,10 @@ impl Web {
 
     fn relay(&self, context: &Context, client: Client) -> Outcome {
         let node = client.page(None)?.node;
-        let relay = Relay::bind(client, self.port.unwrap_or_default()).map_err(|error| {
-            failed("cannot_listen")(format!("cannot listen: {error}")).next("choose another --port")
-        })?;
+        let relay =
+            Relay::bind(move || client.overview(), self.port.unwrap_or_default()).map_err(|error| {
+                failed("cannot_listen")(format!("cannot listen: {error}")).next("choose another --port")
+            })?;
         self.show(context, &relay.link(), &node);
         let address = relay.address();
         eprintln!(

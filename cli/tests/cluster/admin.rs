@@ -3,8 +3,8 @@
 use std::thread;
 use std::time::Instant;
 
-use paddock_api::types::{Disk, Kind, NewDisk};
-use paddock_api::{AdminConfig, Client};
+use paddock_admin_client::{AdminConfig, Client};
+use paddock_admin_types::{Disk, Kind, NewDisk};
 
 use crate::rig::{self, Rig};
 

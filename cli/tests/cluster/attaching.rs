@@ -1,6 +1,6 @@
 //! Disks that an operator, or a cloud's control plane, gives to one gateway.
 
-use paddock_api::types::{Connection, Disk};
+use paddock_admin_types::{Connection, Disk};
 use paddock_dev::Options;
 use paddock_load::{Client, Uri};
 

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_api::types::Exception;
 use paddock_membership::Code;
 
 use crate::rig::{PADDOCK, Rig, keeps_writing, steady, succeed};
@@ -13,7 +12,7 @@ pub(crate) const GUIDE: &str = include_str!("../../../docs/operating.md");
 
 #[test]
 fn every_status_code_has_a_runbook() {
-    for code in Exception::codes() {
+    for code in paddock_admin_server::exception_codes() {
         assert!(GUIDE.contains(&format!("\n### {code}\n\n")), "{code} has no runbook");
     }
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
 
-use paddock_api::types::Disk;
+use paddock_admin_types::Disk;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
 use paddock_load::{Client, Uri};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use paddock_api::types::EpochRecord;
+use paddock_admin_types::EpochRecord;
 use paddock_dev::{Cluster, Error, Options};
 use paddock_load::nbd;
 

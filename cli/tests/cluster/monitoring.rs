@@ -5,7 +5,6 @@ use std::fs;
 use std::net::SocketAddr;
 use std::process::{Child, Command};
 
-use paddock_api::types::Exception;
 use paddock_dev::Process;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
@@ -95,7 +94,10 @@ fn every_series_that_is_asked_for_exists_and_the_cluster_s_follow_its_troubles()
             assert!(pages.contains(&format!("{label}=\"{value}\"")), "no series has {label}={value}");
         }
     }
-    assert_eq!(after(&pages, "paddock_cluster_exception").count(), Exception::codes().count());
+    assert_eq!(
+        after(&pages, "paddock_cluster_exception").count(),
+        paddock_admin_server::exception_codes().count()
+    );
 
     let shows = |line: &str| until(line, || scrape("n1", "/cluster").lines().any(|it| it == line));
     rig.kill(&rig.zone("z2")).unwrap();

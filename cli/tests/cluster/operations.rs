@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use paddock_api::types::{NodeState, Status, Voter};
+use paddock_admin_types::{NodeState, Status, Voter};
 use paddock_dev::Options;
 use serde_json::Value;
 

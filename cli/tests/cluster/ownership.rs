@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use paddock_api::types::{Disk, Gateway};
+use paddock_admin_types::{Disk, Gateway};
 use paddock_dev::Options;
 use paddock_load::{Client, Uri};
 use rustix::process::Signal;

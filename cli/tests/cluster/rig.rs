@@ -8,8 +8,8 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use paddock_api::AdminConfig;
-use paddock_api::types::{Location, Status};
+use paddock_admin_client::AdminConfig;
+use paddock_admin_types::{Location, Status};
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
 use serde::de::DeserializeOwned;
@@ -86,17 +86,17 @@ impl Rig {
         serde_json::from_str(&self.run(&format!("--json {line}"))).unwrap()
     }
 
-    pub(crate) fn admin(&self) -> paddock_api::Client {
+    pub(crate) fn admin(&self) -> paddock_admin_client::Client {
         self.cluster.client().unwrap()
     }
 
     /// A client that asks one node and no other.
-    pub(crate) fn admin_at(&self, name: &str) -> paddock_api::Client {
+    pub(crate) fn admin_at(&self, name: &str) -> paddock_admin_client::Client {
         let node = self.admin().nodes().unwrap().into_iter().find(|node| node.name == name).unwrap();
         let config = AdminConfig::load(&self.admin_config()).unwrap();
         let path = self.dir().join(format!("{name}-only.toml"));
         AdminConfig { nodes: vec![node.address], remember: None, ..config }.save(&path).unwrap();
-        paddock_api::Client::open(&path).unwrap()
+        paddock_admin_client::Client::open(&path).unwrap()
     }
 
     #[track_caller]

@@ -3,7 +3,6 @@
 use std::fmt::Write;
 use std::process::Command;
 
-use paddock_api::types::Exception;
 use paddock_dev::Options;
 
 use crate::rig::{self, PADDOCK, Rig, succeed};
@@ -23,7 +22,7 @@ fn a_usage_error_does_not_ask_for_the_configuration_that_the_environment_names()
 #[test]
 fn every_status_code_is_explained_in_the_documents() {
     let page = include_str!("../../../docs/commands.md");
-    for code in Exception::codes() {
+    for code in paddock_admin_server::exception_codes() {
         assert!(page.contains(&format!("| `{code}` |")), "{code} is missing");
     }
 }

@@ -1,10 +1,10 @@
 use std::thread;
 
 use http::Method;
+use paddock_admin_types::{Attachment, Connection, Disk, Gateway, NodeState, Settings};
 
-use super::transport::Request;
-use super::{Client, Result, escaped};
-use crate::types::{Attachment, Connection, Disk, Gateway, NodeState, Settings};
+use crate::transport::Request;
+use crate::{Client, Result, escaped};
 
 impl Client {
     pub fn gateways(&self) -> Result<Vec<Gateway>> {

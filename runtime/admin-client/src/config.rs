@@ -4,11 +4,9 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Role};
-use paddock_daemon::durable;
 use serde::{Deserialize, Serialize};
-
-use crate::types::{Kind, Problem};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -65,10 +63,10 @@ impl AdminConfig {
 
     /// Replaces the file in one step, so that a command never reads half of it.
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        durable::replace(path, toml::to_string_pretty(self).map_err(io::Error::other)?)
+        paddock_durable::replace(path, toml::to_string_pretty(self).map_err(io::Error::other)?)
     }
 }
 
 fn usual_socket() -> PathBuf {
-    crate::USUAL_SOCKET.into()
+    paddock_admin_types::DEFAULT_SOCKET.into()
 }

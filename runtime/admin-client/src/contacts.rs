@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-pub(super) struct Contacts {
+pub(crate) struct Contacts {
     /// Where named nodes are remembered. Without it, only the given ones are asked.
     memory: Option<PathBuf>,
     /// The one that answered last comes first.
@@ -16,22 +16,22 @@ pub(super) struct Contacts {
 }
 
 impl Contacts {
-    pub(super) fn new(mut addresses: Vec<String>, memory: Option<PathBuf>) -> Self {
+    pub(crate) fn new(mut addresses: Vec<String>, memory: Option<PathBuf>) -> Self {
         let remembered = memory.as_ref().and_then(|path| fs::read_to_string(path).ok());
         add_new(&mut addresses, &remembered.unwrap_or_default());
         Self { memory, addresses: Mutex::new(addresses) }
     }
 
-    pub(super) fn in_order(&self) -> Vec<String> {
+    pub(crate) fn in_order(&self) -> Vec<String> {
         self.addresses().clone()
     }
 
-    pub(super) fn pass_over_first(&self) {
+    pub(crate) fn pass_over_first(&self) {
         self.addresses().rotate_left(1);
     }
 
     /// `named` is a list of addresses with spaces between.
-    pub(super) fn answered(&self, address: &str, named: &str) {
+    pub(crate) fn answered(&self, address: &str, named: &str) {
         let mut addresses = self.addresses();
         let place = addresses.iter().position(|known| known == address).unwrap_or_default();
         addresses.rotate_left(place);

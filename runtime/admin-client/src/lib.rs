@@ -4,8 +4,8 @@
 mod attachments;
 mod config;
 mod contacts;
-mod history;
 mod page;
+mod snapshots;
 mod transport;
 
 use std::path::{Path, PathBuf};
@@ -21,8 +21,8 @@ use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 use transport::{Request, Transport};
 
-use crate::DISK_BATCH;
-use crate::types::{
+use paddock_admin_types::MAX_DISKS_PER_BATCH;
+use paddock_admin_types::{
     Disk, DiskSize, EpochRecord, Kind, Limits, Location, Loss, NewDisk, NewNode, NewToken, Node, NodeChange,
     Plan, Preview, Problem, Reservation, Revocation, Scrub, Settings, SettingsChange, Status, Token, Wave,
 };
@@ -131,7 +131,7 @@ impl Client {
     /// Far faster than one by one. If one is refused, others may have been created.
     pub fn create_disks(&self, disks: &[NewDisk]) -> Result<()> {
         let create = |batch| self.send(&Request::new(Method::POST, "/disk-batches").with(&batch));
-        disks.chunks(DISK_BATCH).try_for_each(create)
+        disks.chunks(MAX_DISKS_PER_BATCH).try_for_each(create)
     }
 
     pub fn grow_disk(&self, name: &str, size: u64) -> Result<Disk> {

@@ -2,11 +2,11 @@ use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use paddock_admin_types::{Kind, Page, Problem};
 use serde_json::Value;
 
-use super::transport::Request;
-use super::{Client, Result, parse};
-use crate::types::{Kind, Page, Problem};
+use crate::transport::Request;
+use crate::{Client, Result, parse};
 
 /// The page gives up on an answer after three seconds, and asks again.
 const OVERVIEW_PATIENCE: Duration = Duration::from_millis(2500);
@@ -35,7 +35,7 @@ impl Client {
     }
 
     /// What the page shows. A node without a quorum may be only cut off, so the next call asks another.
-    pub(crate) fn overview(&self) -> Result<Bytes> {
+    pub fn overview(&self) -> Result<Bytes> {
         let request = Request::get("/page/overview");
         let overview =
             self.runtime.block_on(self.transport.ask(&self.contacts, &request, OVERVIEW_PATIENCE))?;

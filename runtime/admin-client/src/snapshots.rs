@@ -1,8 +1,8 @@
 use http::Method;
+use paddock_admin_types::{Destination, Disk, Name};
 
-use super::transport::Request;
-use super::{Client, Result, escaped};
-use crate::types::{Destination, Disk, Name};
+use crate::transport::Request;
+use crate::{Client, Result, escaped};
 
 impl Client {
     /// The snapshot may still be pending in the answer.

@@ -15,12 +15,12 @@ use http_body_util::{BodyExt, Full};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use paddock_admin_types::{IDEMPOTENCY_KEY_HEADER, NODES_HEADER};
+use paddock_admin_types::{Kind, Problem};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::contacts::Contacts;
-use crate::types::{Kind, Problem};
-use crate::{IDEMPOTENCY_KEY, NODES_HEADER};
+use crate::contacts::Contacts;
 
 /// How long a node has to answer before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(150);
@@ -30,11 +30,11 @@ const ATTEMPT_LIMIT: Duration = Duration::from_secs(20);
 /// How many nodes are asked when all are asked at once.
 const CROWD: usize = 24;
 
-pub(super) struct Transport {
+pub(crate) struct Transport {
     http: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
 }
 
-pub(super) struct Request {
+pub(crate) struct Request {
     method: Method,
     path: String,
     body: Bytes,
@@ -48,21 +48,21 @@ enum Miss {
 }
 
 impl Request {
-    pub(super) fn new(method: Method, path: impl Into<String>) -> Self {
+    pub(crate) fn new(method: Method, path: impl Into<String>) -> Self {
         Self { method, path: path.into(), body: Bytes::new(), key: rand::random() }
     }
 
-    pub(super) fn get(path: impl Into<String>) -> Self {
+    pub(crate) fn get(path: impl Into<String>) -> Self {
         Self::new(Method::GET, path)
     }
 
-    pub(super) fn with(self, body: &impl Serialize) -> Self {
+    pub(crate) fn with(self, body: &impl Serialize) -> Self {
         Self { body: serde_json::to_vec(body).expect("the API's types are all JSON").into(), ..self }
     }
 }
 
 impl Transport {
-    pub(super) fn new(tls: rustls::ClientConfig) -> Self {
+    pub(crate) fn new(tls: rustls::ClientConfig) -> Self {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
@@ -70,7 +70,7 @@ impl Transport {
         Self { http: builder.build(HttpsConnector::from((tcp, tls))) }
     }
 
-    pub(super) async fn ask(
+    pub(crate) async fn ask(
         &self,
         contacts: &Contacts,
         request: &Request,
@@ -110,7 +110,7 @@ impl Transport {
     }
 
     /// Asks many nodes at once, and returns the answers that come in time.
-    pub(super) async fn ask_all(
+    pub(crate) async fn ask_all(
         &self,
         contacts: &Contacts,
         request: &Request,
@@ -161,7 +161,7 @@ impl Transport {
             .method(&request.method)
             .uri(format!("https://{address}/v1{}", request.path))
             .header(CONTENT_TYPE, "application/json")
-            .header(IDEMPOTENCY_KEY, format!("{:032x}", request.key))
+            .header(IDEMPOTENCY_KEY_HEADER, format!("{:032x}", request.key))
             .body(Full::new(request.body.clone()))?;
         let (head, body) = self.http.request(request).await?.into_parts();
         Ok(Response::from_parts(head, body.collect().await?.to_bytes()))

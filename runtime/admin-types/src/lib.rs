@@ -3,20 +3,32 @@
 mod connection;
 mod credential;
 mod disk;
+mod loss;
 mod maintenance;
 mod node;
 mod problem;
-mod rescue;
 mod status;
 
 pub use connection::{Attachment, Connection, Gateway, nbd_uri};
 pub use credential::{NewToken, Revocation, Role, Token};
 pub use disk::{Destination, Disk, DiskSize, Limits, Location, Name, NewDisk, Snapshot};
+pub use loss::Loss;
 pub use maintenance::{Plan, Reservation, Wave};
 pub use node::{EpochRecord, Intent, NewNode, Node, NodeChange, NodeState, Page, Preview, Scrub, Voter};
 pub use problem::{Kind, Problem};
-pub use rescue::Loss;
 pub use status::{Exception, Health, NodeCounts, Settings, SettingsChange, SlotCounts, Status, VoterStatus};
+
+/// Where a gateway serves NBD unless it is configured otherwise.
+pub const DEFAULT_SOCKET: &str = "/run/paddock/nbd.sock";
+
+/// A request header. A change that is repeated with the same key, at the same node or another, takes effect
+/// once and has the same outcome.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// A header on every response, with the voters' addresses separated by spaces. It tells a client which other
+/// nodes to try.
+pub const NODES_HEADER: &str = "paddock-nodes";
+/// The most disks that one request may create.
+pub const MAX_DISKS_PER_BATCH: usize = 1000;
 
 /// Declares types that are both JSON and part of the OpenAPI description.
 macro_rules! json {

@@ -103,12 +103,6 @@ super::json! {
 
 }
 
-impl From<paddock_membership::Preview> for Preview {
-    fn from(paddock_membership::Preview { copies, bytes, fits }: paddock_membership::Preview) -> Self {
-        Self { copies, bytes, fits }
-    }
-}
-
 impl Voter {
     pub fn votes(self) -> bool {
         matches!(self, Self::Leading | Self::Voting)

@@ -108,12 +108,6 @@ impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
     pub const AWAITING_VOUCH: &str = "AWAITING_VOUCH";
     pub const VOTERS_HEALING: &str = "VOTERS_HEALING";
-
-    /// Every code that a status can show: those of the voters, and those of the membership.
-    pub fn codes() -> impl Iterator<Item = &'static str> {
-        let of_voters = [Self::NO_QUORUM, Self::AWAITING_VOUCH, Self::VOTERS_HEALING];
-        of_voters.into_iter().chain(paddock_membership::Code::ALL.iter().map(|code| code.name()))
-    }
 }
 
 impl Status {

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use paddock_credentials::Credential;
 use tracing::warn;
 
-use crate::durable;
 use crate::views::Views;
 
 pub(crate) struct Company(PathBuf);
@@ -36,7 +35,7 @@ impl Company {
         let voters = view.voters().filter_map(|voter| view.member(voter));
         let text: String = voters.map(|member| member.address.clone() + "\n").collect();
         tokio::task::spawn_blocking(move || {
-            if let Err(error) = durable::replace(&self.0, text) {
+            if let Err(error) = paddock_durable::replace(&self.0, text) {
                 warn!(
                     "cannot write {}: {error}; list other nodes under `contacts` instead",
                     self.0.display()

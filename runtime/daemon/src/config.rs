@@ -9,7 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use toml_edit::{Array, DocumentMut, value};
 
-use crate::{DaemonError, GatewayConfig, durable};
+use crate::{DaemonError, GatewayConfig};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +59,8 @@ impl Config {
     /// Each key is written under its explanation.
     pub fn save(&self, path: &Path) -> Result<(), DaemonError> {
         let text = toml::to_string(self).map_err(io::Error::other);
-        text.and_then(|text| durable::replace(path, explained(&text))).map_err(DaemonError::file(path))
+        text.and_then(|text| paddock_durable::replace(path, explained(&text)))
+            .map_err(DaemonError::file(path))
     }
 
     /// Points the node at another store, and keeps the rest of the file as the operator wrote it.
@@ -80,7 +81,7 @@ impl Config {
             if file.get("contacts").and_then(|listed| listed.as_array()).is_none_or(Array::is_empty) {
                 file["contacts"] = value(Array::from_iter(contacts));
             }
-            durable::replace(path, file.to_string())
+            paddock_durable::replace(path, file.to_string())
         };
         edit().map_err(DaemonError::file(path))
     }
@@ -142,7 +143,7 @@ fn explained(text: &str) -> String {
 fn size<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let bytes = match toml::Value::deserialize(deserializer)? {
         toml::Value::Integer(bytes) => bytes.try_into().ok(),
-        toml::Value::String(text) => parse_size::Config::new().with_binary().parse_size(text).ok(),
+        toml::Value::String(text) => paddock_units::parse_size(&text).ok(),
         _ => None,
     };
     bytes.ok_or_else(|| D::Error::custom(r#"this is not a size; write one like "500G" or "10 TiB""#))

@@ -12,8 +12,6 @@ use paddock_consensus::padding;
 use rustix::fs::{Advice, CWD, FallocateFlags, RenameFlags};
 use rustix::io::Errno;
 
-use crate::durable;
-
 /// More than the log grows between two snapshots. Each file has room for a snapshot of twice the size besides.
 const GROWTH_BYTES: u64 = 5 << 20;
 const PAGE_BYTES: usize = 4096;
@@ -39,7 +37,7 @@ fn read(path: &Path) -> io::Result<Vec<u8>> {
     };
     // A process that was killed may have left bytes unsynced. They count as durable from here on.
     File::open(path)?.sync_data()?;
-    durable::sync_name(path)?;
+    paddock_durable::sync_name(path)?;
     let last = (0..bytes.len()).rfind(|&offset| bytes[offset] != padding(offset));
     bytes.truncate(last.map_or(0, |last| last + 1));
     Ok(bytes)
@@ -119,7 +117,7 @@ impl EventLog {
             outcome => outcome?,
         }
         // A second try would overwrite the file that the drive may still know as the log.
-        durable::sync_name(&self.path).map_err(io::Error::other)
+        paddock_durable::sync_name(&self.path).map_err(io::Error::other)
     }
 
     fn open_spare(&self) -> io::Result<File> {

@@ -16,7 +16,6 @@ mod config;
 mod control;
 mod data;
 mod doors;
-pub mod durable;
 mod ending;
 mod error;
 mod event_log;

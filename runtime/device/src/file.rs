@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use paddock_durable::sync_name;
 use paddock_store::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
@@ -251,13 +252,6 @@ impl StoreFile {
 
         let _ = rustix::fs::fallocate(&self.file, PUNCH_HOLE, offset, length);
     }
-}
-
-/// A new file's contents are durable only once its name is.
-/// Makes a new file's or folder's entry in its parent durable.
-pub fn sync_name(path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    File::open(folder)?.sync_all()
 }
 
 /// A bad medium costs the blocks on it. Any other error says nothing about the data, and stops the store.

@@ -18,6 +18,6 @@ mod timings;
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
 pub use driver::{Driver, Engine, Slice};
-pub use file::{FileError, StoreFile, is_no_space, sync_name};
+pub use file::{FileError, StoreFile, is_no_space};
 pub use progress::Progress;
 pub use timings::{Timing, Timings};

@@ -1,15 +1,17 @@
-//! Files that must outlast a power cut: a host whose configuration is empty never starts again.
+//! File updates that survive a power cut.
+//!
+//! A plain write can leave an empty or half-written file behind, and a host whose configuration is empty
+//! never starts again.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-pub use paddock_device::sync_name;
-
-/// In one step, so that the file is the old or the new whenever it is read or the power goes.
+/// Replaces the file atomically: a reader, or a start after a power cut, finds the old contents or the new.
 ///
-/// Anybody may read it, whatever the umask: root writes the configuration that the service's user reads.
+/// The file is readable by everyone, whatever the umask, because root writes the configuration that the
+/// service's user reads.
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     let mut file = File::create(&draft)?;
@@ -18,4 +20,12 @@ pub fn replace(path: &Path, contents: impl AsRef<[u8]>) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     sync_name(path)
+}
+
+/// Makes the directory entry of a new file or folder durable, by syncing the folder that holds it.
+///
+/// Syncing a new file is not enough: after a power cut the file may have no name, and so be gone.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    File::open(folder)?.sync_all()
 }

@@ -9,19 +9,19 @@ thread_local! {
 }
 
 #[derive(Default)]
-pub(super) struct Buffer {
+pub(crate) struct Buffer {
     memory: Vec<u8>,
     start: usize,
     end: usize,
 }
 
 impl Buffer {
-    pub(super) fn bytes(&self) -> &[u8] {
+    pub(crate) fn bytes(&self) -> &[u8] {
         &self.memory[self.start..self.end]
     }
 
     /// At least `length` bytes behind the queue, to be filled and then passed to [`Self::commit`].
-    pub(super) fn room(&mut self, length: usize) -> &mut [u8] {
+    pub(crate) fn room(&mut self, length: usize) -> &mut [u8] {
         if self.memory.is_empty() {
             self.memory = SPARE.with_borrow_mut(Vec::pop).unwrap_or_default();
         }
@@ -35,16 +35,16 @@ impl Buffer {
         &mut self.memory[self.end..]
     }
 
-    pub(super) fn commit(&mut self, length: usize) {
+    pub(crate) fn commit(&mut self, length: usize) {
         self.end += length;
     }
 
-    pub(super) fn push(&mut self, bytes: &[u8]) {
+    pub(crate) fn push(&mut self, bytes: &[u8]) {
         self.room(bytes.len())[..bytes.len()].copy_from_slice(bytes);
         self.commit(bytes.len());
     }
 
-    pub(super) fn consume(&mut self, length: usize) {
+    pub(crate) fn consume(&mut self, length: usize) {
         self.start += length;
         if self.start == self.end && !self.memory.is_empty() {
             SPARE.with_borrow_mut(|spare| spare.push(std::mem::take(self).memory));

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
 
-use super::{Command, Connection, Errno, Error, Export, Request, Uri};
+use crate::{Command, Connection, Errno, Error, Export, Request, Uri};
 
 pub struct Client {
     poll: Poll,

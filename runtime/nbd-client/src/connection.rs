@@ -9,18 +9,18 @@ use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
-use super::buffer::Buffer;
-use super::handshake::Handshake;
-use super::{Address, Errno, Error, Export, Uri};
+use crate::buffer::Buffer;
+use crate::handshake::Handshake;
+use crate::{Address, Errno, Error, Export, Uri};
 
-pub(super) const REQUEST_MAGIC: u32 = 0x2560_9513;
+pub(crate) const REQUEST_MAGIC: u32 = 0x2560_9513;
 const REQUEST_BYTES: usize = 28;
 const REPLY_MAGIC: u32 = 0x6744_6698;
 const REPLY_BYTES: usize = 16;
 const RECEIVE_BYTES: usize = 256 << 10;
 
 /// Each request carries a `T` of the caller's, which comes back with its answer.
-pub(crate) struct Connection<T> {
+pub struct Connection<T> {
     socket: Box<dyn Socket>,
     handshake: Handshake,
     export: Option<Export>,
@@ -34,15 +34,15 @@ trait Socket: Read + Write + Source + Send {}
 impl<S: Read + Write + Source + Send> Socket for S {}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Request {
-    pub(crate) command: Command,
-    pub(crate) offset: u64,
-    pub(crate) length: u32,
-    pub(crate) force_unit_access: bool,
+pub struct Request {
+    pub command: Command,
+    pub offset: u64,
+    pub length: u32,
+    pub force_unit_access: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Command {
+pub enum Command {
     Read = 0,
     Write = 1,
     Zero = 6,
@@ -50,7 +50,7 @@ pub(crate) enum Command {
 
 impl<T> Connection<T> {
     /// Starts to connect. Call [`Self::receive`] and [`Self::flush`] whenever `token` is ready.
-    pub(crate) fn dial(uri: &Uri, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn dial(uri: &Uri, registry: &Registry, token: Token) -> io::Result<Self> {
         let mut socket: Box<dyn Socket> = match &uri.address {
             Address::Unix(path) => Box::new(UnixStream::connect(path)?),
             Address::Tcp { host, port } => {
@@ -72,21 +72,21 @@ impl<T> Connection<T> {
     }
 
     /// `None` until the handshake is done.
-    pub(crate) fn export(&self) -> Option<Export> {
+    pub fn export(&self) -> Option<Export> {
         self.export
     }
 
-    pub(crate) fn in_flight(&self) -> impl ExactSizeIterator<Item = &(Request, T)> {
+    pub fn in_flight(&self) -> impl ExactSizeIterator<Item = &(Request, T)> {
         self.in_flight.iter().map(|(_, entry)| entry)
     }
 
     /// Hangs up, and returns the requests that got no answer.
-    pub(crate) fn close(self) -> impl Iterator<Item = (Request, T)> {
+    pub fn close(self) -> impl Iterator<Item = (Request, T)> {
         self.in_flight.into_iter().map(|(_, entry)| entry)
     }
 
     /// Queues a request. For a write, `fill` makes the payload in place.
-    pub(crate) fn send(&mut self, request: Request, context: T, fill: impl FnOnce(&mut [u8])) {
+    pub fn send(&mut self, request: Request, context: T, fill: impl FnOnce(&mut [u8])) {
         let export = self.export.expect("requests follow the handshake");
         let payload_bytes = if request.command == Command::Write { request.length as usize } else { 0 };
         let length = REQUEST_BYTES + payload_bytes;
@@ -102,7 +102,7 @@ impl<T> Connection<T> {
     }
 
     /// Sends as much as the socket takes.
-    pub(crate) fn flush(&mut self) -> Result<(), Error> {
+    pub fn flush(&mut self) -> Result<(), Error> {
         while !self.outbox.bytes().is_empty() {
             match self.socket.write(self.outbox.bytes()) {
                 Ok(sent) => self.outbox.consume(sent),
@@ -116,7 +116,7 @@ impl<T> Connection<T> {
     /// Hands every answer that has arrived to `answered`, with the data if it is a read's.
     ///
     /// `closed` says that the server has hung up, so that no further event will come.
-    pub(crate) fn receive(
+    pub fn receive(
         &mut self,
         closed: bool,
         mut answered: impl FnMut(Request, T, Result<&[u8], Errno>),

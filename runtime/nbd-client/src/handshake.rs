@@ -2,8 +2,8 @@
 
 use bytes::Buf;
 
-use super::buffer::Buffer;
-use super::{Error, Export};
+use crate::buffer::Buffer;
+use crate::{Error, Export};
 
 const GREETING: &[u8; 16] = b"NBDMAGICIHAVEOPT";
 const FIXED_NEWSTYLE: u32 = 1;
@@ -17,7 +17,7 @@ const REPLY_ACK: u32 = 1;
 const REPLY_INFO: u32 = 3;
 const REPLY_META_CONTEXT: u32 = 4;
 
-pub(super) struct Handshake {
+pub(crate) struct Handshake {
     /// The options that are not yet acknowledged, with their data. The last is the one under way.
     options: Vec<(u32, Vec<u8>)>,
     greeted: bool,
@@ -26,13 +26,13 @@ pub(super) struct Handshake {
 
 impl Handshake {
     /// For a connection with simple replies.
-    pub(super) fn new(name: &str) -> Self {
+    pub(crate) fn new(name: &str) -> Self {
         let go = [counted(name), vec![0, 0]].concat();
         Self { options: vec![(OPTION_GO, go)], greeted: false, export: None }
     }
 
     /// For a connection that asks for block status in one context, which takes structured replies.
-    pub(super) fn with_context(name: &str, context: &str) -> Self {
+    pub(crate) fn with_context(name: &str, context: &str) -> Self {
         let mut handshake = Self::new(name);
         let contexts = [counted(name), vec![0, 0, 0, 1], counted(context)].concat();
         handshake.options.extend([(OPTION_SET_META_CONTEXT, contexts), (OPTION_STRUCTURED_REPLY, vec![])]);
@@ -40,7 +40,7 @@ impl Handshake {
     }
 
     /// Goes as far as `inbox` allows. Returns the export once the server has opened it.
-    pub(super) fn advance(
+    pub(crate) fn advance(
         &mut self,
         inbox: &mut Buffer,
         outbox: &mut Buffer,

@@ -11,7 +11,7 @@ use std::io;
 use std::time::Duration;
 
 pub use client::Client;
-pub(crate) use connection::{Command, Connection, Request};
+pub use connection::{Command, Connection, Request};
 pub use map::{Map, Mapper};
 pub use uri::{Address, Uri, UriError};
 

@@ -8,10 +8,10 @@ use std::path::Path;
 
 use bytes::{Buf, BufMut};
 
-use super::buffer::Buffer;
-use super::connection::REQUEST_MAGIC;
-use super::handshake::Handshake;
-use super::{Errno, Error};
+use crate::buffer::Buffer;
+use crate::connection::REQUEST_MAGIC;
+use crate::handshake::Handshake;
+use crate::{Errno, Error};
 
 const COMMAND_BLOCK_STATUS: u16 = 7;
 const CHUNK_BLOCK_STATUS: u16 = 5;

@@ -7,21 +7,20 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request};
 use http_body_util::Full;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use paddock_admin_types::{Kind, Problem};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use super::front::{self, Content, JSON, bad_pass, unavailable};
-use crate::client::Client;
-use crate::server::at_leisure;
-use crate::types::Kind;
+use crate::responses::{self, Content, JSON, bad_pass, unavailable};
 
 const MAX_CONNECTIONS: usize = 64;
 const CONNECTION_LIMIT: Duration = Duration::from_secs(5);
@@ -34,17 +33,23 @@ pub struct Relay {
 }
 
 struct Desk {
-    client: Client,
+    fetch_overview: Box<dyn Fn() -> Result<Bytes, Problem> + Send + Sync>,
     /// Keeps out the machine's other users, and other sites in the same browser.
     pass: u128,
 }
 
 impl Relay {
     /// Port 0 is any that is free.
-    pub fn bind(client: Client, port: u16) -> io::Result<Self> {
+    pub fn bind(
+        fetch_overview: impl Fn() -> Result<Bytes, Problem> + Send + Sync + 'static,
+        port: u16,
+    ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, port)))?;
-        let (address, desk) = (listener.local_addr()?, Arc::new(Desk { client, pass: rand::random() }));
+        let (address, desk) = (
+            listener.local_addr()?,
+            Arc::new(Desk { fetch_overview: Box::new(fetch_overview), pass: rand::random() }),
+        );
         Ok(Self { runtime, listener, address, desk })
     }
 
@@ -77,7 +82,7 @@ impl Desk {
     async fn serve(self: Arc<Self>, stream: TcpStream) {
         let answer = |request: Request<_>| {
             let found = Arc::clone(&self).find(request.into_parts().0);
-            async { io::Result::Ok(front::respond(found.await).map(Full::new)) }
+            async { io::Result::Ok(responses::respond(found.await).map(Full::new)) }
         };
         _ = http1::Builder::new()
             .keep_alive(false)
@@ -87,12 +92,13 @@ impl Desk {
 
     async fn find(self: Arc<Self>, request: Parts) -> Content {
         if (&request.method, request.uri.path()) != (&Method::GET, "/overview") {
-            return front::public(&request);
+            return responses::public(&request);
         }
-        if u128::from_str_radix(front::pass_of(&request)?, 16) != Ok(self.pass) {
+        if u128::from_str_radix(responses::pass_of(&request)?, 16) != Ok(self.pass) {
             return Err(bad_pass("this link has ended"));
         }
-        match at_leisure(move || self.client.overview()).await {
+        let fetched = tokio::task::spawn_blocking(move || (self.fetch_overview)()).await;
+        match fetched.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) {
             Ok(overview) => Ok((JSON, overview)),
             Err(problem) if problem.kind == Kind::Unreachable => Err(unavailable(problem)),
             Err(problem) => Err(bad_pass(problem.message)),

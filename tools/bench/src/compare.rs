@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use paddock_load::Disks;
-use paddock_load::units::parse_size;
+use paddock_units::parse_size;
 use serde::Serialize;
 
 use crate::device::DeviceWork;

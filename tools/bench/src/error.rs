@@ -33,7 +33,7 @@ pub enum Error {
     #[error("{source}\n  logs:  {}", .logs.display())]
     WithLogs { source: Box<Error>, logs: PathBuf },
     #[error(transparent)]
-    Admin(#[from] paddock_api::types::Problem),
+    Admin(#[from] paddock_admin_types::Problem),
     #[error(transparent)]
     Request(#[from] paddock_load::nbd::Error),
     #[error(transparent)]

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use paddock_load::units::parse_size;
 use paddock_load::{Disks, Uri};
+use paddock_units::parse_size;
 use serde::Serialize;
 
 use crate::fio::{self, Pace};

@@ -6,8 +6,8 @@ use std::sync::Barrier;
 use std::thread;
 use std::time::Duration;
 
-use paddock_load::units::parse_size;
 use paddock_load::{Client, Disks, Uri};
+use paddock_units::parse_size;
 use rand::{Rng, RngCore};
 use serde::Serialize;
 

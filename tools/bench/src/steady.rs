@@ -3,8 +3,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use paddock_load::units::parse_size;
 use paddock_load::{Area, Disks, Mix, Options, Pace, Uri, Workload, verify};
+use paddock_units::parse_size;
 use serde::Serialize;
 
 use crate::plot::Panel;

@@ -3,7 +3,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use paddock_api::{AdminConfig, Client};
+use paddock_admin_client::{AdminConfig, Client};
 use rustix::process::Signal;
 
 use crate::error::cannot;

@@ -1,7 +1,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

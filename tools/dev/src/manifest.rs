@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
-use paddock_api::types::nbd_uri;
+use paddock_admin_types::nbd_uri;
 use serde::{Deserialize, Serialize};
 
 use crate::error::cannot;

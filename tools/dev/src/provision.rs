@@ -8,7 +8,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use paddock_api::AdminConfig;
+use paddock_admin_client::AdminConfig;
 use paddock_credentials::{Authority, Role};
 use paddock_daemon::{Config, GatewayConfig, NodeConfig};
 use paddock_membership::{Format, Settings};

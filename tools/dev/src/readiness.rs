@@ -5,8 +5,8 @@ use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use paddock_api::Client;
-use paddock_api::types::{Exception, Intent, NodeState, Status};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Exception, Intent, NodeState, Status};
 
 use crate::process::Run;
 use crate::{Cluster, Error, Manifest, Process};

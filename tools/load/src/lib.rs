@@ -19,7 +19,6 @@
 mod disk;
 mod history;
 mod load;
-pub mod nbd;
 mod report;
 mod sector;
 mod start;
@@ -30,7 +29,7 @@ mod worker;
 mod workload;
 
 pub use load::{Disks, Load};
-pub use nbd::{Client, Uri};
+pub use paddock_nbd_client::{self as nbd, Client, Uri};
 pub use report::{Failure, Latencies, Report, Written};
 pub use start::{Options, StartError};
 pub use violation::{Anomaly, Violation};

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use paddock_units::size;
 use serde::Serialize;
 
-use crate::units::{as_milliseconds, size};
+use crate::units::as_milliseconds;
 use crate::violation::{Anomaly, Violation};
 
 /// How many failures, and how many violations of each kind, are kept in full.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use std::{fmt, thread};
 
 use indicatif::ProgressBar;
+use paddock_units::parse_size;
 use serde::Serialize;
 
-use crate::units::parse_size;
 use crate::{Area, Disks, Load, Mix, Options, Pace, Report, StartError, Uri, Workload};
 
 /// Check that NBD exports keep what is written to them. This destroys their data.

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
+use paddock_units::parse_size;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
@@ -11,7 +12,6 @@ use serde::Serialize;
 
 use crate::nbd::Command;
 use crate::sector::SECTOR_BYTES;
-use crate::units::parse_size;
 
 const BLOCK_BYTES: u64 = 4 << 10;
 const PIECE_STRIDE: u64 = 4 << 20;

@@ -6,8 +6,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use paddock_api::Client;
-use paddock_api::types::{Kind, Node, NodeState, Problem, Reservation};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Kind, Node, NodeState, Problem, Reservation};
 use paddock_credentials::{Credential, Role};
 use paddock_daemon::{Config, NodeConfig};
 use serde_json::json;

@@ -41,7 +41,7 @@ pub(crate) struct Prepare {
 
 impl RunNode {
     pub(crate) fn run(self, context: &Context) -> Outcome {
-        serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_api::serve))
+        serve(context, &self.file, |config| paddock_daemon::run_node(config, paddock_admin_server::serve))
     }
 }
 

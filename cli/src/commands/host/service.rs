@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 use std::process::Command;
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Role;
 
 use super::USUAL_FOLDER;

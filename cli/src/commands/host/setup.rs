@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use humantime::parse_duration;
-use paddock_api::AdminConfig;
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_client::AdminConfig;
+use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::{Authority, Role};
 use paddock_daemon::{Config, GatewayConfig, NodeConfig};
 use paddock_membership::Settings;
@@ -95,7 +95,7 @@ pub(crate) struct Host {
     #[command(flatten)]
     home: Home,
     /// Where to serve NBD
-    #[arg(long, default_value = paddock_api::USUAL_SOCKET, value_name = "PATH")]
+    #[arg(long, default_value = paddock_admin_types::DEFAULT_SOCKET, value_name = "PATH")]
     socket: PathBuf,
     /// Where to serve metrics, to anybody, and a node's web page [default: port 7401 of a node on port 7400]
     #[arg(long, value_name = "IP:PORT")]
@@ -126,7 +126,8 @@ pub(crate) struct NodeArgs {
 impl Init {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let Self { host, node, grace, hold, lease } = self;
-        Settings::check_grace(grace, lease)?;
+        Settings::check_grace(grace, lease)
+            .map_err(|refusal| Problem::from_error(Kind::Invalid, "grace_too_short", &refusal))?;
         let Home { name, dir } = &host.home;
         let file = host.home.unused_file("node.toml")?;
         // These may be all that an operator has of another cluster.
@@ -170,7 +171,7 @@ impl Join {
             Self::Admin { home, token } => {
                 let file = home.unused_file("admin.toml")?;
                 let nodes = home.enrol(Role::Admin, &token)?.iter().map(ToString::to_string).collect();
-                let config = AdminConfig::new(nodes, paddock_api::USUAL_SOCKET.into());
+                let config = AdminConfig::new(nodes, paddock_admin_types::DEFAULT_SOCKET.into());
                 config.save(&file).map_err(failed("cannot_write"))?;
                 let next = format!("paddock --config {} status", file.display());
                 let text = format!("this host is set up as admin {}\n  next:  {next}", home.name);
@@ -190,7 +191,7 @@ impl Home {
                 Problem::new(Kind::Conflict, "configured", format!("{} exists already", file.display()));
             return Err(problem.next("choose another folder with --dir"));
         }
-        fs::create_dir_all(&self.dir).and_then(|()| paddock_daemon::durable::sync_name(&self.dir)).map_err(
+        fs::create_dir_all(&self.dir).and_then(|()| paddock_durable::sync_name(&self.dir)).map_err(
             |error| {
                 let problem =
                     Problem::new(Kind::Failed, "cannot_write", format!("cannot make {}", self.dir.display()));

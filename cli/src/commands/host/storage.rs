@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 use paddock_device::{Candidate, CandidateError};
 
 use super::absolute;

@@ -5,9 +5,9 @@ use std::io::{BufReader, BufWriter};
 use std::ops::Range;
 use std::path::Path;
 
-use paddock_api::types::{Disk, Kind, Problem};
+use paddock_admin_types::{Disk, Kind, Problem};
 use paddock_diff::{self as diff, Check, Header, Record};
-use paddock_load::nbd::Map;
+use paddock_nbd_client::Map;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{Copier, HOLE_BYTES, about, bad_diff, copy, create, gateway};

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 
-use paddock_api::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
 

@@ -11,11 +11,10 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_api::Client;
-use paddock_api::types::{Disk, Kind, Problem};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Disk, Kind, Problem};
 use paddock_diff::{Check, DiffError};
-use paddock_load::Uri;
-use paddock_load::nbd::{self, Errno, Map, Mapper};
+use paddock_nbd_client::{self as nbd, Errno, Map, Mapper, Uri};
 use serde_json::json;
 
 use super::history::SnapshotName;
@@ -247,7 +246,7 @@ fn create(path: &Path, fill: impl FnOnce(&File) -> Outcome<u64>) -> Outcome<u64>
     let bytes = fill(file.as_file())?;
     file.as_file().sync_all().map_err(about(path))?;
     file.persist_noclobber(path).map_err(|failure| about(path)(failure.error))?;
-    paddock_daemon::durable::sync_name(path).map(|()| bytes).map_err(about(path))
+    paddock_durable::sync_name(path).map(|()| bytes).map_err(about(path))
 }
 
 fn about(path: &Path) -> impl Fn(std::io::Error) -> Problem {

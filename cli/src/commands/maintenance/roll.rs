@@ -12,8 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use indicatif::ProgressBar;
-use paddock_api::Client;
-use paddock_api::types::{Kind, Node, Problem};
+use paddock_admin_client::Client;
+use paddock_admin_types::{Kind, Node, Problem};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -181,7 +181,7 @@ impl Progress {
 
     fn save(&self, path: &Path) -> Outcome {
         let json = serde_json::to_vec_pretty(self).expect("progress is plain data");
-        paddock_daemon::durable::replace(path, json).map_err(|error| unusable(path, &error))
+        paddock_durable::replace(path, json).map_err(|error| unusable(path, &error))
     }
 }
 

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use humantime::parse_duration;
-use paddock_api::types::Reservation;
+use paddock_admin_types::Reservation;
 
 #[derive(clap::Args)]
 pub(crate) struct Terms {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll};
-use paddock_api::types::Disk;
+use paddock_admin_types::Disk;
 use paddock_credentials::{Credential, Identity};
 use paddock_daemon::Config;
 use paddock_dev::Options;

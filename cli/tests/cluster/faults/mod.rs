@@ -12,7 +12,7 @@ mod vhost;
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use paddock_api::types::EpochRecord;
+use paddock_admin_types::EpochRecord;
 use paddock_dev::Partition;
 use paddock_load::{Disks, Mix, Pace, Workload};
 

@@ -1,6 +1,6 @@
 //! Packets vanish. These need root and nftables.
 
-use paddock_api::types::Kind;
+use paddock_admin_types::Kind;
 use paddock_dev::Partition;
 use paddock_load::{Client, Uri, nbd};
 

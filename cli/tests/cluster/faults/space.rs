@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use paddock_api::AdminConfig;
-use paddock_api::types::Status;
+use paddock_admin_client::AdminConfig;
+use paddock_admin_types::Status;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
 use rustix::fs::FallocateFlags;

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
-use paddock_api::types::Disk;
+use paddock_admin_types::Disk;
 use paddock_dev::Options;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_api::types::Disk;
+use paddock_admin_types::Disk;
 use paddock_dev::Options;
 use paddock_load::nbd::{Errno, Error};
 use paddock_load::{Client, Uri};

@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::thread;
 
-use paddock_api::types::Status;
+use paddock_admin_types::Status;
 use paddock_daemon::Config;
 use paddock_load::{Client, Uri};
 use paddock_membership::{Format, Settings};

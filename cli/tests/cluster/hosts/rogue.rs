@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll};
-use paddock_api::types::Location;
+use paddock_admin_types::Location;
 use paddock_consensus::{Config, Control, Message, Output, Tuning};
 use paddock_credentials::{Authority, Identity, Role};
 use paddock_membership::{Attachment, Command, Event, Format, Session, View};

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use paddock_api::types::Token;
+use paddock_admin_types::Token;
 use paddock_credentials::Credential;
 use paddock_load::{Area, Client, Disks};
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use paddock_api::types::{Status, Voter};
+use paddock_admin_types::{Status, Voter};
 
 use super::{Site, free_address, node_arguments};
 use crate::rig::until;

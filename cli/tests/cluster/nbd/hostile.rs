@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use paddock_api::types::NewDisk;
+use paddock_admin_types::NewDisk;
 
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
@@ -129,7 +129,7 @@ fn two_thousand_disks_are_attached_at_once() {
     let rig = small_cluster(1);
     let names: Vec<String> = (0..2000).map(|number| format!("vm-{number}")).collect();
     let disks: Vec<_> = names.iter().map(|name| NewDisk { name: name.clone(), size: 4 << 20 }).collect();
-    paddock_api::Client::open(&rig.admin_config()).unwrap().create_disks(&disks).unwrap();
+    paddock_admin_client::Client::open(&rig.admin_config()).unwrap().create_disks(&disks).unwrap();
 
     let started = Instant::now();
     let mut clients: Vec<UnixStream> = names.iter().map(|name| raw::ask_for(&rig, name)).collect();

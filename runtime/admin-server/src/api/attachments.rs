@@ -4,17 +4,17 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use paddock_admin_types::DEFAULT_SOCKET;
+use paddock_admin_types::{Attachment, Connection, Disk};
 use paddock_membership::{Access, Command, View};
 use paddock_types::GatewayId;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::Answer;
 use super::cluster::{Cluster, Key, KeyHeader};
 use super::disks::{described, named};
-use crate::USUAL_SOCKET;
-use crate::types::{Attachment, Connection, Disk, Problem};
+use super::{Answer, ApiError};
 
 /// A caller may be quicker than a gateway that it has just started, or whose VM it has just stopped.
 const GATEWAY_WAIT: Duration = Duration::from_secs(3);
@@ -40,7 +40,7 @@ pub(super) async fn attach(
 ) -> Answer<Connection> {
     let access = Access::Only(GatewayId::of(&gateway));
     let Json(disk) = set_access(&cluster, key.with(&gateway), &name, access).await?;
-    Ok(Json(Connection::new(disk, socket.as_deref().unwrap_or(USUAL_SOCKET))))
+    Ok(Json(Connection::new(disk, socket.as_deref().unwrap_or(DEFAULT_SOCKET))))
 }
 
 /// Detach a disk that no client has open. No gateway can open it until it is attached again
@@ -77,7 +77,7 @@ async fn set_access(cluster: &Cluster, key: Key, name: &str, access: Access) -> 
     described(&*view.await?, name)
 }
 
-async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<(), Problem> {
+async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<(), ApiError> {
     let mut view = cluster.view().await?;
     while awaits_a_gateway(&view, name, access)? {
         view = cluster.handle.view_at(view.position().next()).await;
@@ -85,7 +85,7 @@ async fn until_ready(cluster: &Cluster, name: &str, access: Access) -> Result<()
     Ok(())
 }
 
-fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, Problem> {
+fn awaits_a_gateway(view: &View, name: &str, access: Access) -> Result<bool, ApiError> {
     let owner = view.connected_owner(named(view, name)?);
     Ok(owner.is_some_and(|owner| !access.allows(GatewayId::of(&owner.name)))
         || matches!(access, Access::Only(to) if view.gateway(to).is_none()))

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use paddock_admin_types::IDEMPOTENCY_KEY_HEADER;
+use paddock_admin_types::{Kind, Problem, Voter};
 use paddock_consensus::{QuorumStatus, VoterState, fits_an_entry};
 use paddock_daemon::Handle;
 use paddock_membership::{Command, Event, Heard, Outcome, ProposalId, Reports, View};
@@ -15,8 +17,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::IDEMPOTENCY_KEY;
-use crate::types::{Kind, Problem, Voter};
+use super::ApiError;
 
 /// After this long a node admits that it has no quorum. It can be generous to slow disks, because the
 /// client asks others meanwhile.
@@ -65,12 +66,12 @@ impl Cluster {
     }
 
     /// A view that holds every change made before this call. A cut-off node can never get one.
-    pub(super) async fn view(&self) -> Result<Arc<View>, Problem> {
+    pub(super) async fn view(&self) -> Result<Arc<View>, ApiError> {
         self.order(ProposalId(rand::random()), Event::Barrier).await??;
         Ok(self.handle.view())
     }
 
-    pub(crate) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, Problem> {
+    pub(crate) async fn survey(&self, Freshness { last_known }: Freshness) -> Result<Survey, ApiError> {
         if !last_known {
             self.view().await?;
         }
@@ -78,7 +79,7 @@ impl Cluster {
         let limit = if last_known { FETCH_LIMIT } else { ORDER_LIMIT };
         let is_caught_up = timeout(limit, self.handle.view_at(quorum_status.position)).await.is_ok();
         if !is_caught_up && !last_known {
-            return Err(no_quorum());
+            return Err(no_quorum().into());
         }
         let has_quorum = !last_known || (is_caught_up && quorum_status.leader.is_some());
         let now = self.handle.now();
@@ -96,8 +97,8 @@ impl Cluster {
     pub(super) async fn command(
         &self,
         key: Key,
-        word: impl FnOnce(&View) -> Result<Command, Problem>,
-    ) -> Result<Arc<View>, Problem> {
+        word: impl FnOnce(&View) -> Result<Command, ApiError>,
+    ) -> Result<Arc<View>, ApiError> {
         let view = self.view().await?;
         match view.outcome_of(ProposalId(key.0)) {
             Some(outcome) => outcome.clone()?,
@@ -106,17 +107,19 @@ impl Cluster {
         Ok(self.handle.view())
     }
 
-    pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), Problem> {
+    pub(super) async fn order_command(&self, key: Key, command: Command) -> Result<(), ApiError> {
         let event = Event::Command(command);
         // What the voters drop would be proposed again for as long as this process runs.
         self.handle.view().admits(&event)?;
         if !fits_an_entry(&event) {
-            return Err(Problem::new(Kind::Invalid, "too_large", "the command is too large to be ordered"));
+            return Err(
+                Problem::new(Kind::Invalid, "too_large", "the command is too large to be ordered").into()
+            );
         }
         Ok(self.order(ProposalId(key.0), event).await??)
     }
 
-    async fn order(&self, id: ProposalId, event: Event) -> Result<Outcome, Problem> {
+    async fn order(&self, id: ProposalId, event: Event) -> Result<Outcome, ApiError> {
         let (_, outcome) =
             timeout(ORDER_LIMIT, self.handle.order(id, event)).await.map_err(|_| no_quorum())??;
         Ok(outcome)
@@ -142,7 +145,7 @@ impl Survey {
 }
 
 /// For work that visits every slot or disk: the API's thread also answers the node's port.
-pub(crate) async fn at_leisure<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
@@ -165,8 +168,10 @@ impl<S: Sync> FromRequestParts<S> for Key {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
-        let key =
-            parts.headers.get(IDEMPOTENCY_KEY).map_or_else(rand::random, |key| xxh3_128(key.as_bytes()));
+        let key = parts
+            .headers
+            .get(IDEMPOTENCY_KEY_HEADER)
+            .map_or_else(rand::random, |key| xxh3_128(key.as_bytes()));
         Ok(Self(key).with(&(parts.method.as_str(), parts.uri.path(), parts.uri.query())))
     }
 }

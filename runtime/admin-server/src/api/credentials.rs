@@ -4,13 +4,13 @@ use std::time::{Duration, SystemTime};
 
 use axum::Json;
 use axum::extract::{Path, State};
+use paddock_admin_types::{Kind, NewToken, Problem, Revocation, Token};
 use paddock_credentials::{Invitation, Role, Serial, check_name};
 use paddock_membership::{Command, View};
 use paddock_types::NodeId;
 
-use super::Answer;
 use super::cluster::{Cluster, Key, KeyHeader};
-use crate::types::{Kind, NewToken, Problem, Revocation, Token};
+use super::{Answer, ApiError};
 
 /// Make a token with which hosts can join. Only a node that keeps the authority can; the others answer 503
 #[utoipa::path(post, path = "/tokens", request_body = NewToken, responses((status = OK, body = Token)))]
@@ -27,7 +27,8 @@ pub(super) async fn create_token(
             "no_issuer",
             "no node that answered keeps the cluster's authority",
         )
-        .next("start the node on which `paddock init` ran, and list it in admin.toml"));
+        .next("start the node on which `paddock init` ran, and list it in admin.toml")
+        .into());
     };
     let expires = SystemTime::now() + Duration::from_secs(wish.lasts_seconds.into());
     let serial = Serial::now();
@@ -42,13 +43,13 @@ pub(super) async fn withdraw_token(
     State(cluster): State<Cluster>,
     Path(serial): Path<u64>,
     key: Key,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     cluster.command(key, |_| Ok(Command::WithdrawTokens { from: serial, through: serial })).await.map(drop)
 }
 
 /// Withdraw every token made until now. Hosts that have joined stay
 #[utoipa::path(delete, path = "/tokens", params(KeyHeader), responses((status = OK)))]
-pub(super) async fn withdraw_tokens(State(cluster): State<Cluster>, key: Key) -> Result<(), Problem> {
+pub(super) async fn withdraw_tokens(State(cluster): State<Cluster>, key: Key) -> Result<(), ApiError> {
     cluster
         .command(key, |_| Ok(Command::WithdrawTokens { from: 0, through: Serial::now().0 }))
         .await
@@ -74,7 +75,7 @@ pub(super) async fn revoke(
     State(cluster): State<Cluster>,
     key: Key,
     Json(wish): Json<Revocation>,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     valid_name(&wish.name)?;
     let word = |_: &View| {
         // A serial in the future would bar the name until then, and a revocation cannot be undone.

@@ -4,15 +4,15 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::try_join_all;
+use paddock_admin_types::MAX_DISKS_PER_BATCH;
+use paddock_admin_types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot};
 use paddock_membership::{self as membership, Access, Claim, Command, Hold, View};
 use paddock_types::{ObjectIndex, SlotId};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Answer;
-use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
-use crate::DISK_BATCH;
-use crate::types::{Disk, DiskSize, Kind, Limits, Location, Loss, NewDisk, Problem, Snapshot};
+use super::cluster::{Cluster, Key, KeyHeader, run_blocking};
+use super::{Answer, ApiError};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -26,7 +26,7 @@ pub(super) struct Force {
 #[utoipa::path(get, path = "/disks", operation_id = "list_disks", responses((status = OK, body = [Disk])))]
 pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Disk>> {
     let view = cluster.view().await?;
-    Ok(Json(at_leisure(move || view.disks().map(|disk| describe(&view, disk)).collect()).await))
+    Ok(Json(run_blocking(move || view.disks().map(|disk| describe(&view, disk)).collect()).await))
 }
 
 /// Create a thin disk
@@ -52,13 +52,14 @@ pub(super) async fn create_many(
     State(cluster): State<Cluster>,
     key: Key,
     Json(disks): Json<Vec<NewDisk>>,
-) -> Result<(), Problem> {
-    if disks.len() > DISK_BATCH {
+) -> Result<(), ApiError> {
+    if disks.len() > MAX_DISKS_PER_BATCH {
         return Err(Problem::new(
             Kind::Invalid,
             "too_many",
-            format!("a batch has at most {DISK_BATCH} disks"),
-        ));
+            format!("a batch has at most {MAX_DISKS_PER_BATCH} disks"),
+        )
+        .into());
     }
     cluster.view().await?;
     try_join_all(disks.iter().map(|new| cluster.order_command(key.with(new), creation(new)))).await.map(drop)
@@ -117,7 +118,7 @@ pub(super) async fn remove(
     Path(name): Path<String>,
     Query(Force { force }): Query<Force>,
     key: Key,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     cluster
         .command(key, |view| Ok(Command::RemoveDisk { disk: named(view, &name)?.id, force }))
         .await
@@ -137,7 +138,7 @@ pub(super) async fn locate(
     let disk = named(&view, &name)?;
     if offset >= disk.size {
         let message = format!("{name} has {} bytes, so none is at offset {offset}", disk.size);
-        return Err(Problem::new(Kind::Invalid, "bad_offset", message));
+        return Err(Problem::new(Kind::Invalid, "bad_offset", message).into());
     }
     let id = disk.slot_of(ObjectIndex::containing(offset));
     let slot = view.slot(id).expect("a disk's slots are in use");
@@ -158,7 +159,7 @@ pub(super) async fn loss(State(cluster): State<Cluster>) -> Answer<Loss> {
         let disks = view.disks_using(&slots).into_iter().map(|disk| disk.name.clone()).collect();
         Loss { slots: slots.into_iter().map(|slot| slot.0).collect(), disks }
     };
-    Ok(Json(at_leisure(find).await))
+    Ok(Json(run_blocking(find).await))
 }
 
 /// Give up on the missing copies of those of these slots that are still lost
@@ -167,7 +168,7 @@ pub(super) async fn accept_loss(
     State(cluster): State<Cluster>,
     key: Key,
     Json(loss): Json<Loss>,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     let slots = loss.slots.iter().copied().map(SlotId).collect();
     cluster.command(key.with(&loss), |_| Ok(Command::AcceptLoss { slots })).await.map(drop)
 }

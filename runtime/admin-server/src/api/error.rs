@@ -4,26 +4,35 @@ use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use paddock_admin_types::{Kind, Problem};
 use paddock_daemon::Unavailable;
 use paddock_membership::Refusal;
 use utoipa::openapi::{self, Content, OpenApi, Ref};
 
-use crate::types::{Kind, Problem};
+/// A [`Problem`] on its way to a client. The wrapper lets this crate convert the daemon's and the state's
+/// errors with `?`, while the crate that defines `Problem` knows neither.
+pub(crate) struct ApiError(pub(crate) Problem);
 
-impl IntoResponse for Problem {
+impl From<Problem> for ApiError {
+    fn from(problem: Problem) -> Self {
+        Self(problem)
+    }
+}
+
+impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = match self.kind {
+        let status = match self.0.kind {
             Kind::Failed => StatusCode::UNPROCESSABLE_ENTITY,
             Kind::Invalid => StatusCode::BAD_REQUEST,
             Kind::Unsafe | Kind::Conflict => StatusCode::CONFLICT,
             Kind::Unreachable | Kind::TimedOut => StatusCode::SERVICE_UNAVAILABLE,
             Kind::NotFound => StatusCode::NOT_FOUND,
         };
-        (status, Json(self)).into_response()
+        (status, Json(self.0)).into_response()
     }
 }
 
-impl From<Refusal> for Problem {
+impl From<Refusal> for ApiError {
     fn from(refusal: Refusal) -> Self {
         let (kind, code) = match refusal {
             Refusal::Stale => (Kind::Conflict, "stale"),
@@ -57,13 +66,13 @@ impl From<Refusal> for Problem {
             Refusal::NeedsFormat { .. } => (Kind::Conflict, "needs_format"),
             Refusal::Unsafe(_) => (Kind::Unsafe, "unsafe_to_stop"),
         };
-        Self::from_error(kind, code, &refusal)
+        Self(Problem::from_error(kind, code, &refusal))
     }
 }
 
-impl From<Unavailable> for Problem {
+impl From<Unavailable> for ApiError {
     fn from(error: Unavailable) -> Self {
-        Self::from_error(Kind::Unreachable, "unavailable", &error)
+        Self(Problem::from_error(Kind::Unreachable, "unavailable", &error))
     }
 }
 

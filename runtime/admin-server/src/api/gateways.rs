@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use paddock_admin_types::{Gateway, Kind, Problem};
 use paddock_membership::words::natural;
 use paddock_membership::{Command, View};
 use paddock_types::GatewayId;
@@ -11,8 +12,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Answer;
-use super::cluster::{Cluster, Key, KeyHeader, at_leisure};
-use crate::types::{Gateway, Kind, Problem};
+use super::cluster::{Cluster, Key, KeyHeader, run_blocking};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -25,7 +25,7 @@ pub(super) struct Readmission {
 #[utoipa::path(get, path = "/gateways", operation_id = "list_gateways", responses((status = OK, body = [Gateway])))]
 pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>> {
     let view = cluster.view().await?;
-    Ok(Json(at_leisure(move || gateways_in(&view)).await))
+    Ok(Json(run_blocking(move || gateways_in(&view)).await))
 }
 
 /// Show a gateway
@@ -35,7 +35,7 @@ pub(super) async fn list(State(cluster): State<Cluster>) -> Answer<Vec<Gateway>>
 )]
 pub(super) async fn show(State(cluster): State<Cluster>, Path(name): Path<String>) -> Answer<Gateway> {
     let view = cluster.view().await?;
-    at_leisure(move || described(&view, &name)).await
+    run_blocking(move || described(&view, &name)).await
 }
 
 /// Take every disk from a host, even under running VMs, and bar the host from them
@@ -49,7 +49,7 @@ pub(super) async fn evict(
     key: Key,
 ) -> Answer<Gateway> {
     let view = cluster.command(key, |view| Ok(Command::Evict { host: named(view, &name)? })).await?;
-    at_leisure(move || described(&view, &name)).await
+    run_blocking(move || described(&view, &name)).await
 }
 
 /// Let a host open the disks that were taken from it. The VMs that used them there must have been stopped
@@ -64,7 +64,7 @@ pub(super) async fn readmit(
     key: Key,
 ) -> Answer<Gateway> {
     let view = cluster.command(key, |view| Ok(Command::Readmit { host: named(view, &name)?, disk })).await?;
-    at_leisure(move || described(&view, &name)).await
+    run_blocking(move || described(&view, &name)).await
 }
 
 fn named(view: &View, name: &str) -> Result<GatewayId, Problem> {
@@ -73,7 +73,8 @@ fn named(view: &View, name: &str) -> Result<GatewayId, Problem> {
 }
 
 fn described(view: &View, name: &str) -> Answer<Gateway> {
-    gateways_in(view).into_iter().find(|gateway| gateway.name == name).map(Json).ok_or_else(|| unknown(name))
+    let gateway = gateways_in(view).into_iter().find(|gateway| gateway.name == name);
+    Ok(Json(gateway.ok_or_else(|| unknown(name))?))
 }
 
 fn unknown(name: &str) -> Problem {

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
+use paddock_admin_types::Page;
+use paddock_admin_types::{EpochRecord, Scrub};
 
 use super::Answer;
 use super::cluster::Cluster;
-use crate::types::Page;
-use crate::types::{EpochRecord, Scrub};
 
 /// List the latest epochs that this node has installed, consecutively
 #[utoipa::path(get, path = "/self/epochs", responses((status = OK, body = [EpochRecord])))]

@@ -3,13 +3,13 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+use paddock_admin_types::{Kind, Plan, Problem, Reservation, Wave};
 use paddock_membership::{Command, Member, View};
 use paddock_types::{NodeId, Peer};
 use tokio::time::{sleep, timeout};
 
 use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey};
-use super::{Answer, nodes};
-use crate::types::{Kind, Plan, Problem, Reservation, Wave};
+use super::{Answer, ApiError, nodes};
 
 const VOTER_PATIENCE: Duration = Duration::from_secs(5);
 /// A client gives up soon after this.
@@ -30,7 +30,7 @@ pub(super) async fn begin(
     State(cluster): State<Cluster>,
     key: Key,
     Json(wish): Json<Reservation>,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     let (lasts, grace) =
         (Duration::from_secs(wish.lasts_seconds), wish.grace_seconds.map(Duration::from_secs));
     let begin =
@@ -43,7 +43,7 @@ pub(super) async fn begin(
 }
 
 /// The state calls a node `Up` for a lease after it died, so those that must stay have to be heard anew.
-async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), Problem> {
+async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), ApiError> {
     let began = Instant::now();
     let view = cluster.view().await?;
     let wave = all_named(&view, names)?;
@@ -63,7 +63,8 @@ async fn hear_other_zones(cluster: &Cluster, names: &[String]) -> Result<(), Pro
                 format!("cannot stop {}", names.join(", ")),
             )
             .because(format!("{}, in another zone, has fallen silent", silent.name))
-            .next("paddock wait"));
+            .next("paddock wait")
+            .into());
         }
         sleep(POLL_PAUSE).await;
     }
@@ -82,7 +83,7 @@ pub(super) async fn end(
     State(cluster): State<Cluster>,
     key: Key,
     Json(wave): Json<Wave>,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     let end = |view: &View| Ok(Command::EndMaintenance { nodes: all_named(view, &wave.nodes)? });
     cluster.command(key.with(&wave), end).await.map(drop)
 }

@@ -4,12 +4,12 @@ mod attachments;
 mod cluster;
 mod credentials;
 mod disks;
+mod error;
 mod gateways;
-mod history;
+mod local;
 mod maintenance;
 mod nodes;
-mod own;
-mod problem;
+mod snapshots;
 mod status;
 
 use std::time::Duration;
@@ -21,21 +21,23 @@ use axum::{Extension, Json, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use paddock_admin_types::NODES_HEADER;
+use paddock_admin_types::{Kind, Problem};
 use paddock_credentials::Identity;
 use paddock_daemon::{AdminListener, Handle};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::NODES_HEADER;
-use crate::types::{Kind, Problem};
-pub(crate) use cluster::{Cluster, Freshness, Survey, at_leisure};
+pub(crate) use cluster::{Cluster, Freshness, Survey, run_blocking};
+pub(crate) use error::ApiError;
 pub(crate) use nodes::nodes_in;
+pub use status::exception_codes;
 pub(crate) use status::status_in;
 
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
-type Answer<T> = Result<Json<T>, Problem>;
+type Answer<T> = Result<Json<T>, ApiError>;
 
 #[derive(OpenApi)]
 #[openapi(info(title = "Paddock", version = "1"), components(schemas(Problem)))]
@@ -46,7 +48,7 @@ pub(crate) async fn serve(handle: Handle, mut listener: AdminListener, unlisted:
     let router = Router::from(routes())
         .merge(unlisted)
         .layer(middleware::from_fn_with_state(handle.clone(), refuse_revoked))
-        .layer(middleware::map_response(problem::explain_rejection))
+        .layer(middleware::map_response(error::explain_rejection))
         .layer(middleware::map_response_with_state(handle.clone(), name_nodes))
         .with_state(Cluster::new(handle));
     loop {
@@ -66,7 +68,7 @@ pub fn description() -> utoipa::openapi::OpenApi {
          Every refusal is a Problem. After a 503, repeat the request at another node."
             .to_owned(),
     );
-    problem::describe_refusals(&mut description);
+    error::describe_refusals(&mut description);
     description
 }
 
@@ -87,13 +89,13 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(attachments::detach))
         .routes(routes!(attachments::take_over))
         .routes(routes!(disks::locate))
-        .routes(routes!(history::snapshot))
-        .routes(routes!(history::remove_snapshot))
-        .routes(routes!(history::roll_back))
-        .routes(routes!(history::clone))
-        .routes(routes!(history::flatten))
-        .routes(routes!(history::migrate))
-        .routes(routes!(history::finish_migration))
+        .routes(routes!(snapshots::snapshot))
+        .routes(routes!(snapshots::remove_snapshot))
+        .routes(routes!(snapshots::roll_back))
+        .routes(routes!(snapshots::clone))
+        .routes(routes!(snapshots::flatten))
+        .routes(routes!(snapshots::migrate))
+        .routes(routes!(snapshots::finish_migration))
         .routes(routes!(disks::loss))
         .routes(routes!(disks::accept_loss))
         .routes(routes!(nodes::list))
@@ -106,10 +108,10 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(credentials::create_token, credentials::withdraw_tokens))
         .routes(routes!(credentials::withdraw_token))
         .routes(routes!(credentials::revocations, credentials::revoke))
-        .routes(routes!(own::epochs))
-        .routes(routes!(own::page))
-        .routes(routes!(own::scrub, own::start_scrub))
-        .routes(routes!(own::vouch));
+        .routes(routes!(local::epochs))
+        .routes(routes!(local::page))
+        .routes(routes!(local::scrub, local::start_scrub))
+        .routes(routes!(local::vouch));
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
 }
 
@@ -119,9 +121,11 @@ async fn refuse_revoked(
     Extension(admin): Extension<Identity>,
     request: Request,
     next: Next,
-) -> Result<Response, Problem> {
+) -> Result<Response, ApiError> {
     if handle.is_revoked(&admin) {
-        return Err(Problem::new(Kind::Failed, "revoked", format!("the credential of {admin} was revoked")));
+        return Err(
+            Problem::new(Kind::Failed, "revoked", format!("the credential of {admin} was revoked")).into()
+        );
     }
     Ok(next.run(request).await)
 }

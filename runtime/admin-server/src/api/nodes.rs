@@ -1,12 +1,12 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use paddock_admin_types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
 use paddock_membership::words::natural;
 use paddock_membership::{self as membership, Command, Member, MemberState, View};
 use paddock_types::{NodeId, Peer};
 
-use super::Answer;
-use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
-use crate::types::{Intent, Kind, NewNode, Node, NodeChange, NodeState, Preview, Problem};
+use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, run_blocking};
+use super::{Answer, ApiError};
 
 /// List every node, in order of name
 #[utoipa::path(
@@ -37,7 +37,7 @@ pub(super) async fn change(
     Path(name): Path<String>,
     key: Key,
     Json(change): Json<NodeChange>,
-) -> Result<(), Problem> {
+) -> Result<(), ApiError> {
     cluster.command(key.with(&change), |view| Ok(command(named(view, &name)?, change))).await.map(drop)
 }
 
@@ -54,8 +54,8 @@ pub(super) async fn preview(
     let survey = cluster.survey(Freshness::default()).await?;
     let command = command(named(&survey.view, &name)?, change);
     let preview =
-        at_leisure(move || membership::Preview::of(&survey.view, &survey.reports, &command)).await?;
-    Ok(Json(preview.into()))
+        run_blocking(move || membership::Preview::of(&survey.view, &survey.reports, &command)).await?;
+    Ok(Json(describe_preview(preview)))
 }
 
 /// Show how much would move if this node joined
@@ -69,14 +69,19 @@ pub(super) async fn preview_join(
     if view.member_named(&name).is_some() {
         let problem =
             Problem::new(Kind::Conflict, "node_exists", format!("there is a node named {name} already"));
-        return Err(
-            problem.next("choose another name; to give that one a new disk, paddock node replace-disk")
-        );
+        return Err(problem
+            .next("choose another name; to give that one a new disk, paddock node replace-disk")
+            .into());
     }
     let zone = zone.unwrap_or_default();
     let preview =
-        at_leisure(move || membership::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
-    Ok(Json(preview.into()))
+        run_blocking(move || membership::Preview::of_join(&view, &reports, &name, &zone, weight)).await?;
+    Ok(Json(describe_preview(preview)))
+}
+
+pub(super) fn describe_preview(preview: membership::Preview) -> Preview {
+    let membership::Preview { copies, bytes, fits } = preview;
+    Preview { copies, bytes, fits }
 }
 
 pub(super) fn named(view: &View, name: &str) -> Result<NodeId, Problem> {

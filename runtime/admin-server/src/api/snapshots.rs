@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use paddock_admin_types::{Destination, Disk, Name};
 use paddock_membership::Command;
 use paddock_types::GatewayId;
 use tokio::time::timeout;
@@ -11,7 +12,6 @@ use tokio::time::timeout;
 use super::Answer;
 use super::cluster::{Cluster, Key, KeyHeader};
 use super::disks::{described, named};
-use crate::types::{Destination, Disk, Name};
 
 /// A disk in use drains in milliseconds, so the first answer is nearly always the last.
 const SEAL_WAIT: Duration = Duration::from_millis(500);

@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Query, State};
+use paddock_admin_types::{
+    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, Voter, VoterStatus,
+};
 use paddock_membership::words::{list, natural};
 use paddock_membership::{self as membership, Code, Command, Level, View};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Answer;
-use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, at_leisure};
-use crate::types::{
-    Exception, Health, NodeCounts, Preview, Settings, SettingsChange, SlotCounts, Status, Voter, VoterStatus,
-};
+use super::cluster::{Cluster, Freshness, Key, KeyHeader, Survey, run_blocking};
+use super::nodes::describe_preview;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,7 +37,7 @@ pub(super) async fn show(
     Query(waiting): Query<Waiting>,
 ) -> Answer<Status> {
     let survey = cluster.survey(freshness).await?;
-    Ok(Json(at_leisure(move || status_in(&survey, Duration::from_millis(waiting.waited_ms))).await))
+    Ok(Json(run_blocking(move || status_in(&survey, Duration::from_millis(waiting.waited_ms))).await))
 }
 
 /// Show the cluster's settings
@@ -62,7 +63,8 @@ pub(super) async fn preview_settings(
     Json(change): Json<SettingsChange>,
 ) -> Answer<Preview> {
     let Survey { view, reports, .. } = cluster.survey(Freshness::default()).await?;
-    Ok(Json(at_leisure(move || membership::Preview::of(&view, &reports, &command(&change))).await?.into()))
+    let preview = run_blocking(move || membership::Preview::of(&view, &reports, &command(&change))).await?;
+    Ok(Json(describe_preview(preview)))
 }
 
 fn command(change: &SettingsChange) -> Command {
@@ -133,6 +135,12 @@ pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
         settled,
         heard_within_ms: health.longest_silence.map(|silence| milliseconds(silence) + 1),
     }
+}
+
+/// Every exception code that a status can show: those about voters, and those that the membership defines.
+pub fn exception_codes() -> impl Iterator<Item = &'static str> {
+    let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_VOUCH, Exception::VOTERS_HEALING];
+    of_voters.into_iter().chain(Code::ALL.iter().map(|code| code.name()))
 }
 
 fn exception(exception: &membership::Exception, health: &membership::Health) -> Exception {

@@ -6,13 +6,13 @@
 use std::fmt;
 use std::time::Duration;
 
+use paddock_admin_types::Status;
 use paddock_daemon::Exposition;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::registry::Registry;
 
 use super::overview::Overview;
-use crate::types::{Exception, Status};
 
 pub(super) fn page(overview: Overview) -> String {
     let mut registry = Registry::with_prefix("paddock_cluster");
@@ -76,6 +76,6 @@ fn of_status(out: &mut Exposition<'_>, status: &Status) -> fmt::Result {
         "exception",
         "Whether `paddock status` shows this code",
         "code",
-        Exception::codes().map(applies),
+        crate::api::exception_codes().map(applies),
     )
 }

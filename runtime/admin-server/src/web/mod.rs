@@ -2,11 +2,8 @@
 //!
 //! Neither a pass nor what the page shows ever crosses a network unencrypted.
 
-mod front;
 mod gauges;
 mod overview;
-mod relay;
 mod site;
 
-pub use relay::Relay;
 pub(crate) use site::open;

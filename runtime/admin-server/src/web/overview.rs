@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
+use paddock_admin_types::{Node, Status};
 use paddock_daemon::Handle;
 use paddock_membership::{EpochRecord, Ranking, Rate, Report, Traffic, View};
 use paddock_types::{NodeId, Peer};
 use serde::Serialize;
 
-use crate::server::{self, Survey};
-use crate::types::{Node, Status};
+use crate::api::{self, Survey};
 
 const EPOCHS: usize = 40;
 /// At 40,000 disks a list of the stalled would be most of the answer.
@@ -66,7 +66,7 @@ struct Epoch {
 
 impl Overview {
     pub(super) fn of(handle: &Handle, survey: &Survey, epochs: &[EpochRecord]) -> Self {
-        let mut status = server::status_in(survey, Duration::ZERO);
+        let mut status = api::status_in(survey, Duration::ZERO);
         let stalled =
             status.exceptions.iter().find(|it| it.code == paddock_membership::Code::DisksStalled.name());
         let stalled_disks = stalled.map_or(0, |exception| exception.names.len());
@@ -82,7 +82,7 @@ impl Overview {
             time: seconds(SystemTime::now()),
             status,
             stalled_disks,
-            nodes: server::nodes_in(survey).into_iter().map(|node| NodeOverview::of(survey, node)).collect(),
+            nodes: api::nodes_in(survey).into_iter().map(|node| NodeOverview::of(survey, node)).collect(),
             guests: Guests::of(survey),
             epochs: epochs.iter().rev().take(EPOCHS).map(epoch).collect(),
         }

@@ -12,14 +12,14 @@ use axum::routing::get;
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, StatusCode};
+use paddock_admin_types::Problem;
 use paddock_daemon::{Handle, Origin};
+use paddock_web::responses::{self, Content, JSON, bad_pass, to_json, unavailable};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::front::{self, Content, JSON, bad_pass, to_json, unavailable};
 use super::{gauges, overview};
-use crate::server::{Cluster, Freshness, at_leisure};
-use crate::types::Problem;
+use crate::api::{ApiError, Cluster, Freshness, run_blocking};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const SHORTEST_REUSE: Duration = Duration::from_millis(500);
@@ -46,7 +46,7 @@ pub(crate) fn open(handle: &Handle) -> Router<Cluster> {
     let relayed = site.clone();
     handle.serve_pages(move |request, origin| {
         let site = site.clone();
-        Box::pin(async move { front::respond(site.find(&request, origin).await) })
+        Box::pin(async move { responses::respond(site.find(&request, origin).await) })
     });
     let overview = async move || relayed.read().await.map(|reading| reading.overview);
     Router::new().route("/v1/page/overview", get(overview))
@@ -56,13 +56,13 @@ impl Site {
     async fn find(&self, request: &Parts, origin: Origin) -> Content {
         match (&request.method, request.uri.path()) {
             (&Method::GET, "/metrics/cluster") => {
-                Ok((OPEN_METRICS, self.read().await.map_err(unavailable)?.metrics))
+                Ok((OPEN_METRICS, self.read().await.map_err(|error| unavailable(error.0))?.metrics))
             }
             (&Method::GET, "/overview") => {
                 self.admit(request, origin)?;
-                Ok((JSON, self.read().await.map_err(unavailable)?.overview))
+                Ok((JSON, self.read().await.map_err(|error| unavailable(error.0))?.overview))
             }
-            _ => front::public(request),
+            _ => responses::public(request),
         }
     }
 
@@ -72,7 +72,7 @@ impl Site {
             return Err(bad_pass("this page is not shown over a network without encryption"));
         }
         let admin =
-            self.handle.usher().admit(front::pass_of(request)?, SystemTime::now()).map_err(bad_pass)?;
+            self.handle.usher().admit(responses::pass_of(request)?, SystemTime::now()).map_err(bad_pass)?;
         if self.handle.is_revoked(&admin) {
             Err(bad_pass("the admin who made the pass was revoked"))
         } else {
@@ -81,7 +81,7 @@ impl Site {
     }
 
     /// In a task of its own, so that a caller who hangs up cannot make the work start over.
-    async fn read(&self) -> Result<Reading, Problem> {
+    async fn read(&self) -> Result<Reading, ApiError> {
         let mut latest = Arc::clone(&self.latest).lock_owned().await;
         if let Some(reading) = latest.as_ref().filter(|reading| Instant::now() < reading.good_until) {
             return Ok(reading.clone());
@@ -93,10 +93,10 @@ impl Site {
 }
 
 impl Reading {
-    async fn take(handle: Handle) -> Result<Self, Problem> {
+    async fn take(handle: Handle) -> Result<Self, ApiError> {
         let survey = Cluster::new(handle.clone()).survey(Freshness { last_known: true }).await?;
         let epochs = handle.epochs().await?;
-        Ok(at_leisure(move || {
+        Ok(run_blocking(move || {
             let began = Instant::now();
             let overview = overview::Overview::of(&handle, &survey, &epochs);
             let (overview, metrics) = (to_json(&overview), gauges::page(overview).into());

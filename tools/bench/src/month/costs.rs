@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use paddock_api::types::NewDisk;
+use paddock_admin_types::NewDisk;
 use paddock_dev::Process;
 use paddock_load::Disks;
 

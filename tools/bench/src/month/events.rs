@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use paddock_api::types::{EpochRecord, NodeState, Reservation};
+use paddock_admin_types::{EpochRecord, NodeState, Reservation};
 use paddock_dev::Partition;
 use paddock_load::{Client, Latencies, Load, Uri};
 use rand::SeedableRng;

@@ -10,8 +10,8 @@ mod stage;
 
 use std::time::Duration;
 
-use paddock_load::units::parse_size;
 use paddock_load::{Area, Disks, Mix, Options, Pace, Workload};
+use paddock_units::parse_size;
 use serde::Serialize;
 
 use self::events::{Event, Play};

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use paddock_api::types::NewDisk;
+use paddock_admin_types::NewDisk;
 use paddock_load::{Client, Disks, Mix, Pace, Uri, Workload};
 
 use super::results::{MIB, Results};

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use paddock_api::Client;
-use paddock_api::types::Status;
+use paddock_admin_client::Client;
+use paddock_admin_types::Status;
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::Uri;
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clap::ValueEnum;
-use paddock_load::units::parse_size;
 use paddock_load::{Disks, Written};
+use paddock_units::parse_size;
 use serde::Serialize;
 
 pub(crate) use self::results::Results;

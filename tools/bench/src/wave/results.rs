@@ -3,7 +3,8 @@
 use std::fmt;
 
 use paddock_load::Report;
-use paddock_load::units::{milliseconds, size};
+use paddock_load::units::milliseconds;
+use paddock_units::size;
 use serde::Serialize;
 
 use super::{Kind, Plan, Scenario};

@@ -4,17 +4,16 @@ use bytes::Bytes;
 use http::header::{self, HeaderName, HeaderValue};
 use http::request::Parts;
 use http::{Method, Response, StatusCode};
-
-use crate::types::{Kind, Problem};
+use paddock_admin_types::{Kind, Problem};
 
 const HTML: &str = "text/html; charset=utf-8";
 const CSS: &str = "text/css; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-pub(super) const JSON: &str = "application/json";
+pub const JSON: &str = "application/json";
 
 macro_rules! files {
     ($($name:literal: $kind:expr,)*) => {
-        &[$(($name, $kind, include_bytes!(concat!("../../page/", $name)))),*]
+        &[$(($name, $kind, include_bytes!(concat!("../page/", $name)))),*]
     };
 }
 
@@ -45,9 +44,9 @@ const HEADERS: [(HeaderName, &str); 6] = [
 ];
 
 /// A content type and a body, or a refusal.
-pub(super) type Content = Result<(&'static str, Bytes), (StatusCode, Problem)>;
+pub type Content = Result<(&'static str, Bytes), (StatusCode, Problem)>;
 
-pub(super) fn respond(content: Content) -> Response<Bytes> {
+pub fn respond(content: Content) -> Response<Bytes> {
     let (status, (kind, body)) = match content {
         Ok(content) => (StatusCode::OK, content),
         Err((status, problem)) => (status, (JSON, to_json(&problem))),
@@ -60,7 +59,7 @@ pub(super) fn respond(content: Content) -> Response<Bytes> {
 }
 
 /// All that needs neither a pass nor the cluster.
-pub(super) fn public(request: &Parts) -> Content {
+pub fn public(request: &Parts) -> Content {
     match request.method {
         Method::OPTIONS => Ok((JSON, Bytes::new())),
         Method::GET | Method::HEAD => file(request.uri.path().trim_start_matches('/')),
@@ -77,20 +76,20 @@ fn file(path: &str) -> Content {
     found.ok_or_else(|| (StatusCode::NOT_FOUND, Problem::new(Kind::NotFound, "no_such_page", "no such page")))
 }
 
-pub(super) fn pass_of(request: &Parts) -> Result<&str, (StatusCode, Problem)> {
+pub fn pass_of(request: &Parts) -> Result<&str, (StatusCode, Problem)> {
     let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let pass = header.and_then(|value| value.strip_prefix("Bearer ")).filter(|pass| !pass.is_empty());
     pass.ok_or_else(|| bad_pass("this page needs a pass"))
 }
 
-pub(super) fn bad_pass(why: impl std::fmt::Display) -> (StatusCode, Problem) {
+pub fn bad_pass(why: impl std::fmt::Display) -> (StatusCode, Problem) {
     (StatusCode::UNAUTHORIZED, Problem::new(Kind::Failed, "bad_pass", why).next("paddock web"))
 }
 
-pub(super) fn unavailable(problem: Problem) -> (StatusCode, Problem) {
+pub fn unavailable(problem: Problem) -> (StatusCode, Problem) {
     (StatusCode::SERVICE_UNAVAILABLE, problem)
 }
 
-pub(super) fn to_json(value: &impl serde::Serialize) -> Bytes {
+pub fn to_json(value: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(value).expect("the API's types are all JSON").into()
 }
