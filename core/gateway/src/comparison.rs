@@ -94,7 +94,8 @@ impl Comparison {
                 // same generation, and so stays below every stamp in the layers above.
                 let stamp = Stamp { sequence: version.stamp.sequence + 1, ..version.stamp };
                 write.push(Version { stamp, ..version }, data);
-            } else if tied().filter(|copy| self.round.slot.is_old_replica(copy.replica)).count() < 2 {
+            } else if !self.round.replicas().has_enough_copies(|node| tied().any(|copy| copy.replica == node))
+            {
                 write.push(version, data);
             } else {
                 write.push(Version::UNWRITTEN, None);

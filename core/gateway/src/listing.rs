@@ -72,7 +72,7 @@ impl Listing {
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
         // A reconciliation looks for what only one replica has.
         if let Origin::Replicas(_) = self.origin {
-            return slot.all_replicas().all(has_caught_up);
+            return slot.replica_set().is_every_replica(has_caught_up);
         }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
@@ -82,9 +82,11 @@ impl Listing {
             self.answers.contains_key(&node)
                 && cx.view.is_backed(node, self.round.slot_id(), |it| self.answers.contains_key(&it))
         };
-        slot.is_write_quorum(has_caught_up)
-            || slot.is_write_quorum(is_backed)
-                && slot.all_replicas().all(|node| self.answers.contains_key(&node) || is_gone(node))
+        slot.replica_set().is_read_quorum(has_caught_up)
+            || slot.replica_set().is_read_quorum(is_backed)
+                && slot
+                    .replica_set()
+                    .is_every_replica(|node| self.answers.contains_key(&node) || is_gone(node))
     }
 
     /// The union is complete only as far as every page reaches.

@@ -123,7 +123,8 @@ impl Operation {
         match &self.phase {
             Phase::Reading { reading, .. } => reading.is_stalled(cx, links),
             Phase::Writing { writing: Writing { round, .. }, .. } => {
-                !round.may_reach_quorum(cx, links, |node| !round.is_full(node))
+                let may_store = |node| !links.has_failed(cx, node) && !round.is_full(node);
+                !round.replicas().is_write_quorum(|node| round.has_answered(node) || may_store(node))
             }
             Phase::Resting { .. } => true,
             Phase::Locking | Phase::Listing(_) | Phase::Comparing(_) | Phase::Stranded => false,

@@ -161,7 +161,7 @@ impl Reading {
                 // A dead writer's write may be on one replica alone, which falls silent after naming it.
                 let all_late = replicas.iter().all(|&node| !self.round.expects(links, node));
                 let other = |node| self.tally.has_heard(node) && !replicas.contains(&node);
-                if all_late && self.round.slot.is_write_quorum(other) {
+                if all_late && self.round.replicas().is_read_quorum(other) {
                     replicas.into_iter().for_each(|node| self.tally.forget(node));
                     return self.advance(cx, links, above);
                 }
@@ -188,9 +188,9 @@ impl Reading {
         if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
             return false;
         }
-        slot.is_write_quorum(|node| self.has_vouched(node))
-            || slot.is_write_quorum(is_backed)
-                && slot.all_replicas().all(|node| self.tally.has_heard(node) || is_silent(node))
+        slot.replica_set().is_read_quorum(|node| self.has_vouched(node))
+            || slot.replica_set().is_read_quorum(is_backed)
+                && slot.replica_set().is_every_replica(|node| self.tally.has_heard(node) || is_silent(node))
     }
 
     /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.
@@ -198,14 +198,16 @@ impl Reading {
         let (round, id) = (&self.round, self.round.slot_id());
         let is_missing = |node| !self.tally.has_heard(node) && links.has_failed(cx, node);
         let has_lost_its_copy = |node| {
-            round.slot.all_replicas().all(|replica| replica != node)
+            round.replicas().is_every_replica(|replica| replica != node)
                 || cx.rollbacks.is_replaced(id, &round.slot, node)
         };
+        let may_count =
+            |node| round.has_answered(node) || (!links.has_failed(cx, node) && !round.is_untrusted(cx, node));
         // This is a read that looks for a good copy of a damaged block.
         let has_nobody_left =
-            round.slot.all_replicas().all(|node| round.has_answered(node) || is_missing(node));
+            round.replicas().is_every_replica(|node| round.has_answered(node) || is_missing(node));
         has_nobody_left
-            || !round.may_reach_quorum(cx, links, |node| !round.is_untrusted(cx, node))
+            || !round.replicas().is_read_quorum(may_count)
             || round.slot.all_replicas().any(|node| is_missing(node) && self.must_hear(cx, node))
             || cx.rollbacks.required(id).any(has_lost_its_copy)
     }
@@ -230,7 +232,7 @@ impl Reading {
         let burial = may_bury.then_some(Burial { given_up: &cx.given_up });
         let all_vouch = self.has_heard_all() && self.unresynced.is_empty();
         Standard {
-            slot: self.round.slot,
+            replicas: self.round.replicas(),
             with_data: self.question.with_data,
             rewrite_before,
             sealed_before: self.question.sealed_before,
@@ -268,7 +270,7 @@ impl Reading {
         self.is_for_all()
             && would_write
             && !self.has_heard_all()
-            && self.round.slot.all_replicas().all(|node| self.tally.has_heard(node) || imminent(node))
+            && self.round.replicas().is_every_replica(|node| self.tally.has_heard(node) || imminent(node))
     }
 
     fn minds_damage(&self) -> bool {
@@ -276,7 +278,7 @@ impl Reading {
     }
 
     fn has_heard_all(&self) -> bool {
-        self.round.slot.all_replicas().all(|node| self.tally.has_heard(node))
+        self.round.replicas().is_every_replica(|node| self.tally.has_heard(node))
     }
 
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
@@ -284,7 +286,7 @@ impl Reading {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
                 || !cx.view.trusts(node, self.round.slot_id()) && !self.may_have_last_data(cx, node)
         };
-        self.round.slot.all_replicas().all(|node| self.tally.has_heard(node) || gone(node))
+        self.round.replicas().is_every_replica(|node| self.tally.has_heard(node) || gone(node))
     }
 
     /// After an accepted loss, two replicas that had room only for the stamps may end their rebuilds before the
@@ -313,7 +315,7 @@ impl Reading {
         };
         let asks_all = self.is_for_all() || cx.rollbacks.required(self.round.slot_id()).next().is_some();
         let enough = |reading: &Self, links: &Links| {
-            !asks_all && reading.round.slot.is_write_quorum(|node| hopeful(reading, links, node))
+            !asks_all && reading.round.replicas().is_read_quorum(|node| hopeful(reading, links, node))
         };
         if enough(self, links) {
             return;
@@ -380,7 +382,7 @@ impl Reading {
         is(node, MemberState::CatchingUp)
             && !self.is_for_all()
             && !self.must_hear(cx, node)
-            && self.round.slot.is_write_quorum(may_answer)
+            && self.round.replicas().is_read_quorum(may_answer)
     }
 
     /// The replicas that can answer a read, those likely to answer soonest first.

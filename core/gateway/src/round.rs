@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use paddock_membership::{MemberState, Slot};
+use paddock_membership::{MemberState, ReplicaSet, Slot};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
@@ -64,6 +64,10 @@ impl Round {
             slot,
             calls: slot.all_replicas().map(Call::new).collect(),
         })
+    }
+
+    pub(crate) fn replicas(&self) -> ReplicaSet {
+        self.slot.replica_set()
     }
 
     pub(crate) fn slot_id(&self) -> SlotId {
@@ -174,14 +178,14 @@ impl Round {
     }
 
     pub(crate) fn all_have_answered(&self) -> bool {
-        self.calls.iter().all(|call| call.state == CallState::Answered)
+        self.replicas().is_every_replica(|node| self.has_answered(node))
     }
 
     /// Work that needs every replica asks nobody until this holds. Otherwise each epoch of a reboot would
     /// have all of it ask the other replicas again.
     pub(crate) fn all_are_up(&self, cx: &Context) -> bool {
         let is_up = |node| cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
-        self.slot.all_replicas().all(is_up)
+        self.replicas().is_every_replica(is_up)
     }
 
     /// Whether `node` has yet to be rebuilt (rejoin rule).
@@ -191,17 +195,6 @@ impl Round {
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
         matches!(self.state(node), CallState::Refused { full: true, .. })
-    }
-
-    /// Whether the replicas that have answered or may yet, and of which `counts` approves, make a quorum.
-    pub(crate) fn may_reach_quorum(
-        &self,
-        cx: &Context,
-        links: &Links,
-        counts: impl Fn(NodeId) -> bool,
-    ) -> bool {
-        self.slot
-            .is_write_quorum(|node| self.has_answered(node) || !links.has_failed(cx, node) && counts(node))
     }
 
     /// Whether an answer from `node` is on its way, and not yet late.

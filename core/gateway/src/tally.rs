@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ptr;
 
-use paddock_membership::Slot;
+use paddock_membership::ReplicaSet;
 use paddock_types::{Blocks, BlocksBuilder, Content, Generation, NodeId, Stamp, Version};
 use smallvec::SmallVec;
 
@@ -43,7 +43,7 @@ pub(crate) enum Remedy {
 /// What the answers are held against.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Standard<'a> {
-    pub slot: Slot,
+    pub replicas: ReplicaSet,
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
     pub rewrite_before: Option<Generation>,
@@ -89,9 +89,12 @@ impl Tally {
         self.answers.iter().any(|(heard, _)| *heard == node)
     }
 
-    /// Must not be called before a write quorum has answered.
+    /// Must not be called before a read quorum has answered.
     pub(crate) fn judge(&self, standard: Standard) -> Verdict {
-        assert!(standard.slot.is_write_quorum(|node| self.has_heard(node)), "judged a read without a quorum");
+        assert!(
+            standard.replicas.is_read_quorum(|node| self.has_heard(node)),
+            "judged a read without a quorum"
+        );
         match self.unanimous(standard) {
             Some(blocks) => Verdict::Found(Finding {
                 blocks: blocks.clone(),
@@ -127,7 +130,8 @@ impl Tally {
                 .collect();
             let versions = || said.iter().map(|&(_, version, _)| version);
             let highest = versions().max().expect("answers cover the range");
-            let buried_under = standard.burial.and_then(|burial| burial.grave(highest, versions()));
+            let buried_under =
+                standard.burial.and_then(|burial| burial.grave(standard.replicas, highest, versions()));
             let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (reconciliation rule).
@@ -136,13 +140,16 @@ impl Tally {
                 return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }
             found.push(winner, data);
-            lone.extend((standard.all_vouch && agreeing().count() == 1).then_some(winner.stamp));
+            lone.extend(
+                (standard.all_vouch && standard.replicas.was_never_acknowledged(agreeing().count()))
+                    .then_some(winner.stamp),
+            );
             remedies.push(if standard.must_rewrite(winner) {
                 Remedy::Rewrite
             } else if buried {
                 Remedy::Bury
             } else if winner.stamp.generation < standard.sealed_before
-                || standard.slot.is_write_quorum(|node| agreeing().any(|&(agrees, ..)| agrees == node))
+                || !standard.replicas.needs_read_repair(|node| agreeing().any(|&(agrees, ..)| agrees == node))
             {
                 Remedy::None
             } else {
@@ -164,8 +171,14 @@ impl Tally {
 impl Burial<'_> {
     /// The version under which to bury `highest`, if any. Good data is never given up for a damaged copy,
     /// which may even be the second copy of the same write.
-    fn grave(self, highest: Version, versions: impl Iterator<Item = Version> + Clone) -> Option<Version> {
-        let alone = versions.clone().filter(|&version| version == highest).count() == 1;
+    fn grave(
+        self,
+        replicas: ReplicaSet,
+        highest: Version,
+        versions: impl Iterator<Item = Version> + Clone,
+    ) -> Option<Version> {
+        let alone =
+            replicas.was_never_acknowledged(versions.clone().filter(|&version| version == highest).count());
         let below = versions.filter(|&version| version != highest).max();
         let is_worthless = highest.content == Content::Damaged || self.given_up.contains(&highest.stamp);
         below.filter(|below| alone && is_worthless && below.content != Content::Damaged)
@@ -188,7 +201,9 @@ mod tests {
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
         let lone = version(2, Content::Data);
         let given_up = &BTreeSet::from([lone.stamp]);
-        let grave = |below| Burial { given_up }.grave(lone, [lone, below, Version::UNWRITTEN].into_iter());
+        let replicas = ReplicaSet::new([1, 2, 3].map(NodeId));
+        let grave =
+            |below| Burial { given_up }.grave(replicas, lone, [lone, below, Version::UNWRITTEN].into_iter());
 
         assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
         assert_eq!(grave(version(1, Content::Damaged)), None);

@@ -95,7 +95,7 @@ impl Writing {
         let has_room =
             |&node: &NodeId| links.has_plenty(node) && is_awaited(node) || self.round.has_answered(node);
         let had_room: SmallVec<_> = self.round.slot.all_replicas().filter(has_room).collect();
-        if self.round.slot.is_write_quorum(|node| had_room.contains(&node)) {
+        if self.round.replicas().is_write_quorum(|node| had_room.contains(&node)) {
             return self.enter(cx, links, Stage::Storing { had_room });
         }
         let is_refused = self.is_refused(cx, links);
@@ -117,7 +117,7 @@ impl Writing {
     }
 
     fn store(&mut self, cx: &mut Context, links: &mut Links) -> Option<Written> {
-        if self.round.slot.is_write_quorum(|node| self.round.has_answered(node)) {
+        if self.round.replicas().is_write_quorum(|node| self.round.has_answered(node)) {
             self.round.leave_stragglers(cx, links);
             return Some(Written::OnQuorum);
         }
@@ -129,7 +129,10 @@ impl Writing {
         // guest's write in a slot that is nearly full, where it would have been refused had that been known.
         let is_let_down = (matches!(cause, Cause::Remedy(_))
             || cause == Cause::Guest && self.is_nearly_full(cx, links))
-            && !self.round.slot.is_write_quorum(|node| self.had_room(node) && links.may_answer(cx, node));
+            && !self
+                .round
+                .replicas()
+                .is_write_quorum(|node| self.had_room(node) && links.may_answer(cx, node));
         let expected: SmallVec<[_; 4]> =
             self.round.slot.all_replicas().filter(|&node| is_let_down || self.had_room(node)).collect();
         let kind = |node| cause.kind(expected.contains(&node));
@@ -174,7 +177,7 @@ impl Writing {
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
         round.slot.all_replicas().any(|node| round.is_full(node))
-            && !round.slot.is_write_quorum(|node| !round.is_full(node) && is_awaited(node))
+            && !round.replicas().is_write_quorum(|node| !round.is_full(node) && is_awaited(node))
     }
 
     fn enter(&mut self, cx: &mut Context, links: &mut Links, stage: Stage) -> Option<Written> {

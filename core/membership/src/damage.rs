@@ -60,8 +60,10 @@ impl State {
             blocks.iter().for_each(|&block| listed_by.entry(block).or_default().push(node));
         }
         listed_by.into_iter().filter_map(|(block, nodes)| {
-            let replicas = self.slot(block.object.slot)?.old_replicas();
-            let is_lost = replicas.iter().filter(|node| nodes.contains(node)).count() >= 2
+            let slot = self.slot(block.object.slot)?;
+            let replicas = slot.old_replicas();
+            let copies = replicas.iter().filter(|node| nodes.contains(node)).count();
+            let is_lost = !slot.replica_set().was_never_acknowledged(copies)
                 && replicas.iter().all(|&node| nodes.contains(&node) || !self.is_present(node));
             Some((self.disk_of(self.layer(block.object.layer)?.lineage)?, block)).filter(|_| is_lost)
         })

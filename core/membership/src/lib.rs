@@ -21,6 +21,7 @@ mod health;
 mod history;
 mod member;
 mod ownership;
+mod quorum;
 mod rare;
 mod refusal;
 mod report;
@@ -52,6 +53,7 @@ pub use ownership::{
     Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership,
 };
 pub use paddock_placement::slot_of;
+pub use quorum::ReplicaSet;
 pub use rare::{Rare, Usual};
 pub use refusal::{Refusal, Unsafe};
 pub use report::{GatewayReport, Heard, Rates, Report, Reports, StoreReport};

@@ -8,7 +8,7 @@ use paddock_types::{Epoch, NodeId, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::words::natural;
-use crate::{Disk, Intent, Member, MemberState, State, Step, Unsafe};
+use crate::{Disk, Intent, Member, MemberState, ReplicaSet, State, Step, Unsafe};
 
 impl State {
     /// Whether the old replica is running with an intact copy, so that others can resync from it.
@@ -48,7 +48,7 @@ impl State {
         let is_intact = |node| runs(node) && (self.trusts(node, slot) || self.is_accepted(slot));
         // A verifier that was already being rebuilt keeps what it has acknowledged since, and verifies afterwards.
         let is_usable = |node| is_intact(node) && self.is_backed(node, slot, &runs);
-        self.slots.nodes(slot).is_none_or(|replicas| two_of(replicas, is_usable))
+        self.slots.nodes(slot).is_none_or(|replicas| ReplicaSet::new(replicas).has_enough_copies(is_usable))
     }
 
     /// What accepting the loss would give up on.
@@ -85,7 +85,7 @@ impl State {
         incoming_replica.state.is_present()
             && incoming_replica.reservation.is_none()
             && replicas.iter().all(|&node| node == step.outgoing_replica || self.is_present(node))
-            && two_of(replicas, |node| self.is_verified_source(node, step.slot))
+            && ReplicaSet::new(replicas).can_backfill_from(|node| self.is_verified_source(node, step.slot))
     }
 
     pub(crate) fn may_retire(&self, node: NodeId) -> bool {
@@ -180,8 +180,4 @@ impl State {
 
 fn has_twins<T: Eq>([a, b, c]: [T; 3]) -> bool {
     a == b || a == c || b == c
-}
-
-pub(crate) fn two_of(replicas: [NodeId; 3], counts: impl Fn(NodeId) -> bool) -> bool {
-    replicas.into_iter().filter(|&node| counts(node)).count() >= 2
 }

@@ -1,6 +1,8 @@
 use paddock_types::{Epoch, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::ReplicaSet;
+
 /// Who holds a slot in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slot {
@@ -36,7 +38,7 @@ impl Slot {
 
     /// The old replicas and the incoming replica: everyone that a write goes to.
     pub fn all_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.old_replicas().into_iter().chain(self.moving.map(|moving| moving.incoming_replica))
+        self.replica_set().every_replica()
     }
 
     pub fn is_old_replica(&self, node: NodeId) -> bool {
@@ -49,13 +51,10 @@ impl Slot {
         old.or(self.moving.filter(|moving| moving.incoming_replica == node).map(|moving| moving.epoch))
     }
 
-    /// Whether the nodes that `counts` picks are 2 of the old replicas and, in a move, 2 of the new.
-    pub fn is_write_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
-        let two_of = |nodes: [NodeId; 3]| nodes.into_iter().filter(|&node| counts(node)).count() >= 2;
-        let new_replicas = |moving: Move| {
-            self.old_replicas()
-                .map(|node| if node == moving.outgoing_replica { moving.incoming_replica } else { node })
-        };
-        two_of(self.old_replicas()) && self.moving.map(new_replicas).is_none_or(two_of)
+    /// The slot's replicas, to ask whether some of them are a quorum.
+    pub fn replica_set(&self) -> ReplicaSet {
+        let current = ReplicaSet::new(self.old_replicas());
+        self.moving
+            .map_or(current, |moving| current.with_move(moving.outgoing_replica, moving.incoming_replica))
     }
 }

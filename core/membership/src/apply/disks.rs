@@ -107,7 +107,7 @@ impl Change<'_> {
             return Err(Refusal::BadSize { size });
         }
         let zones = self.state.placement().zones();
-        if zones < 3 { Err(Refusal::TooFewZones { zones }) } else { Ok(()) }
+        if zones < crate::ReplicaSet::COPIES { Err(Refusal::TooFewZones { zones }) } else { Ok(()) }
     }
 
     pub(super) fn generation(&self) -> Generation {

@@ -3,7 +3,7 @@
 use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 
 use super::{Change, Outcome, any, require};
-use crate::safety::two_of;
+use crate::ReplicaSet;
 use crate::verification::OwnWatermark;
 use crate::{AssignedReplica, Refusal, Step};
 
@@ -104,7 +104,8 @@ impl Change<'_> {
             }
             require(self.state.distrusted.remove(&(node, slot)).is_some())?;
             let replicas = self.state.slots.nodes(slot).expect("only replicas are distrusted");
-            if two_of(replicas, |node| !self.state.is_out(node) && self.state.trusts(node, slot)) {
+            let is_intact = |node| !self.state.is_out(node) && self.state.trusts(node, slot);
+            if ReplicaSet::new(replicas).has_enough_copies(is_intact) {
                 self.state.loss_accepted.remove(&slot);
             }
             self.causes.count("slot", "rebuilt");

@@ -130,7 +130,7 @@ impl Found<'_> {
             }
             message
         });
-        self.note(Code::TooFewZones, zones < 3, || {
+        self.note(Code::TooFewZones, zones < crate::ReplicaSet::COPIES, || {
             format!("3 copies need 3 zones, and nodes serve in {zones}")
         });
         self.note(Code::RecoveryPaused, self.state.settings().recovery.paused, || {

@@ -1,6 +1,6 @@
 //! How many sources each aim takes, and which is asked next (catch-up, rejoin and joint-quorum rules).
 
-use paddock_membership::{MemberState, Slot};
+use paddock_membership::{MemberState, ReplicaSet, Slot};
 use paddock_types::{Epoch, NodeId, SlotId};
 use smallvec::SmallVec;
 
@@ -80,13 +80,16 @@ impl Goal {
     pub(super) fn damage_to_copy(&self, cx: &Context, id: SlotId) -> CopiedDamage {
         let may_have_had_it = || cx.view.verifiers(cx.me, id).any(|node| self.damaged.contains(&node));
         let unknown = match self.aim {
-            Aim::Fill | Aim::Rebuild => 3usize.saturating_sub(self.resynced.len()),
+            Aim::Fill | Aim::Rebuild => ReplicaSet::COPIES.saturating_sub(self.resynced.len()),
             Aim::Read | Aim::CatchUp => usize::from(may_have_had_it()),
             Aim::Repair | Aim::AntiEntropy(_) => 0,
         };
-        if !self.damaged.is_empty() && self.damaged.len() + unknown >= 2 {
+        let may_be_acknowledged =
+            |slot: Slot| !slot.replica_set().was_never_acknowledged(self.damaged.len() + unknown);
+        let has_heard_all_others = self.resynced.len() == ReplicaSet::COPIES - 1;
+        if !self.damaged.is_empty() && cx.view.slot(id).is_some_and(may_be_acknowledged) {
             CopiedDamage::All
-        } else if self.aim == Aim::Repair && self.resynced.len() == 2 && self.saw_acknowledged_damage {
+        } else if self.aim == Aim::Repair && has_heard_all_others && self.saw_acknowledged_damage {
             CopiedDamage::Acknowledged
         } else {
             CopiedDamage::None
@@ -122,24 +125,27 @@ impl Goal {
         let candidates = || unresynced.iter().copied().filter(|&node| eligible(node));
         let none_prompt = candidates().all(|node| sources.is_late(cx, node));
         let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
+        let replicas = slot.replica_set();
         let reached = match self.aim {
             // Only both other replicas together can say what becomes of a damaged stamp.
             Aim::Repair if !self.damaged.is_empty() => {
-                !self.resynced.is_empty() && candidates().next().is_none()
+                replicas.can_catch_up_from(&self.resynced) && candidates().next().is_none()
             }
             // This node's drive could not be checked, and only a verifier has the writes that it may have lost.
             Aim::Read | Aim::CatchUp if cx.view.verifiers(cx.me, id).any(|it| !resynced.contains(&it)) => {
                 false
             }
             // The second source is for slack: it covers a disk that was rolled back too little to notice.
-            Aim::Read | Aim::CatchUp | Aim::Repair => !self.resynced.is_empty() && none_prompt,
+            Aim::Read | Aim::CatchUp | Aim::Repair => {
+                replicas.can_catch_up_from(&self.resynced) && none_prompt
+            }
             // A peer that is merely slow is waited for, or a slow network would never be patrolled at all.
             Aim::AntiEntropy(_) => candidates().all(|node| sources.is_shunned(cx, node)),
             Aim::Rebuild if slot.loss_accepted => unresynced.iter().all(|&node| is_out(node)),
-            Aim::Rebuild => resynced.len() == 2,
+            Aim::Rebuild => replicas.can_rebuild_from(cx.me, |node| resynced.contains(&node)),
             // The only good copy of a damaged block may be the third, which the handover may delete.
             Aim::Fill => {
-                resynced.len() >= 2
+                replicas.can_backfill_from(|node| resynced.contains(&node))
                     && (self.damaged.is_empty()
                         || unresynced.iter().all(|&node| is_out(node) || !cx.view.trusts(node, id)))
             }

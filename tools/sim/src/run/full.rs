@@ -47,7 +47,7 @@ fn lacks_room(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let highest = versions.iter().max();
     let has_highest =
         |node| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
-    let allowance = match (versions.contains(&None), slot.is_write_quorum(has_highest)) {
+    let allowance = match (versions.contains(&None), slot.replica_set().is_write_quorum(has_highest)) {
         (false, true) => return false,
         (false, false) if slot.moving.is_none() => Allowance::WholeReserve,
         _ => Allowance::HalfReserve,
