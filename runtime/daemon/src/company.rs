@@ -9,9 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use paddock_credentials::Credential;
+use paddock_event_loop::Views;
 use tracing::warn;
-
-use crate::views::Views;
 
 pub(crate) struct Company(PathBuf);
 

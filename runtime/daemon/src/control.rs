@@ -7,6 +7,7 @@ use std::{mem, thread};
 
 use bytes::Bytes;
 use paddock_consensus::{Control, Exit, Message, Output, QuorumStatus, Unencoded};
+use paddock_event_loop::Turns;
 use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_types::{NodeId, Peer, Position, Time};
@@ -16,7 +17,6 @@ use tracing::{debug, info, warn};
 use crate::DaemonError;
 use crate::log_thread::LogJob;
 use crate::shared::{Input, Shared, ToControl, ToData, ToLiveness};
-use crate::turns::Turns;
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);

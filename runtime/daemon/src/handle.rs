@@ -9,6 +9,7 @@ use hyper::http::request::Parts;
 use mio::Registry;
 use paddock_consensus::QuorumStatus;
 use paddock_credentials::{Authority, Identity, Usher};
+use paddock_event_loop::Subscription;
 use paddock_membership::{Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
 use paddock_net::{Directory, Lane, Links};
 use paddock_replica::ScrubProgress;
@@ -18,7 +19,6 @@ use tokio::sync::oneshot;
 use crate::Clock;
 use crate::pages::{Origin, PageFuture};
 use crate::shared::{Input, Shared, ToControl, ToData};
-use crate::views::Subscription;
 
 /// A guest that wakes after a pause should not have to wait for handshakes.
 const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);

@@ -10,7 +10,6 @@
 //!
 //! Guest I/O never passes from one thread to another. What little else does goes through `shared`, or a [`Handle`].
 
-mod clock;
 mod company;
 mod config;
 mod control;
@@ -19,14 +18,12 @@ mod doors;
 mod ending;
 mod error;
 mod event_log;
-mod exposition;
 mod folder;
 mod gateway;
 mod handle;
 mod liveness;
 mod log_thread;
 mod logging;
-mod mailbox;
 mod meter;
 mod metrics;
 mod pages;
@@ -35,18 +32,15 @@ mod renewal;
 mod shared;
 mod systemd;
 mod thrift;
-mod turns;
-mod views;
 
-pub use clock::Clock;
 pub use config::{Config, NodeConfig};
 pub use doors::AdminListener;
 pub use error::DaemonError;
-pub use exposition::Exposition;
 pub use folder::{data_files, init, is_running, recorded_view, store_in, store_path};
 pub use gateway::{GatewayConfig, GatewayError, NbdTls};
 pub use handle::{Handle, Unavailable};
 pub use logging::{LogFormat, log_to_stderr};
+pub use paddock_event_loop::{Clock, Exposition};
 pub use paddock_replica::ScrubProgress;
 pub use pages::{Origin, PageFuture};
 pub use process::{run_gateway, run_node};

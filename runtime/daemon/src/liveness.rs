@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use paddock_consensus::{Beat, Liveness, LivenessOutput};
+use paddock_event_loop::Turns;
 use paddock_net::{Lane, LinkEvent, Links, Loss};
 use paddock_types::{Peer, Time};
 
 use crate::DaemonError;
 use crate::meter::Meter;
 use crate::shared::{Shared, ToControl, ToLiveness};
-use crate::turns::Turns;
 
 const FEW_CALLERS: u32 = 50;
 const REST_PER_CALLER: Duration = Duration::from_micros(40);

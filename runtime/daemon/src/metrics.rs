@@ -15,6 +15,7 @@ use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use paddock_event_loop::Exposition;
 use paddock_membership::{MemberState, StoreReport, View};
 use paddock_replica::{Counters, ResyncBytes};
 use prometheus_client::collector::Collector;
@@ -26,7 +27,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::DaemonError;
-use crate::exposition::Exposition;
 use crate::pages::Origin;
 use crate::shared::Shared;
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use paddock_consensus::{Control, Liveness, Tuning};
 use paddock_credentials::{Authority, Credential, Role};
+use paddock_event_loop::{Turns, Views};
 use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
 use paddock_types::Position;
@@ -26,8 +27,6 @@ use crate::gateway::Gateways;
 use crate::liveness::LivenessThread;
 use crate::log_thread::{self, LogJob};
 use crate::shared::{DataPath, Shared, ToControl};
-use crate::turns::Turns;
-use crate::views::Views;
 use crate::{
     AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metrics, renewal, systemd, thrift,
 };

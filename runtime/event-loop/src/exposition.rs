@@ -27,12 +27,12 @@ impl Exposition<'_> {
             .try_for_each(|(of, value)| family.encode_family(&[(label, of)])?.encode_gauge(&value))
     }
 
-    pub(crate) fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+    pub fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         metric.encode_counter::<NoLabelSet, _, u64>(&value, None)
     }
 
-    pub(crate) fn counters(
+    pub fn counters(
         &mut self,
         name: &str,
         help: &str,
@@ -46,7 +46,7 @@ impl Exposition<'_> {
     }
 
     /// Each has the total of its times, and for each bucket where that ends and how many fell in it.
-    pub(crate) fn histograms(
+    pub fn histograms(
         &mut self,
         name: &str,
         help: &str,

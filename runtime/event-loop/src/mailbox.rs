@@ -9,36 +9,36 @@ use mio::{Registry, Token, Waker};
 /// Beyond this, mail that its sender can do without is dropped.
 const CROWDED: usize = 4096;
 
-pub(crate) struct Mailbox<T> {
+pub struct Mailbox<T> {
     mail: Mutex<Vec<T>>,
     waker: Waker,
 }
 
 impl<T> Mailbox<T> {
-    pub(crate) fn new(registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn new(registry: &Registry, token: Token) -> io::Result<Self> {
         Ok(Self { mail: Mutex::default(), waker: Waker::new(registry, token)? })
     }
 
     /// Never blocks and never drops, so the sender must itself have a bound on what it has outstanding.
-    pub(crate) fn post(&self, item: T) {
+    pub fn post(&self, item: T) {
         self.push(item, usize::MAX);
     }
 
     /// For mail whose amount strangers or the network decide.
-    pub(crate) fn offer(&self, item: T) {
+    pub fn offer(&self, item: T) {
         self.push(item, CROWDED);
     }
 
-    pub(crate) fn wake(&self) {
+    pub fn wake(&self) {
         self.waker.wake().expect("an eventfd can always be written");
     }
 
-    pub(crate) fn take(&self) -> Vec<T> {
-        mem::take(&mut self.mail.lock().expect("no replica panics"))
+    pub fn take(&self) -> Vec<T> {
+        mem::take(&mut self.mail.lock().expect("a panic stops the process"))
     }
 
     fn push(&self, item: T, limit: usize) {
-        let mut mail = self.mail.lock().expect("no replica panics");
+        let mut mail = self.mail.lock().expect("a panic stops the process");
         let waiting = mail.len();
         if waiting < limit {
             mail.push(item);

@@ -15,7 +15,7 @@ use crate::mailbox::Mailbox;
 const MAIL: Token = Token(0);
 
 /// The waiting half of a thread's loop.
-pub(crate) struct Turns<Mail> {
+pub struct Turns<Mail> {
     poll: Poll,
     events: Events,
     clock: Clock,
@@ -23,35 +23,35 @@ pub(crate) struct Turns<Mail> {
 }
 
 /// A thread, as the others see it.
-pub(crate) struct Thread<Mail> {
-    pub(crate) mailbox: Mailbox<Mail>,
+pub struct Thread<Mail> {
+    pub mailbox: Mailbox<Mail>,
     stopwatch: Stopwatch,
 }
 
 /// Shows other threads how long a turn has lasted.
-pub(crate) struct Stopwatch {
+pub struct Stopwatch {
     /// When the present turn began, in microseconds; never, while the thread sleeps.
     busy_since: AtomicU64,
 }
 
 impl<Mail> Turns<Mail> {
-    pub(crate) fn new(clock: Clock) -> io::Result<Self> {
+    pub fn new(clock: Clock) -> io::Result<Self> {
         let poll = Poll::new()?;
         let mailbox = Mailbox::new(poll.registry(), MAIL)?;
-        let thread = Arc::new(Thread { mailbox, stopwatch: Stopwatch::new() });
+        let thread = Arc::new(Thread { mailbox, stopwatch: Stopwatch::default() });
         Ok(Self { poll, events: Events::with_capacity(256), clock, thread })
     }
 
-    pub(crate) fn thread(&self) -> Arc<Thread<Mail>> {
+    pub fn thread(&self) -> Arc<Thread<Mail>> {
         Arc::clone(&self.thread)
     }
 
-    pub(crate) fn registry(&self) -> &Registry {
+    pub fn registry(&self) -> &Registry {
         self.poll.registry()
     }
 
     /// Sleeps until there is work or `deadline` comes, and returns the time and the mail.
-    pub(crate) fn next(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Mail>)> {
+    pub fn next(&mut self, links: &mut Links, deadline: Time) -> io::Result<(Time, Vec<Mail>)> {
         self.thread.stopwatch.stop();
         wait(&mut self.poll, &mut self.events, self.clock.timeout(deadline, links.timeout()))?;
         let now = self.clock.now();
@@ -65,32 +65,34 @@ impl<Mail> Turns<Mail> {
 }
 
 impl<Mail> Thread<Mail> {
-    pub(crate) fn busy_for(&self, now: Time) -> Duration {
+    pub fn busy_for(&self, now: Time) -> Duration {
         self.stopwatch.busy_for(now)
     }
 }
 
-impl Stopwatch {
-    pub(crate) fn new() -> Self {
+impl Default for Stopwatch {
+    fn default() -> Self {
         Self { busy_since: AtomicU64::new(Time::NEVER.as_micros()) }
     }
+}
 
-    pub(crate) fn start(&self, now: Time) {
+impl Stopwatch {
+    pub fn start(&self, now: Time) {
         self.busy_since.store(now.as_micros(), Ordering::Relaxed);
     }
 
-    pub(crate) fn stop(&self) {
+    pub fn stop(&self) {
         self.start(Time::NEVER);
     }
 
     /// How long the present turn has lasted. Zero while the thread sleeps.
-    pub(crate) fn busy_for(&self, now: Time) -> Duration {
+    pub fn busy_for(&self, now: Time) -> Duration {
         now - Time::from_micros(self.busy_since.load(Ordering::Relaxed))
     }
 }
 
 /// A process that was paused wakes with an interruption. It must look again before it judges its timers.
-pub(crate) fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
+pub fn wait(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
     loop {
         match poll.poll(events, timeout) {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => timeout = Some(Duration::ZERO),

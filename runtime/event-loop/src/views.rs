@@ -15,7 +15,7 @@ use tokio::sync::watch;
 const TIMED_EPOCHS: usize = 64;
 
 #[derive(Default)]
-pub(crate) struct Views {
+pub struct Views {
     latest: watch::Sender<Option<Arc<View>>>,
     subscribers: Mutex<Vec<Weak<Subscriber>>>,
     /// For people only. The events themselves carry no time.
@@ -23,7 +23,7 @@ pub(crate) struct Views {
 }
 
 /// Tells an event loop of new views. A loop that is slow skips to the latest, so nothing piles up.
-pub(crate) struct Subscription {
+pub struct Subscription {
     views: Arc<Views>,
     subscriber: Arc<Subscriber>,
 }
@@ -34,9 +34,9 @@ struct Subscriber {
 }
 
 impl Views {
-    pub(crate) fn install(&self, view: Arc<View>) {
+    pub fn install(&self, view: Arc<View>) {
         self.latest.send_replace(Some(view));
-        let mut subscribers = self.subscribers.lock().expect("no replica panics");
+        let mut subscribers = self.subscribers.lock().expect("a panic stops the process");
         subscribers.retain(|subscriber| subscriber.strong_count() > 0);
         for subscriber in subscribers.iter().filter_map(Weak::upgrade) {
             if !subscriber.changed.swap(true, Ordering::AcqRel) {
@@ -45,36 +45,36 @@ impl Views {
         }
     }
 
-    pub(crate) fn saw_begin(&self, epoch: Epoch) {
-        let mut began = self.began.lock().expect("no replica panics");
+    pub fn saw_begin(&self, epoch: Epoch) {
+        let mut began = self.began.lock().expect("a panic stops the process");
         began.insert(epoch, SystemTime::now());
         if began.len() > TIMED_EPOCHS {
             began.pop_first();
         }
     }
 
-    pub(crate) fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
-        self.began.lock().expect("no replica panics").get(&epoch).copied()
+    pub fn time_of(&self, epoch: Epoch) -> Option<SystemTime> {
+        self.began.lock().expect("a panic stops the process").get(&epoch).copied()
     }
 
     /// `None` until a process without a log has heard from the cluster.
-    pub(crate) fn latest(&self) -> Option<Arc<View>> {
+    pub fn latest(&self) -> Option<Arc<View>> {
         self.latest.borrow().clone()
     }
 
-    pub(crate) async fn reach(&self, position: Position) -> Arc<View> {
+    pub async fn reach(&self, position: Position) -> Arc<View> {
         self.until(|view| view.position() >= position).await
     }
 
-    pub(crate) async fn until(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
+    pub async fn until(&self, holds: impl Fn(&View) -> bool) -> Arc<View> {
         let mut latest = self.latest.subscribe();
         let reached = latest.wait_for(|view| view.as_deref().is_some_and(&holds));
         reached.await.ok().and_then(|view| view.clone()).expect("the sender lives as long as `self`")
     }
 
-    pub(crate) fn subscribe(self: &Arc<Self>, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
+    pub fn subscribe(self: &Arc<Self>, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
         let subscriber = Arc::new(Subscriber { changed: AtomicBool::new(false), wake: Box::new(wake) });
-        self.subscribers.lock().expect("no replica panics").push(Arc::downgrade(&subscriber));
+        self.subscribers.lock().expect("a panic stops the process").push(Arc::downgrade(&subscriber));
         // The subscriber may have looked at the view a moment ago, and missed one since.
         subscriber.changed.store(true, Ordering::Release);
         (subscriber.wake)();
@@ -94,7 +94,7 @@ impl Directory for Views {
 
 impl Subscription {
     /// The latest view, if there may be a newer one than at the last call. Otherwise it costs one load.
-    pub(crate) fn changed(&self) -> Option<Arc<View>> {
+    pub fn changed(&self) -> Option<Arc<View>> {
         let changed = &self.subscriber.changed;
         (changed.load(Ordering::Acquire) && changed.swap(false, Ordering::AcqRel))
             .then(|| self.views.latest())?

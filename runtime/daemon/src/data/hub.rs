@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use paddock_device::Driver;
+use paddock_event_loop::Subscription;
 use paddock_net::{LinkId, Released};
 use paddock_replica::{Output, Replica, Tuning};
 use paddock_store::Store;
@@ -16,7 +17,6 @@ use paddock_wire::{Reply, Request};
 use super::load::Loads;
 use crate::Handle;
 use crate::shared::{DataPath, FIRST, Input, MOST_THREADS, ToControl};
-use crate::views::Subscription;
 
 pub(super) struct Hub {
     handle: Handle,

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 use mio::Token;
 use paddock_credentials::Credential;
 use paddock_device::Driver;
+use paddock_event_loop::Turns;
 use paddock_store::{Owner, Settings, Store};
 use paddock_types::{NodeId, StoreId};
 
@@ -20,7 +21,6 @@ use self::hub::Hub;
 use self::thread::Common;
 use crate::ending::Spawner;
 use crate::shared::{DataPath, FIRST, ToData};
-use crate::turns::Turns;
 use crate::{Clock, DaemonError, Handle, NodeConfig, store_path};
 
 const DEVICE: Token = Token(1);

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, mem, thread};
 
 use paddock_device::{Batch, Driver};
+use paddock_event_loop::Turns;
 use paddock_net::{Lane, LinkEvent, Links};
 use paddock_replica::Caller;
 use paddock_store::Store;
@@ -18,7 +19,6 @@ use super::hub::{Hub, Post};
 use super::load::{Advice, Gauge, Reading, lighter_half};
 use crate::ending::Spawner;
 use crate::shared::{DataPath, FIRST, Input, ToData};
-use crate::turns::Turns;
 use crate::{DaemonError, Handle};
 
 /// Finished device operations can lead to more. After so many rounds of that, the links get their turn.

@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use paddock_event_loop::Mailbox;
 use paddock_membership::ClientIdentity;
 use paddock_membership::Disk;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,7 +20,6 @@ use super::neighbours::Neighbours;
 use super::stats::Stats;
 use super::worker::{Mail, Worker};
 use crate::Handle;
-use crate::mailbox::Mailbox;
 
 pub(super) struct Crew {
     handle: Handle,

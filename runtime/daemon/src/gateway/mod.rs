@@ -38,7 +38,7 @@ pub use self::config::{GatewayConfig, GatewayError, NbdTls};
 use self::crew::Crew;
 use self::nbd::{Listeners, Lobby};
 use self::vhost::Folder;
-use crate::{Handle, turns};
+use crate::Handle;
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
@@ -119,5 +119,5 @@ fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHa
 }
 
 fn wait(poll: &mut Poll, events: &mut Events, timeout: Option<Duration>) {
-    turns::wait(poll, events, timeout).expect("cannot wait for events");
+    paddock_event_loop::wait(poll, events, timeout).expect("cannot wait for events");
 }

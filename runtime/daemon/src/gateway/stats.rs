@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use paddock_event_loop::Exposition;
 use paddock_gateway::Io;
 use paddock_membership::Latencies;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
-
-use crate::exposition::Exposition;
 
 const BUCKETS: usize = Latencies::BUCKETS;
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
+use paddock_event_loop::{Mailbox, Stopwatch, Subscription};
 use paddock_gateway::{Gateway, Output, Tuning};
 use paddock_membership::{ClientIdentity, GatewayReport};
 use paddock_net::{LinkEvent, Links};
@@ -22,9 +23,6 @@ use super::polling::Polling;
 use super::stats::WorkerStats;
 use super::window::Window;
 use crate::Handle;
-use crate::mailbox::Mailbox;
-use crate::turns::Stopwatch;
-use crate::views::Subscription;
 
 /// Clients have the tokens below this, and links those above.
 const MAIL: Token = Token(Links::FIRST_TOKEN.0 - 1);

@@ -5,12 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use paddock_device::{Progress, Timings};
+use paddock_event_loop::{Mailbox, Thread};
 use paddock_types::Time;
 
 use super::mail::ToData;
 use crate::Clock;
-use crate::mailbox::Mailbox;
-use crate::turns::Thread;
 
 /// The thread that always runs. It alone dials, takes mail, and hears the device and the timers.
 pub(crate) const FIRST: usize = 0;

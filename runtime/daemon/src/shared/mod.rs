@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use paddock_credentials::{Authority, Usher};
+use paddock_event_loop::{Stopwatch, Thread, Views};
 use paddock_membership::{Format, GatewayReport, Report, Session, StoreReport, Traffic};
 use paddock_net::Endpoint;
 use paddock_replica::Counters;
@@ -16,8 +17,6 @@ pub(crate) use self::data_path::{DataPath, FIRST, MOST_THREADS};
 pub(crate) use self::mail::{Input, ToControl, ToData, ToLiveness};
 use crate::Clock;
 use crate::pages::Pages;
-use crate::turns::{Stopwatch, Thread};
-use crate::views::Views;
 
 pub(crate) struct Shared {
     pub(crate) name: String,
@@ -59,7 +58,7 @@ impl Shared {
     }
 
     pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
-        let stopwatch = Arc::new(Stopwatch::new());
+        let stopwatch = Arc::new(Stopwatch::default());
         self.workers.lock().expect("no replica panics").push(stopwatch.clone());
         stopwatch
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
+use paddock_event_loop::Mailbox;
 use rustls::ServerConfig;
 
 use super::barrier::Barrier;
@@ -20,7 +21,6 @@ use crate::Handle;
 use crate::gateway::crew::Crew;
 use crate::gateway::listener::{self, PathListener};
 use crate::gateway::{GatewayConfig, GatewayError, NbdTls};
-use crate::mailbox::Mailbox;
 
 const LISTENERS: Token = Token(0);
 const MAIL: Token = Token(1);

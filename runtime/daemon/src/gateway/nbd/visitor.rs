@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
+use paddock_event_loop::Mailbox;
 use paddock_gateway::{Export, OpenError};
 use paddock_membership::{ClientIdentity, State};
 use paddock_nbd::{Handshake, Question, Refusal, Security};
@@ -17,7 +18,6 @@ use super::connection::Connection;
 use super::socket::Socket;
 use crate::Handle;
 use crate::gateway::front::{Applicant, Front, Gone};
-use crate::mailbox::Mailbox;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// While the cluster orders no events, a client is told what is known after this long.

@@ -16,12 +16,12 @@ use std::time::Duration;
 use mio::net::UnixListener;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use paddock_event_loop::Mailbox;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
 use super::connection::Caller;
 use crate::gateway::GatewayError;
 use crate::gateway::crew::Crew;
-use crate::mailbox::Mailbox;
 
 const STOP: Token = Token(0);
 const CHANGES: Token = Token(1);
