@@ -78,7 +78,7 @@ fn a_process_id_that_was_reused_is_never_signalled() {
 }
 
 #[test]
-fn a_wiped_founder_rejoins_and_is_refilled_rather_than_founding_a_second_cluster() {
+fn a_wiped_founder_rejoins_and_is_rebuilt_rather_than_founding_a_second_cluster() {
     let scratch = Scratch::new();
     let dev = Dev::up(&scratch, "cluster", "--nodes 3");
     dev.admin("disk create kept 4M");

@@ -13,23 +13,23 @@ use crate::rig::{self, CATCH_UP_BYTES, MOVED_BYTES, Rig, USED_BYTES, keeps_writi
 const DISKS: usize = 4;
 
 #[test]
-fn a_zone_that_is_stopped_and_returns_within_grace_moves_nothing() {
-    a_zone_goes_away_and_returns(|cluster, zone| cluster.stop(zone), |cluster, zone| cluster.start(zone));
+fn a_zone_that_is_stopped_and_rejoins_within_grace_moves_nothing() {
+    a_zone_goes_away_and_rejoins(|cluster, zone| cluster.stop(zone), |cluster, zone| cluster.start(zone));
 }
 
 #[test]
-fn a_zone_that_is_killed_and_returns_within_grace_moves_nothing() {
-    a_zone_goes_away_and_returns(|cluster, zone| cluster.kill(zone), |cluster, zone| cluster.start(zone));
+fn a_zone_that_is_killed_and_rejoins_within_grace_moves_nothing() {
+    a_zone_goes_away_and_rejoins(|cluster, zone| cluster.kill(zone), |cluster, zone| cluster.start(zone));
 }
 
 #[test]
-fn a_zone_that_is_paused_and_returns_within_grace_moves_nothing() {
-    a_zone_goes_away_and_returns(|cluster, zone| cluster.pause(zone), |cluster, zone| cluster.resume(zone));
+fn a_zone_that_is_paused_and_rejoins_within_grace_moves_nothing() {
+    a_zone_goes_away_and_rejoins(|cluster, zone| cluster.pause(zone), |cluster, zone| cluster.resume(zone));
 }
 
 type Action = fn(&Cluster, &[String]) -> Result<(), Error>;
 
-fn a_zone_goes_away_and_returns(leave: Action, come_back: Action) {
+fn a_zone_goes_away_and_rejoins(leave: Action, come_back: Action) {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);
     let placement = replicas_of_every_object(&rig);
@@ -155,7 +155,7 @@ fn every_acknowledged_write_survives_killing_every_process() {
 }
 
 #[test]
-fn fio_verifies_its_writes_while_a_zone_is_killed_and_returns() {
+fn fio_verifies_its_writes_while_a_zone_is_killed_and_rejoins() {
     let rig = Rig::new();
     rig.run("disk create vm 64M");
     let fio = |arguments: &str| {

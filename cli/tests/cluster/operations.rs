@@ -63,7 +63,7 @@ fn of_two_operators_who_ask_at_once_for_different_zones_only_one_gets_a_yes() {
 }
 
 #[test]
-fn a_reserved_node_hands_its_voter_over_before_it_may_stop() {
+fn a_reserved_node_hands_its_vote_over_before_it_may_stop() {
     let rig = Rig::new();
     let voters = || rig.status().voters;
     let leader = voters().into_iter().find(|status| status.voter == Voter::Leading).unwrap().node;
@@ -175,7 +175,7 @@ fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
 }
 
 #[test]
-fn a_cold_start_with_a_voter_missing_waits_until_the_operator_vouches() {
+fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() {
     let rig = Rig::with(&Options { nodes: 3, ..rig::options() });
     let mut disks = rig.filled_disks(1);
     rig.kill(&rig.manifest().unwrap().names()).unwrap();

@@ -94,7 +94,7 @@ fn a_disk_stays_as_it_is_under_its_guest_while_the_gateway_stops_dies_or_hangs()
 }
 
 #[test]
-fn a_look_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held() {
+fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
     let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
@@ -136,7 +136,7 @@ fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
 }
 
 #[test]
-fn after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_a_look_does_not() {
+fn after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_an_inspection_does_not() {
     let rig = two_hosts(SHORT_HOLD);
     let mut idle_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
     let outlast_the_hold = || {

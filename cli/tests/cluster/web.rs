@@ -41,7 +41,7 @@ fn the_page_shows_a_zone_that_is_away_the_busy_disks_and_then_the_stalled_ones()
 }
 
 #[test]
-fn without_a_good_pass_the_page_names_nothing_and_with_one_it_changes_nothing() {
+fn without_a_good_token_the_page_names_nothing_and_with_one_it_changes_nothing() {
     let rig = Rig::new();
     rig.run("disk create payroll 1G");
     let link = rig.run("web --node n1");
@@ -82,7 +82,7 @@ fn a_relay_shows_the_page_to_the_bearer_of_its_link_and_outlives_the_node_that_i
 }
 
 #[test]
-fn the_page_does_not_send_its_pass_to_what_may_be_another_machine() {
+fn the_page_does_not_send_its_token_to_what_may_be_another_machine() {
     let rig = Rig::new();
     let address = rig.process("n1").address.to_string();
     let link = rig.run("web --node n1").replace(&address, "elsewhere.test");

@@ -8,7 +8,7 @@ use paddock_types::Time;
 use slab::Slab;
 
 #[derive(Debug)]
-pub(crate) struct Agenda<T> {
+pub(crate) struct EventQueue<T> {
     now: Time,
     planned: u64,
     /// The items stay outside the heap, which then moves only three words at a time.
@@ -16,7 +16,7 @@ pub(crate) struct Agenda<T> {
     items: Slab<T>,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub(crate) fn new() -> Self {
         Self { now: Time::ZERO, planned: 0, order: BinaryHeap::new(), items: Slab::new() }
     }

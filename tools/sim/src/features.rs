@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(
     Clone,
@@ -63,8 +63,8 @@ pub struct Features(Vec<Feature>);
 impl Features {
     pub fn of(seed: u64) -> Self {
         // A generator of their own keeps the features independent of what the rest of the run draws.
-        let mut dice = Dice::new(seed).fork().fork();
-        Self(Feature::iter().filter(|feature| dice.one_in(feature.rarity())).collect())
+        let mut rng = Rng::new(seed).fork().fork();
+        Self(Feature::iter().filter(|feature| rng.one_in(feature.rarity())).collect())
     }
 
     pub fn has(&self, feature: Feature) -> bool {

@@ -9,14 +9,14 @@
 //! Underneath both, `world` moves time and messages between each `host`, `guest` keeps the record
 //! of what was asked and answered, and `check` judges.
 
-mod agenda;
 mod check;
 mod clock;
-mod dice;
+mod event_queue;
 mod features;
 mod guest;
 mod host;
 mod network;
+mod rng;
 mod run;
 mod setup;
 pub mod story;

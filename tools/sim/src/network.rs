@@ -2,25 +2,25 @@
 
 use std::time::Duration;
 
-use crate::dice::Dice;
 use crate::host::HostId;
+use crate::rng::Rng;
 
 #[derive(Debug, Default)]
 pub(crate) struct Network {
-    pub(crate) weather: Weather,
-    pub(crate) obstacles: Vec<Obstacle>,
+    pub(crate) conditions: Conditions,
+    pub(crate) link_faults: Vec<LinkFault>,
 }
 
 /// What befalls every message. Each chance is one in so many, and 0 is never.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Weather {
+pub(crate) struct Conditions {
     /// The longest usual delay. Each message draws its own, so messages pass each other.
     pub(crate) latency: Duration,
     pub(crate) loss: u32,
     pub(crate) duplication: u32,
-    pub(crate) straggling: u32,
+    pub(crate) long_delay: u32,
     /// The longest delay of a straggler or a duplicate.
-    pub(crate) straggle: Duration,
+    pub(crate) max_long_delay: Duration,
 }
 
 /// The kinds of connection between two processes. They fail apart.
@@ -40,7 +40,7 @@ impl Lane {
 
 /// Drops or delays what some hosts send to some others.
 #[derive(Clone, Debug)]
-pub(crate) struct Obstacle {
+pub(crate) struct LinkFault {
     pub(crate) name: u64,
     pub(crate) from: Vec<HostId>,
     pub(crate) to: Vec<HostId>,
@@ -50,48 +50,48 @@ pub(crate) struct Obstacle {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Fate {
+pub(crate) enum Delivery {
     Blocked,
     Lost,
     Arrives(Duration),
-    Straggles(Duration),
+    Delayed(Duration),
     ArrivesTwice(Duration, Duration),
 }
 
 impl Network {
-    pub(crate) fn fate(&self, from: HostId, to: HostId, lane: Lane, dice: &mut Dice) -> Fate {
-        let weather = self.weather;
-        let mut delay = weather.latency / 8 + dice.up_to(weather.latency);
-        for obstacle in self.obstacles.iter().filter(|obstacle| obstacle.hinders(from, to, lane)) {
-            let Some(longest) = obstacle.delay else { return Fate::Blocked };
-            delay += dice.up_to(longest);
+    pub(crate) fn delivery(&self, from: HostId, to: HostId, lane: Lane, rng: &mut Rng) -> Delivery {
+        let conditions = self.conditions;
+        let mut delay = conditions.latency / 8 + rng.up_to(conditions.latency);
+        for link_fault in self.link_faults.iter().filter(|link_fault| link_fault.affects(from, to, lane)) {
+            let Some(longest) = link_fault.delay else { return Delivery::Blocked };
+            delay += rng.up_to(longest);
         }
-        if dice.one_in(weather.loss) {
-            Fate::Lost
-        } else if dice.one_in(weather.straggling) {
-            Fate::Straggles(delay + dice.any_scale(weather.straggle))
-        } else if dice.one_in(weather.duplication) {
-            Fate::ArrivesTwice(delay, delay + dice.any_scale(weather.straggle))
+        if rng.one_in(conditions.loss) {
+            Delivery::Lost
+        } else if rng.one_in(conditions.long_delay) {
+            Delivery::Delayed(delay + rng.any_scale(conditions.max_long_delay))
+        } else if rng.one_in(conditions.duplication) {
+            Delivery::ArrivesTwice(delay, delay + rng.any_scale(conditions.max_long_delay))
         } else {
-            Fate::Arrives(delay)
+            Delivery::Arrives(delay)
         }
     }
 
     pub(crate) fn clear(&mut self, name: u64) {
-        self.obstacles.retain(|obstacle| obstacle.name != name);
+        self.link_faults.retain(|link_fault| link_fault.name != name);
     }
 
     /// From now on every message arrives, once and soon.
-    pub(crate) fn calm(&mut self) {
+    pub(crate) fn heal(&mut self) {
         *self = Self {
-            weather: Weather { latency: self.weather.latency, ..Weather::default() },
-            obstacles: vec![],
+            conditions: Conditions { latency: self.conditions.latency, ..Conditions::default() },
+            link_faults: vec![],
         };
     }
 }
 
-impl Obstacle {
-    fn hinders(&self, from: HostId, to: HostId, lane: Lane) -> bool {
+impl LinkFault {
+    fn affects(&self, from: HostId, to: HostId, lane: Lane) -> bool {
         from != to && self.lanes.contains(&lane) && self.from.contains(&from) && self.to.contains(&to)
     }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 /// A seeded generator with the few kinds of throw that the simulator needs.
 #[derive(Clone, Debug)]
-pub(crate) struct Dice(fastrand::Rng);
+pub(crate) struct Rng(fastrand::Rng);
 
-impl Dice {
+impl Rng {
     pub(crate) fn new(seed: u64) -> Self {
         // Neighbouring seeds must not begin alike.
         Self(fastrand::Rng::with_seed(seed).fork())

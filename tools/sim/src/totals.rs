@@ -158,7 +158,7 @@ impl Totals {
         self.work.get(&work).copied().unwrap_or_default()
     }
 
-    pub(crate) fn did(&mut self, work: Work, count: usize) {
+    pub(crate) fn add_work(&mut self, work: Work, count: usize) {
         *self.work.entry(work).or_default() += count as u64;
     }
 
@@ -166,7 +166,7 @@ impl Totals {
         self.faults.contains_key(&fault)
     }
 
-    pub(crate) fn suffered(&mut self, fault: Fault) {
+    pub(crate) fn add_fault(&mut self, fault: Fault) {
         *self.faults.entry(fault).or_default() += 1;
     }
 }

@@ -59,7 +59,7 @@ fn guests_that_reconnect_never_find_their_disks_changed_through_every_kind_of_fa
 }
 
 #[test]
-fn limits_hold_and_disks_that_give_way_keep_every_promise_through_every_kind_of_fault() {
+fn limits_hold_and_disks_that_are_throttled_keep_every_promise_through_every_kind_of_fault() {
     let totals = run_all(&[Feature::Limits, Feature::SmallScheduler], SEEDS);
     for work in [Work::RequestsUnderLimits, Work::RequestsThatGaveWay] {
         assert!(totals.work[&work] > SEEDS, "too few {work:?}");

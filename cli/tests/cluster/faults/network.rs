@@ -29,7 +29,7 @@ fn a_zone_that_is_cut_off_is_missed_by_no_guest_and_moves_nothing() {
 }
 
 #[test]
-fn a_zone_that_hears_but_is_not_heard_is_reported_gone_and_returns() {
+fn a_zone_that_hears_but_is_not_heard_is_reported_gone_and_rejoins() {
     let rig = Rig::new();
     let mut disks = rig.filled_disks(DISKS);
     let load = disks.start(&crowded()).unwrap();

@@ -16,7 +16,7 @@ const CORES: usize = 2;
 const SPINNERS: usize = 4 * CORES;
 
 #[test]
-fn with_cores_and_disk_saturated_for_ten_leases_no_node_is_reported_gone() {
+fn with_cores_and_drive_saturated_for_ten_leases_no_node_is_reported_gone() {
     confine_to_few_cores();
     let rig = Rig::on_disk(&rig::options());
     let mut disks = rig.filled_disks(2 * DISKS);

@@ -56,12 +56,12 @@ fn an_overwrite_in_order_outlasts_the_death_of_all_its_replicas_wherever_it_has_
 }
 
 #[test]
-fn a_wiped_node_does_not_vouch_for_what_it_forgot() {
+fn a_wiped_node_is_not_trusted_with_what_it_forgot() {
     a_replica_forgets_a_write(|rig, node| rig.wipe(&[node]).unwrap());
 }
 
 #[test]
-fn a_node_given_an_old_copy_of_its_folder_does_not_vouch_for_what_it_forgot() {
+fn a_node_given_an_old_copy_of_its_folder_is_not_trusted_with_what_it_forgot() {
     a_replica_forgets_a_write(Rig::restore);
 }
 
@@ -240,7 +240,7 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
 }
 
 #[test]
-fn writes_that_a_full_cluster_refused_do_not_use_up_the_room_that_reads_need() {
+fn writes_that_a_full_cluster_refused_do_not_use_up_the_space_that_reads_need() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 << 20, ..rig::options() });
     // With one roomy replica, every refused write still lands on that one.
     let path = rig.dir().join("n1/node.toml");

@@ -54,7 +54,7 @@ fn not_even_a_node_can_have_an_event_ordered_that_is_of_a_later_format_than_the_
 }
 
 #[test]
-fn a_gateway_cannot_detach_a_disk_that_another_holds() {
+fn a_gateway_cannot_detach_a_disk_that_another_owns() {
     let site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     let _guest = site.client("n1", "web-1");

@@ -119,7 +119,7 @@ fn a_revoked_gateway_writes_no_more_and_its_disk_goes_to_another() {
 }
 
 #[test]
-fn a_revoked_node_is_reported_gone_and_returns_with_a_new_credential() {
+fn a_revoked_node_is_reported_gone_and_rejoins_with_a_new_credential() {
     let site = Site::with_nodes(4);
 
     site.run("credential revoke node n4 --yes");

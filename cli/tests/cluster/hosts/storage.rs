@@ -44,7 +44,7 @@ fn as_root_a_device_that_holds_a_file_system_is_formatted_only_when_the_operator
 }
 
 #[test]
-fn the_first_node_gets_a_new_disk_and_is_refilled_by_as_much_as_the_preview_said() {
+fn the_first_node_gets_a_new_drive_and_is_rebuilt_by_as_much_as_the_preview_said() {
     let mut site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.client("n2", "web-1").write(0, &vec![7; 16 << 20]).unwrap();

@@ -89,7 +89,7 @@ fn a_disk_at_its_limit_holds_up_no_neighbour_and_goes_on_when_the_limit_is_lifte
 }
 
 #[test]
-fn a_busy_disk_that_gives_way_to_a_quiet_one_still_reads_what_it_wrote() {
+fn a_busy_disk_that_is_throttled_for_a_quiet_one_still_reads_what_it_wrote() {
     let rig = small_cluster(1);
     rig.run("disk create busy 128M");
     rig.run("disk create quiet 64M");

@@ -19,7 +19,7 @@ const GREETING: &str = "Booted from Paddock";
 const DISK: &str = "'nbd+unix:///vm-1?socket=/run/paddock/nbd.sock'";
 
 #[test]
-fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_disks_and_a_purge() {
+fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_drives_and_a_purge() {
     let folder = tempfile::tempdir().unwrap();
     janitor::watch(folder.path());
     let package = build(folder.path());

@@ -84,7 +84,7 @@ fn a_large_request_is_served_in_parts_and_keeps_every_byte() {
 }
 
 #[test]
-fn a_migration_logs_the_pages_of_an_answer_and_not_all_the_room_that_the_guest_offered() {
+fn a_migration_logs_the_pages_of_an_answer_and_not_all_the_space_that_the_guest_offered() {
     let rig = small_cluster(1);
     rig.offer_vhost("g1", "");
     rig.run("disk create vm 64M");

@@ -63,7 +63,7 @@ impl World {
                     None => self.may_stay_damaged(disk, sector, tag),
                 };
                 // A replica that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
-                let kept = copies.iter().filter(|copy| self.is_hurt(copy.0) || has_it(copy)).count();
+                let kept = copies.iter().filter(|copy| self.has_open_loss(copy.0) || has_it(copy)).count();
                 // A rollback that nobody noticed takes a copy that a move may then fail to replace.
                 let is_last_copy =
                     || copies.iter().any(has_it) && self.has_moved_without(disk, sector / in_a_block, tag);
@@ -89,7 +89,7 @@ impl World {
     ) -> [(HostId, Option<Vec<Value>>); 3] {
         let (ObjectId { slot, .. }, range) = locate(disk, block);
         let replicas = self.head().slot(slot).expect("a disk's slots are in use").replicas;
-        self.totals.did(Work::CopiesAudited, replicas.len());
+        self.totals.add_work(Work::CopiesAudited, replicas.len());
         replicas.map(|AssignedReplica { node, assignment }| {
             let host = self.host_of(node);
             let found = match inspections.entry(host).or_insert_with(|| self.inspect(host).ok()) {

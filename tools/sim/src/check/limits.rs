@@ -11,7 +11,7 @@ use paddock_types::Time;
 use crate::host::ToGateway;
 
 /// What a gateway saves up for a disk whose limits name no burst.
-const LEAST_BURST: Duration = Duration::from_millis(20);
+const MIN_BURST: Duration = Duration::from_millis(20);
 
 /// Watches what goes into one gateway, and what comes out.
 #[derive(Debug, Default)]
@@ -90,7 +90,7 @@ impl Meter {
     /// Over any span that ends now, all but the last request must fit the burst and the rate.
     fn keeps_to(&self, now: Time, per_second: Option<NonZeroU64>, cost: impl Fn(u64) -> u64) -> bool {
         // Times are whole microseconds, and costs are not.
-        let slack = self.limits.burst.max(LEAST_BURST) + Duration::from_micros(2);
+        let slack = self.limits.burst.max(MIN_BURST) + Duration::from_micros(2);
         let mut spent = 0;
         self.done.values().rev().skip(1).all(|&(asked, bytes)| {
             spent += u128::from(cost(bytes));

@@ -15,7 +15,7 @@ use crate::world::World;
 
 /// Every state that any process has installed.
 #[derive(Debug)]
-pub(crate) struct Order {
+pub(crate) struct LogCheck {
     views: BTreeMap<Position, Arc<View>>,
     head: Arc<View>,
     head_since: Time,
@@ -30,7 +30,7 @@ pub(crate) struct Order {
     pub(crate) clocks_skewed: bool,
 }
 
-impl Order {
+impl LogCheck {
     pub(crate) fn new(genesis: State) -> Self {
         Self {
             views: BTreeMap::new(),
@@ -108,10 +108,11 @@ impl Order {
         if shape(earlier).eq(shape(&self.head)) {
             // A change may be made and taken back between the two, and a slot be placed while it held.
             let entries = self.head.entries_after(earlier.position());
-            let wavered =
+            let changed_back =
                 entries.iter().flat_map(|entry| &entry.proposals).any(|proposal| reshapes(&proposal.event));
-            let new =
-                |&slot: &SlotId| earlier.slot(slot).is_none() && (!wavered || is_on_target(&self.head, slot));
+            let new = |&slot: &SlotId| {
+                earlier.slot(slot).is_none() && (!changed_back || is_on_target(&self.head, slot))
+            };
             self.at_rest.extend(self.head.slots_changed_since(earlier).into_iter().filter(new));
         } else {
             self.at_rest.clear();
@@ -127,7 +128,7 @@ impl World {
     /// Each process's own record of the epochs is consecutive, and says what everyone else installed.
     pub(crate) fn check_records(&self) -> Result<(), Violation> {
         let installed: BTreeMap<_, _> =
-            self.order.views.values().map(|view| (view.epoch(), view.epoch_record())).collect();
+            self.log.views.values().map(|view| (view.epoch(), view.epoch_record())).collect();
         for host in &self.hosts {
             let records = host.process.as_ref().map(|process| process.control.epochs()).unwrap_or_default();
             let skips =
@@ -144,9 +145,12 @@ impl World {
 }
 
 fn check_access(state: &State) -> Result<(), Violation> {
-    let has_stranger =
+    let has_forbidden_owner =
         |disk: &&Disk| disk.ownership.owner().is_some_and(|owner| !disk.access.allows(owner.host()));
-    state.disks().find(has_stranger).map_or(Ok(()), |disk| Err(Violation::Stranger { disk: disk.id }))
+    state
+        .disks()
+        .find(has_forbidden_owner)
+        .map_or(Ok(()), |disk| Err(Violation::ForbiddenOwner { disk: disk.id }))
 }
 
 fn reshapes(event: &Event) -> bool {
@@ -182,28 +186,32 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
 }
 
 fn count(earlier: &State, later: &View, totals: &mut Totals) {
-    totals.did(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
+    totals.add_work(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
     let clean = earlier.disks().filter(|was| was.unclean && later.disk(was.id).is_some_and(|is| !is.unclean));
-    totals.did(Work::ConsistencyChecks, clean.count());
+    totals.add_work(Work::ConsistencyChecks, clean.count());
     if earlier.epoch() == later.epoch() {
         return;
     }
-    totals.did(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
+    totals.add_work(Work::Epochs, (earlier.epoch().0..later.epoch().0).count());
     for (node, was) in earlier.members() {
         let Some(is) = later.member(node) else { continue };
-        totals.did(Work::Returns, usize::from(was.rejoin_epoch != is.rejoin_epoch));
-        totals.did(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
-        totals.did(Work::Expiries, usize::from(has_expired(earlier, later, node)));
+        totals.add_work(Work::Returns, usize::from(was.rejoin_epoch != is.rejoin_epoch));
+        totals
+            .add_work(Work::Departures, usize::from(was.state.is_present() && is.state == MemberState::Away));
+        totals.add_work(Work::Expiries, usize::from(has_expired(earlier, later, node)));
         let rebuilt = |&slot: &SlotId| {
             later.is_source(node, slot) && later.slot(slot).is_some_and(|slot| slot.is_old_replica(node))
         };
-        totals.did(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
+        totals.add_work(Work::SlotsRebuilt, earlier.distrusted_slots(node).filter(rebuilt).count());
     }
-    totals.did(Work::MovesOpened, later.moves().filter(|(_, moving)| moving.epoch > earlier.epoch()).count());
+    totals.add_work(
+        Work::MovesOpened,
+        later.moves().filter(|(_, moving)| moving.epoch > earlier.epoch()).count(),
+    );
     let handed_over = |&(slot, moving): &(SlotId, paddock_membership::Move)| {
         later.slot(slot).is_some_and(|slot| slot.is_old_replica(moving.incoming_replica))
     };
     let handovers = earlier.moves().filter(handed_over).count();
-    totals.did(Work::Handovers, handovers);
-    totals.did(Work::HandoverBatches, usize::from(handovers > 0));
+    totals.add_work(Work::Handovers, handovers);
+    totals.add_work(Work::HandoverBatches, usize::from(handovers > 0));
 }

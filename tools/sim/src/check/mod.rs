@@ -3,12 +3,12 @@
 
 mod continuity;
 mod copies;
-mod fence;
 mod history;
 mod limits;
-mod order;
+mod log;
 mod ownership;
 mod progress;
+mod stale_requests;
 
 use std::time::Duration;
 
@@ -17,13 +17,13 @@ use paddock_types::{DiskId, Epoch, Position, SlotId};
 
 pub use self::continuity::Discontinuity;
 pub(crate) use self::continuity::{Attempt, Continuity};
-pub(crate) use self::fence::Fences;
 pub use self::history::Anomaly;
 pub(crate) use self::history::{History, Rank};
 pub(crate) use self::limits::Meters;
-pub(crate) use self::order::Order;
+pub(crate) use self::log::LogCheck;
 pub use self::ownership::OwnershipError;
 pub(crate) use self::progress::Progress;
+pub(crate) use self::stale_requests::StaleRequestCheck;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,12 +49,12 @@ pub enum Violation {
     #[error("promise 5: slot {slot} began to move, although no node had joined, changed or gone Out")]
     NeedlessMove { slot: SlotId },
     #[error("promise 7: {host} came back with an old disk, and was trusted")]
-    OldDiskTrusted { host: String },
+    OldDriveTrusted { host: String },
     /// No broken promise, but the end of the run, which then counts as cut short.
     #[error("{0}; that follows a rollback that nobody could notice, which is a stated limit")]
     LateRollback(Box<Violation>),
     #[error("The rejoin rule: {host} came back with all that it had, and was not trusted")]
-    IntactDiskDistrusted { host: String },
+    IntactDriveDistrusted { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]
     WrongAnswer { tag: u64 },
     #[error("operation {tag} failed, and no fault explains it: {error}")]
@@ -80,7 +80,7 @@ pub enum Violation {
         disputed: Vec<u64>,
     },
     #[error("disk {disk} belongs to a gateway that the operator has not allowed it")]
-    Stranger { disk: DiskId },
+    ForbiddenOwner { disk: DiskId },
     #[error("{cause} (request {tag}, block {block} of {disk})")]
     Discontinuity { disk: String, block: u64, tag: u64, cause: Discontinuity },
     #[error("{host} {cause} (disk {disk})")]

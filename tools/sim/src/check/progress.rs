@@ -20,7 +20,7 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub(crate) fn see(&mut self, now: Time, from: HostId, ask: &RequestBody) {
+    pub(crate) fn observe(&mut self, now: Time, from: HostId, ask: &RequestBody) {
         let (fence, index, first, writes) = match *ask {
             RequestBody::Resync(Query::Blocks { object, range, with_data: true }) => {
                 self.pages.insert((from, object, range.start));

@@ -9,11 +9,11 @@ use crate::host::{HostId, Link};
 
 /// The requests that replicas may serve: those that were not stale when they arrived.
 #[derive(Debug, Default)]
-pub(crate) struct Fences {
+pub(crate) struct StaleRequestCheck {
     admissible: BTreeSet<(HostId, u64, RequestId, Epoch)>,
 }
 
-impl Fences {
+impl StaleRequestCheck {
     pub(crate) fn admit(&mut self, replica: HostId, link: Link, request: RequestId, epoch: Epoch) {
         self.admissible.insert((replica, link.number(), request, epoch));
     }

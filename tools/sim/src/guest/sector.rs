@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use paddock_types::BLOCK_BYTES;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// Where a block is cut.
 #[derive(Clone, Debug)]
@@ -32,12 +32,12 @@ impl Sectors {
         Self { starts: vec![0] }
     }
 
-    pub(crate) fn draw(dice: &mut Dice) -> Self {
-        let starts = match dice.below(4) {
+    pub(crate) fn draw(rng: &mut Rng) -> Self {
+        let starts = match rng.below(4) {
             0 => vec![0],
             1 => vec![0, 512, BLOCK_BYTES - 512],
-            2 => vec![0, 2 * WORD + dice.below(BLOCK_BYTES - 4 * WORD)],
-            _ => vec![0, 2 * WORD + dice.below(2000), 2100 + dice.below(1900)],
+            2 => vec![0, 2 * WORD + rng.below(BLOCK_BYTES - 4 * WORD)],
+            _ => vec![0, 2 * WORD + rng.below(2000), 2100 + rng.below(1900)],
         };
         Self { starts }
     }
@@ -103,13 +103,13 @@ mod tests {
     #[test]
     fn data_is_recognised_only_whole_and_in_its_place() {
         for seed in 0..50 {
-            let mut dice = Dice::new(seed);
-            let sectors = Sectors::draw(&mut dice);
+            let mut rng = Rng::new(seed);
+            let sectors = Sectors::draw(&mut rng);
             let mut data = sectors.encode(5..9, 77);
             assert!(sectors.decode(5..9, &data).all(|(_, value)| value == Value::Tagged(77)));
             assert!(sectors.decode(11..15, &data).all(|(_, value)| value == Value::Garbage));
 
-            let flipped = dice.below(data.len());
+            let flipped = rng.below(data.len());
             data[flipped] ^= 1;
             assert_eq!(sectors.decode(5..9, &data).filter(|&(_, value)| value == Value::Garbage).count(), 1);
         }

@@ -7,7 +7,7 @@ use paddock_membership::Disk;
 use paddock_store::{Done, InspectedBlock, MemoryDevice, Op, OpenError, Settings, Store};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Media {
@@ -18,8 +18,8 @@ pub(crate) struct Media {
 }
 
 impl Media {
-    pub(crate) fn blank(dice: &mut Dice) -> Self {
-        Self { device: MemoryDevice::new(dice.bits()), file: Vec::new(), writing: None }
+    pub(crate) fn blank(rng: &mut Rng) -> Self {
+        Self { device: MemoryDevice::new(rng.bits()), file: Vec::new(), writing: None }
     }
 
     pub(crate) fn finish_writing(&mut self) {
@@ -31,13 +31,13 @@ impl Media {
     }
 
     /// The change happens whole or not at all, or else an append stops short, perhaps on a hole.
-    pub(crate) fn interrupt_writing(&mut self, dice: &mut Dice) {
-        match self.writing.as_ref().filter(|_| !dice.one_in(3)) {
-            Some(write) if !write.replaces_file() && dice.one_in(2) => {
+    pub(crate) fn interrupt_writing(&mut self, rng: &mut Rng) {
+        match self.writing.as_ref().filter(|_| !rng.one_in(3)) {
+            Some(write) if !write.replaces_file() && rng.one_in(2) => {
                 let mut bytes = write.to_bytes();
-                let (length, kept) = (bytes.len(), dice.below(bytes.len() + 1));
+                let (length, kept) = (bytes.len(), rng.below(bytes.len() + 1));
                 bytes.truncate(kept);
-                bytes.resize(if dice.one_in(2) { length } else { kept }, 0);
+                bytes.resize(if rng.one_in(2) { length } else { kept }, 0);
                 self.file.extend(bytes);
             }
             Some(_) => self.finish_writing(),

@@ -35,7 +35,7 @@ impl Setup {
 
     /// The longest that one request takes: there and back, with a read, a write and a sync of the device.
     fn round_trip(&self) -> Duration {
-        (self.weather.latency + self.hop) * 2 + self.disk_delay * 3
+        (self.conditions.latency + self.hop) * 2 + self.drive_delay * 3
     }
 }
 

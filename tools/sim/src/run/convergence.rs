@@ -8,7 +8,7 @@ use crate::world::World;
 
 /// What is still to be done, in words. `None` once every node is `Up` or gone for good, and every slot
 /// is at its target with three equal copies and no fourth.
-pub(crate) fn unrest(world: &World) -> Option<String> {
+pub(crate) fn unconverged(world: &World) -> Option<String> {
     members(world).or_else(|| placement(world)).or_else(|| copies(world))
 }
 
@@ -37,7 +37,7 @@ fn members(world: &World) -> Option<String> {
     if let Some((node, slot, _)) = head.unverified_copies().next() {
         return Some(format!("{} is not verified in slot {slot}", head.name_of(node)));
     }
-    if let Some(host) = world.wary_gateways().next() {
+    if let Some(host) = world.gateways_waiting_after_rollback().next() {
         return Some(format!("the gateway of {} still minds a rollback", world.host(host).name));
     }
     (head.voters().len() < 3).then(|| format!("there are {} voters", head.voters().len()))
@@ -48,8 +48,8 @@ fn placement(world: &World) -> Option<String> {
     let at_target = |slot, replicas: [NodeId; 3]| {
         head.placement().target(slot).is_some_and(|target| replicas.iter().all(|node| target.contains(node)))
     };
-    let astray = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
-    let slot = astray.or(head.moves().next().map(|(slot, _)| slot))?;
+    let misplaced = head.slots().find(|&(slot, replicas)| !at_target(slot, replicas)).map(|(slot, _)| slot);
+    let slot = misplaced.or(head.moves().next().map(|(slot, _)| slot))?;
     Some(format!("slot {slot} is not at its target: {}", describe(world, slot)))
 }
 

@@ -15,27 +15,27 @@ use crate::world::World;
 impl Run {
     pub(super) fn read_while_full(&mut self) -> Result<(), Violation> {
         let work = match self.read_everything() {
-            Err(Violation::Stalled { .. }) if may_await_room(&self.world) => Work::StallsForRoom,
+            Err(Violation::Stalled { .. }) if may_await_space(&self.world) => Work::StallsForRoom,
             result => result.map(|()| Work::FullStoreTrials)?,
         };
-        self.world.totals.did(work, 1);
+        self.world.totals.add_work(work, 1);
         Ok(())
     }
 }
 
 /// Whether a read must settle what a dead writer may have left, and finds its share of the reserve gone.
-fn may_await_room(world: &World) -> bool {
+fn may_await_space(world: &World) -> bool {
     let is_stuck = |read: &Operation| {
         let in_a_block = world.guests.sectors.in_a_block();
         let mut blocks = read.sectors.start / in_a_block..read.sectors.end.div_ceil(in_a_block);
         let bytes = (blocks.end - blocks.start) * BLOCK_BYTES as u64;
         let disk = world.head().disk(read.disk).filter(|disk| disk.unclean);
-        disk.is_some_and(|disk| blocks.any(|block| lacks_room(world, disk, block, bytes)))
+        disk.is_some_and(|disk| blocks.any(|block| lacks_space(world, disk, block, bytes)))
     };
     world.guests.pending.values().any(|operation| operation.kind == Kind::Read && is_stuck(operation))
 }
 
-fn lacks_room(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
+fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let (head, id) = (world.head(), locate(disk, block).0.slot);
     let slot = head.slot(id).expect("a disk's slots are in use");
     let version = |node: NodeId| {

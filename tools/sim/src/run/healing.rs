@@ -10,12 +10,12 @@ use paddock_consensus::VoterState;
 use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, State};
 use paddock_types::{ObjectIndex, Time};
 
-use super::archive::Archive;
+use super::snapshot_load::SnapshotLoad;
 use super::vms::Vms;
-use super::workload::Pace;
-use super::{Run, unrest};
+use super::workload::Activity;
+use super::{Run, unconverged};
 use crate::check::{Progress, Violation};
-use crate::clock::TRUE_PACE;
+use crate::clock::TRUE_RATE;
 use crate::guest::{Kind, Operation};
 use crate::host::{HostId, Input, Thread, ToControl, ToData};
 use crate::setup::AMPLE_BYTES;
@@ -24,11 +24,11 @@ use crate::trace::trace;
 use crate::world::{Ending, World};
 
 /// How many leases anything may take, grace and the seed's own bounds aside. The operator looks in after each few.
-const PATIENCE: u32 = 60;
-const VISIT: u32 = 10;
+const TIMEOUT_LEASES: u32 = 60;
+const OPERATOR_INTERVAL_LEASES: u32 = 10;
 
 impl Run {
-    pub(super) fn calm(&mut self) -> Result<(), Violation> {
+    pub(super) fn heal_and_check(&mut self) -> Result<(), Violation> {
         // Without its ballast a node may neither start nor write until there is space.
         for host in self.world.all() {
             if self.world.host(host).media.device.is_exhausted() {
@@ -37,22 +37,24 @@ impl Run {
         }
         let is_any_filled = self.world.all().any(|host| self.world.host(host).media.device.is_filled());
         if self.world.setup.capacity_bytes < AMPLE_BYTES || is_any_filled {
-            self.mend()?;
+            self.end_faults()?;
             self.read_while_full()?;
             self.world.all().for_each(|host| self.world.free_drive(host));
             self.world.setup.capacity_bytes = AMPLE_BYTES;
             self.world.all().for_each(|host| self.world.stop(host, Ending::Kill));
-            self.has_vouched = false;
+            self.has_forced_quorum = false;
         }
-        self.mend()?;
+        self.end_faults()?;
         self.serve_beside_a_hung_node()?;
         self.settle(Self::unsteady)?;
         self.serve_beside_a_paused_node()?;
         self.read_everything()?;
         self.finish_vms()?;
-        self.read_archive()?;
-        self.workload.pace = Pace::Closed;
-        self.settle(|run| run.attached().or_else(|| run.world.unreleased()).or_else(|| unrest(&run.world)))?;
+        self.read_snapshot_load()?;
+        self.workload.activity = Activity::Closed;
+        self.settle(|run| {
+            run.attached().or_else(|| run.world.unreleased()).or_else(|| unconverged(&run.world))
+        })?;
         self.settle(Self::misreported_damage)?;
         self.world.check_records()?;
         self.check_voters()?;
@@ -60,7 +62,7 @@ impl Run {
     }
 
     fn check_voters(&mut self) -> Result<(), Violation> {
-        for _ in 0..VISIT {
+        for _ in 0..OPERATOR_INTERVAL_LEASES {
             self.take_quorum_status()?;
             if self.world.quorum_status.as_ref().is_some_and(|quorum_status| {
                 quorum_status.voters.iter().all(|&(_, voter)| voter == VoterState::Voting)
@@ -73,22 +75,22 @@ impl Run {
     }
 
     /// Ends every fault that can end.
-    fn mend(&mut self) -> Result<(), Violation> {
+    fn end_faults(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
         trace!(world, Events, "the storm is over");
         self.nemesis.end();
-        self.archive.iter_mut().for_each(|archive| archive.rest(world));
+        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.rest(world));
         self.vms.iter_mut().for_each(Vms::rest);
-        self.workload.pace = Pace::Idle;
-        world.network.calm();
-        world.dams.clear();
+        self.workload.activity = Activity::Idle;
+        world.network.heal();
+        world.interceptors.clear();
 
         for host in world.all() {
             world.hosts[host.0].media.device.sync_soundly();
             world.start(host)?;
-            world.hold(host, Thread::ALL, world.now());
-            world.hang_disk(host, world.now());
-            world.set_pace(host, TRUE_PACE);
+            world.suspend(host, Thread::ALL, world.now());
+            world.hang_drive(host, world.now());
+            world.set_clock_rate(host, TRUE_RATE);
         }
         Ok(())
     }
@@ -110,9 +112,9 @@ impl Run {
             && !world.has_losses()
             && !world.totals.has(Fault::SecondLoss)
             && world.retired.is_empty();
-        let Some(hung) = world.dice.any(candidates).filter(|_| applies) else { return Ok(()) };
+        let Some(hung) = world.rng.any(candidates).filter(|_| applies) else { return Ok(()) };
         trace!(world, Events, "the replica of {} hangs", world.host(hung).name);
-        world.hold(hung, &[Thread::Data], Time::NEVER);
+        world.suspend(hung, &[Thread::Data], Time::NEVER);
         self.serve_beside(hung, Self::finish_beside_hung)
     }
 
@@ -121,11 +123,11 @@ impl Run {
     fn finish_beside_hung(&mut self) -> Result<Option<String>, Violation> {
         let waiting = |run: &Self| run.pending().or_else(|| run.unopened());
         let deadline = self.world.now() + time_to_serve_pending(&self.world);
-        self.wait(self.world.lease() * PATIENCE, |run| waiting(run).is_none())?;
+        self.wait(self.world.lease() * TIMEOUT_LEASES, |run| waiting(run).is_none())?;
         if self.pending().is_none() || self.unopened().is_some() || self.world.now() >= deadline {
             return Ok(waiting(self));
         }
-        self.world.totals.did(Work::DeadlinesExtended, 1);
+        self.world.totals.add_work(Work::DeadlinesExtended, 1);
         while self.pending().is_some() && self.world.now() < deadline {
             // The next request may be for the same blocks as the last, so the record begins anew for each.
             self.world.progress = Some(Progress::default());
@@ -144,12 +146,10 @@ impl Run {
         let world = &mut self.world;
         let has_no_guest = |&host: &HostId| world.guests.clients.values().all(|client| client.host != host);
         let candidates: Vec<_> = world.running().filter(has_no_guest).collect();
-        let is_quick = world.setup.weather.latency.max(world.setup.disk_delay).max(world.setup.hop)
+        let is_quick = world.setup.conditions.latency.max(world.setup.drive_delay).max(world.setup.hop)
             <= world.lease() / 200;
-        let Some(paused) = world
-            .dice
-            .any(candidates)
-            .filter(|_| is_quick && !world.has_losses() && !world.has_lost_blocks())
+        let Some(paused) =
+            world.rng.any(candidates).filter(|_| is_quick && !world.has_losses() && !world.has_lost_blocks())
         else {
             return Ok(());
         };
@@ -158,8 +158,8 @@ impl Run {
             // A report that was made in the storm may be ordered at any time, and two absent replicas are a stall
             // by promise 4. The same trial is made once more, and then nothing excuses it.
             Err(Violation::WaitedForDetection { .. }) if has_lost_another(&before, &self.world, paused) => {
-                self.world.totals.did(Work::TrialsRepeated, 1);
-                self.world.hold(paused, Thread::ALL, self.world.now());
+                self.world.totals.add_work(Work::TrialsRepeated, 1);
+                self.world.suspend(paused, Thread::ALL, self.world.now());
                 self.settle(Self::unsteady)?;
                 self.serve_while_paused(paused)
             }
@@ -169,7 +169,7 @@ impl Run {
 
     fn serve_while_paused(&mut self, paused: HostId) -> Result<(), Violation> {
         trace!(self.world, Events, "{} is paused", self.world.host(paused).name);
-        self.world.hold(paused, Thread::ALL, Time::NEVER);
+        self.world.suspend(paused, Thread::ALL, Time::NEVER);
         self.serve_beside(paused, |run| run.finish_beside_paused(paused))
     }
 
@@ -181,8 +181,8 @@ impl Run {
         if self.wait(lease / 2, |run| run.pending().is_none())? || self.world.now() >= deadline {
             return Ok(self.pending());
         }
-        self.world.totals.did(Work::DeadlinesExtended, 1);
-        self.world.hold(paused, &[Thread::Control, Thread::Liveness], self.world.now());
+        self.world.totals.add_work(Work::DeadlinesExtended, 1);
+        self.world.suspend(paused, &[Thread::Control, Thread::Liveness], self.world.now());
         let stands_still = |world: &World, operation: &Operation| {
             let last = world
                 .progress
@@ -194,7 +194,7 @@ impl Run {
             run.pending().is_none()
                 || run.world.guests.pending.values().any(|it| stands_still(&run.world, it))
         })?;
-        self.world.hold(paused, Thread::ALL, Time::NEVER);
+        self.world.suspend(paused, Thread::ALL, Time::NEVER);
         Ok(self.pending())
     }
 
@@ -212,16 +212,16 @@ impl Run {
             }
             if let Some(waiting) = finish(self)? {
                 if self.awaits_only_verification_by(silent) {
-                    self.world.totals.did(Work::StallsForVerification, 1);
-                    self.world.hold(silent, Thread::ALL, self.world.now());
+                    self.world.totals.add_work(Work::StallsForVerification, 1);
+                    self.world.suspend(silent, Thread::ALL, self.world.now());
                     return Ok(());
                 }
                 let host = self.world.host(silent).name.clone();
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
         }
-        self.world.totals.did(Work::HungReplicaTrials, 1);
-        self.world.hold(silent, Thread::ALL, self.world.now());
+        self.world.totals.add_work(Work::HungReplicaTrials, 1);
+        self.world.suspend(silent, Thread::ALL, self.world.now());
         Ok(())
     }
 
@@ -261,38 +261,40 @@ impl Run {
     }
 
     /// Every coalesce and pending snapshot ends, and then every disk and snapshot still holds what it should.
-    fn read_archive(&mut self) -> Result<(), Violation> {
-        let Some(everything) = self.archive.as_ref().map(Archive::everything) else { return Ok(()) };
-        let busy = |run: &Self| {
-            run.archive.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
+    fn read_snapshot_load(&mut self) -> Result<(), Violation> {
+        let Some(everything) = self.snapshot_load.as_ref().map(SnapshotLoad::everything) else {
+            return Ok(());
         };
-        let unkempt = |run: &Self| {
+        let busy = |run: &Self| {
+            run.snapshot_load.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
+        };
+        let unfinished_jobs = |run: &Self| {
             run.world
                 .head()
                 .disks()
                 .find(|disk| disk.history.needs_background_job())
                 .map(|disk| format!("{} needs background jobs: {disk:?}", disk.name))
         };
-        self.settle(|run| busy(run).or_else(|| unkempt(run)))?;
-        self.archive.iter_mut().for_each(|archive| archive.free_disks(&mut self.world));
+        self.settle(|run| busy(run).or_else(|| unfinished_jobs(run)))?;
+        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.free_disks(&mut self.world));
         self.settle(|run| {
             let restricted = run.world.head().disks().find(|disk| disk.access != Access::Anyone);
             let held = run.world.head().held_disks().next();
             restricted.or(held).map(|disk| format!("{} is not freed", disk.name))
         })?;
         for (export, place) in everything {
-            for _ in 0..VISIT {
+            for _ in 0..OPERATOR_INTERVAL_LEASES {
                 let begun = self
-                    .archive
+                    .snapshot_load
                     .as_mut()
-                    .is_none_or(|archive| archive.try_io(&mut self.world, &export, place, None));
+                    .is_none_or(|snapshot_load| snapshot_load.try_io(&mut self.world, &export, place, None));
                 self.settle(busy)?;
                 if begun {
                     break;
                 }
             }
         }
-        self.archive.iter_mut().for_each(|archive| archive.rest(&mut self.world));
+        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.rest(&mut self.world));
         Ok(())
     }
 
@@ -302,15 +304,15 @@ impl Run {
     /// have been done, and only while each of the operator's visits finds more done than the last.
     fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let lease = self.world.lease();
-        let mut limit = self.world.now() + lease * PATIENCE + self.world.setup.settings.grace;
+        let mut limit = self.world.now() + lease * TIMEOUT_LEASES + self.world.setup.settings.grace;
         let before = [Work::Handovers, Work::HandoverBatches].map(|work| self.world.totals.count(work));
         let (mut done, mut is_extended) = ((0, 0), false);
         self.world.progress = Some(Progress::default());
         self.scrub_rot();
-        while !self.wait(lease * VISIT, |run| waiting(run).is_none())? {
+        while !self.wait(lease * OPERATOR_INTERVAL_LEASES, |run| waiting(run).is_none())? {
             trace!(self.world, Events, "the operator finds that {}", waiting(self).unwrap_or_default());
             if self.intervene()? {
-                limit = limit.max(self.world.now() + lease * PATIENCE);
+                limit = limit.max(self.world.now() + lease * TIMEOUT_LEASES);
                 continue;
             }
             let (world, batches) = (&self.world, self.batches_since(before));
@@ -323,7 +325,7 @@ impl Run {
                 return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
             }
         }
-        self.world.totals.did(Work::DeadlinesExtended, is_extended.into());
+        self.world.totals.add_work(Work::DeadlinesExtended, is_extended.into());
         Ok(())
     }
 
@@ -339,13 +341,15 @@ impl Run {
     /// Takes a last resort that is called for, once. Says whether there was one.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
-        self.archive.iter_mut().for_each(|archive| archive.keep_disks_free(&mut self.world));
+        self.snapshot_load
+            .iter_mut()
+            .for_each(|snapshot_load| snapshot_load.keep_disks_free(&mut self.world));
         let Some(through) = self.take_quorum_status()? else { return Ok(false) };
         let world = &mut self.world;
-        if awaits_vouching(world) && !self.has_vouched {
-            self.has_vouched = true;
-            world.totals.did(Work::StallsForVouching, 1);
-            world.hand(through, Input::Control(ToControl::Vouch));
+        if needs_forced_quorum(world) && !self.has_forced_quorum {
+            self.has_forced_quorum = true;
+            world.totals.add_work(Work::StallsForVouching, 1);
+            world.enqueue(through, Input::Control(ToControl::Vouch));
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;
@@ -355,10 +359,10 @@ impl Run {
             && world.has_unaccepted_loss
         {
             world.has_unaccepted_loss = false;
-            world.totals.did(Work::StallsForLoss, 1);
+            world.totals.add_work(Work::StallsForLoss, 1);
             world.command(through, Command::AcceptLoss { slots: world.head().lost_slots() });
         } else if let Some(host) = stranded_gateway(world) {
-            world.totals.did(Work::StallsForGatewayRestart, 1);
+            world.totals.add_work(Work::StallsForGatewayRestart, 1);
             world.stop(host, Ending::Kill);
         } else {
             return Ok(false);
@@ -371,9 +375,9 @@ impl Run {
         let world = &mut self.world;
         let nodes =
             Vec::from_iter(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
-        let Some(through) = world.dice.any(nodes) else { return Ok(None) };
+        let Some(through) = world.rng.any(nodes) else { return Ok(None) };
         world.quorum_status = None;
-        world.hand(through, Input::Control(ToControl::QuorumStatus));
+        world.enqueue(through, Input::Control(ToControl::QuorumStatus));
         self.wait(Duration::from_secs(2), |run| run.world.quorum_status.is_some())?;
         let world = &mut self.world;
         trace!(
@@ -389,15 +393,15 @@ impl Run {
     fn scrub_rot(&mut self) {
         self.world.review_rot();
         for host in self.world.all() {
-            let is_hurt = self.world.is_hurt(host) || self.world.has_lasting_rot();
-            if is_hurt && self.world.totals.has(Fault::BitRot) {
-                self.world.hand(host, Input::Data(ToData::Scrub));
+            let has_open_loss = self.world.has_open_loss(host) || self.world.has_lasting_rot();
+            if has_open_loss && self.world.totals.has(Fault::BitRot) {
+                self.world.enqueue(host, Input::Data(ToData::Scrub));
             }
         }
     }
 
     fn unsteady(&self) -> Option<String> {
-        self.unfinished_io().or_else(|| self.unclean()).or_else(|| unrest(&self.world))
+        self.unfinished_io().or_else(|| self.unclean()).or_else(|| unconverged(&self.world))
     }
 
     fn unfinished_io(&self) -> Option<String> {
@@ -498,7 +502,7 @@ fn has_lost_another(before: &State, world: &World, paused: HostId) -> bool {
 }
 
 /// The voter-recovery rule lets voters wait for an operator only if one of them is gone, or has lost its log.
-fn awaits_vouching(world: &World) -> bool {
+fn needs_forced_quorum(world: &World) -> bool {
     let waits = |quorum_status: &paddock_consensus::QuorumStatus| {
         quorum_status.leader.is_none()
             && quorum_status.voters.iter().any(|&(_, voter)| voter == VoterState::Waiting)
@@ -528,7 +532,7 @@ fn has_lost_a_verifier(world: &World) -> bool {
         let mut copies = world.justified_waits();
         copies.any(|(node, of, verifier)| {
             let host = world.host_of(verifier);
-            let has_lost_data = world.is_hurt(host) && world.may_have_lost_verifier(node, verifier);
+            let has_lost_data = world.has_open_loss(host) && world.may_have_lost_verifier(node, verifier);
             of == slot && (world.retired.contains(&host) || has_lost_data)
         })
     };
@@ -537,5 +541,5 @@ fn has_lost_a_verifier(world: &World) -> bool {
 
 /// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good or was destroyed.
 fn stranded_gateway(world: &World) -> Option<HostId> {
-    world.wary_gateways().find(|&host| is_complete(world) && world.is_stranded(host))
+    world.gateways_waiting_after_rollback().find(|&host| is_complete(world) && world.is_stranded(host))
 }

@@ -6,19 +6,19 @@ use std::collections::BTreeSet;
 
 use paddock_membership::{Event, ProposalId, State, View};
 
-pub(super) struct Follower {
+pub(super) struct LogReader {
     state: State,
     ordered: BTreeSet<ProposalId>,
 }
 
-pub(super) enum Progress {
+pub(super) enum LogStep {
     /// One more entry was applied to `earlier`, and these of its events took effect.
     Entry { earlier: Box<State>, events: Vec<Event> },
     /// A process that starts may install entries that nobody showed, such as the founder's first.
     Gap,
 }
 
-impl Follower {
+impl LogReader {
     pub(super) fn new(head: &View) -> Self {
         Self { state: State::clone(head), ordered: BTreeSet::new() }
     }
@@ -28,13 +28,13 @@ impl Follower {
     }
 
     /// Takes one step towards `head`. `None` once it is there.
-    pub(super) fn advance(&mut self, head: &View) -> Option<Progress> {
+    pub(super) fn advance(&mut self, head: &View) -> Option<LogStep> {
         if self.state.position() == head.position() {
             return None;
         }
         let Some(entry) = head.entries_after(self.state.position()).into_iter().next() else {
             self.state = State::clone(head);
-            return Some(Progress::Gap);
+            return Some(LogStep::Gap);
         };
         let earlier = Box::new(self.state.clone());
         let mut events = Vec::new();
@@ -43,6 +43,6 @@ impl Follower {
                 events.push(proposal.event.clone());
             }
         }
-        Some(Progress::Entry { earlier, events })
+        Some(LogStep::Entry { earlier, events })
     }
 }

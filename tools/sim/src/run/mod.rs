@@ -3,14 +3,14 @@
 //! The seed draws everything: the cluster, the load, which kinds of fault there are at all, and how
 //! often. A run with few kinds goes deep where one with every kind would only thrash.
 
-mod archive;
 mod bounds;
-mod calm;
-mod follower;
-mod full;
+mod convergence;
+mod faults;
+mod full_cluster;
+mod healing;
+mod log_reader;
 mod nemesis;
-mod strikes;
-mod unrest;
+mod snapshot_load;
 mod vms;
 mod workload;
 
@@ -22,14 +22,14 @@ use std::time::Duration;
 use paddock_gateway::Gateway;
 use paddock_types::Time;
 
-use self::archive::Archive;
+pub(crate) use self::convergence::unconverged;
 use self::nemesis::Nemesis;
-pub(crate) use self::unrest::unrest;
+use self::snapshot_load::SnapshotLoad;
 use self::vms::Vms;
 use self::workload::Workload;
 use crate::check::Violation;
-use crate::dice::Dice;
 use crate::features::{Feature, Features};
+use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::totals::{Totals, Work};
 use crate::trace::{Trace, trace};
@@ -47,7 +47,7 @@ pub struct Failure {
 pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
     let outcome = catching_panics(|| {
         let mut run = Run::new(seed, trace)?;
-        let outcome = run.storm().and_then(|()| run.calm());
+        let outcome = run.inject_faults().and_then(|()| run.heal_and_check());
         match outcome.map_err(|violation| run.world.allow_for_rollbacks(violation)) {
             Ok(()) if run.has_given_up_checks() => {
                 run.world.totals.partly_checked_seeds.push(seed);
@@ -63,7 +63,7 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
         }
         let hosts = run.world.hosts.iter().filter_map(|host| host.process.as_ref()?.gateway.as_ref());
         let gave_way: u64 = hosts.map(Gateway::gave_way).sum();
-        run.world.totals.did(Work::RequestsThatGaveWay, gave_way.try_into().expect("runs are short"));
+        run.world.totals.add_work(Work::RequestsThatGaveWay, gave_way.try_into().expect("runs are short"));
         let simulated_millis = run.world.now().as_micros() / 1000;
         Ok(Totals { seeds: 1, simulated_millis, ..run.world.totals })
     });
@@ -73,65 +73,66 @@ pub fn run(seed: u64, trace: Option<Trace>) -> Result<Totals, Failure> {
 struct Run {
     world: World,
     workload: Workload,
-    archive: Option<Archive>,
+    snapshot_load: Option<SnapshotLoad>,
     vms: Option<Vms>,
     nemesis: Nemesis,
-    storm: Duration,
+    fault_phase: Duration,
     /// The operator vouches once in the calm, and once more after the cold start that larger stores take.
-    has_vouched: bool,
+    has_forced_quorum: bool,
 }
 
 impl Run {
     fn new(seed: u64, trace: Option<Trace>) -> Result<Self, Violation> {
-        let (features, mut dice) = (Features::of(seed), Dice::new(seed));
-        let (setup, duel) = (Setup::draw(&mut dice, &features), features.has(Feature::Duel));
+        let (features, mut rng) = (Features::of(seed), Rng::new(seed));
+        let (setup, duel) = (Setup::draw(&mut rng, &features), features.has(Feature::Duel));
         let leases = match features.has(Feature::LongStorm) {
             true => 100,
-            false => dice.pick(&[3, 6, 10, if duel { 6 } else { 20 }]),
+            false => rng.pick(&[3, 6, 10, if duel { 6 } else { 20 }]),
         };
-        let storm = setup.settings.lease * leases;
-        let mut world = World::new(setup, dice.fork(), trace)?;
+        let fault_phase = setup.settings.lease * leases;
+        let mut world = World::new(setup, rng.fork(), trace)?;
         trace!(world, Events, "{features:?}");
         world.totals.features.extend(features.iter().map(|feature| (feature, 1)));
-        let mut workload = Workload::draw(dice.fork(), &world, storm, duel);
+        let mut workload = Workload::draw(rng.fork(), &world, fault_phase, duel);
         if features.has(Feature::Limits) {
             workload.impose_limits();
         }
         if features.has(Feature::Streams) {
             workload.stream(&world);
         }
-        let mut nemesis = Nemesis::draw(dice.fork(), &mut world, storm, duel);
+        let mut nemesis = Nemesis::draw(rng.fork(), &mut world, fault_phase, duel);
         if features.has(Feature::FullDrives) {
             nemesis.fill_drives();
         }
-        let archive = features.has(Feature::Snapshots).then(|| Archive::new(dice.fork(), &world, storm));
-        let vms = features.has(Feature::Reconnection).then(|| Vms::draw(dice.fork(), &world, storm));
-        Ok(Self { world, workload, archive, vms, nemesis, storm, has_vouched: false })
+        let snapshot_load =
+            features.has(Feature::Snapshots).then(|| SnapshotLoad::new(rng.fork(), &world, fault_phase));
+        let vms = features.has(Feature::Reconnection).then(|| Vms::draw(rng.fork(), &world, fault_phase));
+        Ok(Self { world, workload, snapshot_load, vms, nemesis, fault_phase, has_forced_quorum: false })
     }
 
     fn has_given_up_checks(&self) -> bool {
-        self.archive.as_ref().is_some_and(Archive::has_given_up)
+        self.snapshot_load.as_ref().is_some_and(SnapshotLoad::has_given_up)
             || self.vms.as_ref().is_some_and(Vms::has_given_up)
     }
 
-    fn storm(&mut self) -> Result<(), Violation> {
+    fn inject_faults(&mut self) -> Result<(), Violation> {
         // Some storms break over a cluster that is still forming.
-        if !self.world.dice.one_in(8) {
+        if !self.world.rng.one_in(8) {
             let formed =
                 |run: &Self| run.workload.is_running(&run.world) && run.world.head().voters().len() >= 3;
             self.wait(self.world.lease() * 10, formed)?;
         }
         self.nemesis.begin(&mut self.world);
         for _ in 0..2 {
-            self.advance(self.world.now() + self.storm / 2)?;
+            self.advance(self.world.now() + self.fault_phase / 2)?;
             self.world.audit_everything()?;
         }
         Ok(())
     }
 
     /// Says whether the condition came to hold in time.
-    fn wait(&mut self, patience: Duration, mut holds: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
-        let limit = self.world.now() + patience;
+    fn wait(&mut self, timeout: Duration, mut holds: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
+        let limit = self.world.now() + timeout;
         while !holds(self) {
             if self.world.now() >= limit {
                 return Ok(false);
@@ -142,24 +143,26 @@ impl Run {
     }
 
     fn advance(&mut self, limit: Time) -> Result<(), Violation> {
-        let Self { world, workload, archive, vms, nemesis, .. } = self;
+        let Self { world, workload, snapshot_load, vms, nemesis, .. } = self;
         loop {
-            while let Some(sighting) = world.sightings.pop_front() {
-                workload.see(world, &sighting);
-                archive.iter_mut().try_for_each(|archive| archive.see(world, &sighting))?;
-                vms.iter_mut().try_for_each(|vms| vms.see(world, &sighting))?;
-                nemesis.see(world, &sighting)?;
+            while let Some(observation) = world.observations.pop_front() {
+                workload.observe(world, &observation);
+                snapshot_load
+                    .iter_mut()
+                    .try_for_each(|snapshot_load| snapshot_load.observe(world, &observation))?;
+                vms.iter_mut().try_for_each(|vms| vms.observe(world, &observation))?;
+                nemesis.observe(world, &observation)?;
             }
-            let cue = archive.iter().map(Archive::due).chain(vms.iter().map(Vms::due));
-            let cue = cue.fold(workload.due().min(nemesis.due()), Time::min);
-            if world.step(cue.min(limit))? {
+            let next_action = snapshot_load.iter().map(SnapshotLoad::due).chain(vms.iter().map(Vms::due));
+            let next_action = next_action.fold(workload.due().min(nemesis.due()), Time::min);
+            if world.step(next_action.min(limit))? {
                 continue;
             }
-            if cue > limit {
+            if next_action > limit {
                 return Ok(());
             }
             workload.act(world);
-            archive.iter_mut().for_each(|archive| archive.act(world));
+            snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.act(world));
             vms.iter_mut().for_each(|vms| vms.act(world));
             nemesis.act(world, workload)?;
         }

@@ -5,15 +5,15 @@ use std::time::Duration;
 use paddock_types::Time;
 
 use super::workload::Workload;
-use crate::agenda::Agenda;
 use crate::check::Violation;
-use crate::clock::TRUE_PACE;
-use crate::dice::Dice;
+use crate::clock::TRUE_RATE;
+use crate::event_queue::EventQueue;
 use crate::host::{HostId, Input, Media, ToData};
+use crate::rng::Rng;
 use crate::setup::AMPLE_BYTES;
 use crate::totals::Fault;
 use crate::trace::trace;
-use crate::world::{Sighting, Traffic, World};
+use crate::world::{Observation, Traffic, World};
 
 /// The faults that the nemesis picks from, with their weights in a run that has them.
 const FAULTS: &[(Fault, u32)] = &[
@@ -60,29 +60,29 @@ const DUEL: &[(Fault, u32)] = &[
 ];
 
 pub(super) struct Nemesis {
-    pub(super) dice: Dice,
-    pub(super) cues: Agenda<Cue>,
+    pub(super) rng: Rng,
+    pub(super) actions: EventQueue<Action>,
     faults: Vec<(Fault, u32)>,
     /// The longest wait between two faults, and the longest that one lasts.
     gap: Duration,
     longest: Duration,
     /// One new state in so many draws a fault at once, since changes are when things go wrong.
-    ambush: u32,
+    fault_on_change: u32,
     /// Whether a node may lose data before the last loss is made good.
-    pub(super) reckless: bool,
+    pub(super) allows_second_loss: bool,
     /// Whom the next fault prefers.
     pub(super) target: Option<HostId>,
-    pub(super) obstacles: u64,
+    pub(super) last_fault_id: u64,
     duel: bool,
-    raging: bool,
+    is_injecting: bool,
 }
 
 #[derive(Debug)]
-pub(super) enum Cue {
+pub(super) enum Action {
     /// Any fault, and the next one after it.
-    Storm,
+    NextFault,
     /// Any fault, or the one given, aimed at a host.
-    Strike(Option<Fault>, Option<HostId>),
+    Inject(Option<Fault>, Option<HostId>),
     RollBack {
         host: HostId,
         to: Box<Media>,
@@ -102,130 +102,134 @@ pub(super) enum Cue {
 }
 
 impl Nemesis {
-    pub(super) fn draw(mut dice: Dice, world: &mut World, storm: Duration, duel: bool) -> Self {
-        let rarity = dice.pick(&[2, 3, 3, 5]);
-        let mut is_in = |weight| if duel { weight > 6 || dice.one_in(2) } else { dice.one_in(rarity) };
+    pub(super) fn draw(mut rng: Rng, world: &mut World, fault_phase: Duration, duel: bool) -> Self {
+        let rarity = rng.pick(&[2, 3, 3, 5]);
+        let mut is_in = |weight| if duel { weight > 6 || rng.one_in(2) } else { rng.one_in(rarity) };
         let faults = if duel { DUEL } else { FAULTS }
             .iter()
             .map(|&(fault, weight)| (fault, weight * u32::from(is_in(weight))));
         let faults = faults.collect();
         if world.setup.capacity_bytes < AMPLE_BYTES {
-            world.totals.suffered(Fault::SmallStores);
+            world.totals.add_fault(Fault::SmallStores);
         }
         let nemesis = Self {
-            cues: Agenda::new(),
+            actions: EventQueue::new(),
             faults,
-            gap: storm.min(world.lease() * 20) * 2
-                / dice.pick(if duel { &[25, 50, 100, 200] } else { &[4, 10, 25, 50] }),
-            longest: world.lease() * dice.pick(if duel { &[1, 1, 2, 4] } else { &[1, 4, 8, 16] }),
-            ambush: dice.pick(&[0, 0, 10, 3]),
-            reckless: dice.one_in(10),
+            gap: fault_phase.min(world.lease() * 20) * 2
+                / rng.pick(if duel { &[25, 50, 100, 200] } else { &[4, 10, 25, 50] }),
+            longest: world.lease() * rng.pick(if duel { &[1, 1, 2, 4] } else { &[1, 4, 8, 16] }),
+            fault_on_change: rng.pick(&[0, 0, 10, 3]),
+            allows_second_loss: rng.one_in(10),
             target: None,
-            obstacles: 0,
+            last_fault_id: 0,
             duel,
-            raging: false,
-            dice,
+            is_injecting: false,
+            rng,
         };
-        let Self { gap, longest, ambush, reckless, .. } = nemesis;
+        let Self { gap, longest, fault_on_change, allows_second_loss, .. } = nemesis;
         let faults: Vec<_> =
             nemesis.faults.iter().filter(|(_, weight)| *weight > 0).map(|(fault, _)| fault).collect();
         trace!(
             world,
             Events,
-            "{storm:?} of {faults:?}; gap {gap:?}, longest {longest:?}, ambush {ambush}, reckless {reckless}"
+            "{fault_phase:?} of {faults:?}; gap {gap:?}, longest {longest:?}, ambush {fault_on_change}, reckless {allows_second_loss}"
         );
         nemesis
     }
 
     pub(super) fn fill_drives(&mut self) {
         self.faults.push((Fault::FullDrive, 6));
-        if self.dice.one_in(2) {
+        if self.rng.one_in(2) {
             self.faults.push((Fault::ExhaustedDrive, 6));
         }
     }
 
     pub(super) fn begin(&mut self, world: &mut World) {
-        self.raging = true;
-        self.cues.at(world.now(), Cue::Storm);
+        self.is_injecting = true;
+        self.actions.at(world.now(), Action::NextFault);
         // Consistency checks and resyncs tidy up within moments, and would hide most of what can go wrong before they have.
         for traffic in [Traffic::ConsistencyChecks, Traffic::ResyncData] {
-            if self.dice.one_in(if self.duel { 2 } else { 8 }) {
+            if self.rng.one_in(if self.duel { 2 } else { 8 }) {
                 let everyone = Vec::from_iter(world.all());
-                self.dam(world, traffic, [everyone.clone(), everyone], Time::NEVER);
+                self.add_interceptor(world, traffic, [everyone.clone(), everyone], Time::NEVER);
             }
         }
     }
 
     /// No more faults, and no more mending: that is now up to the caller.
     pub(super) fn end(&mut self) {
-        (self.raging, self.cues) = (false, Agenda::new());
+        (self.is_injecting, self.actions) = (false, EventQueue::new());
     }
 
     pub(super) fn due(&self) -> Time {
-        self.cues.due()
+        self.actions.due()
     }
 
     /// When a fault that begins now should end.
     pub(super) fn later(&mut self, world: &World) -> Time {
-        world.now() + self.dice.any_scale(self.longest)
+        world.now() + self.rng.any_scale(self.longest)
     }
 
     pub(super) fn act(&mut self, world: &mut World, workload: &mut Workload) -> Result<(), Violation> {
-        match self.cues.next(world.now()) {
-            Some(Cue::Storm) => {
-                self.cues.at(world.now(), Cue::Strike(None, None));
-                self.cues.at(world.now() + self.dice.up_to(self.gap), Cue::Storm);
+        match self.actions.next(world.now()) {
+            Some(Action::NextFault) => {
+                self.actions.at(world.now(), Action::Inject(None, None));
+                self.actions.at(world.now() + self.rng.up_to(self.gap), Action::NextFault);
             }
-            Some(Cue::Strike(fault, target)) => {
+            Some(Action::Inject(fault, target)) => {
                 self.target = target;
-                if let Some(fault) = fault.or_else(|| self.dice.weighted(&self.faults))
-                    && self.strike(fault, world, workload).is_some()
+                if let Some(fault) = fault.or_else(|| self.rng.weighted(&self.faults))
+                    && self.inject(fault, world, workload).is_some()
                 {
-                    world.totals.suffered(fault);
+                    world.totals.add_fault(fault);
                 }
             }
-            Some(Cue::RollBack { host, to, tries }) => self.roll_back(world, host, to, tries),
-            Some(Cue::RollBackLate { host, to, partner }) => self.roll_back_late(world, host, *to, partner),
-            Some(Cue::Clear(obstacle)) => {
-                trace!(world, Events, "obstacle {obstacle} is cleared");
-                world.network.clear(obstacle);
-                let held = world.dams.remove(&obstacle).filter(|_| !self.dice.one_in(3));
-                world.send_on(held.map(|dam| dam.held).unwrap_or_default());
+            Some(Action::RollBack { host, to, tries }) => self.roll_back(world, host, to, tries),
+            Some(Action::RollBackLate { host, to, partner }) => {
+                self.roll_back_late(world, host, *to, partner)
             }
-            Some(Cue::Start(host)) => world.start(host)?,
-            Some(Cue::TrueClock(host)) => world.set_pace(host, TRUE_PACE),
-            Some(Cue::Scrub(host)) => world.hand(host, Input::Data(ToData::Scrub)),
-            Some(Cue::FreeDrive(host)) => world.free_drive(host),
+            Some(Action::Clear(link_fault)) => {
+                trace!(world, Events, "obstacle {link_fault} is cleared");
+                world.network.clear(link_fault);
+                let held = world.interceptors.remove(&link_fault).filter(|_| !self.rng.one_in(3));
+                world.forward(held.map(|interceptor| interceptor.held).unwrap_or_default());
+            }
+            Some(Action::Start(host)) => world.start(host)?,
+            Some(Action::TrueClock(host)) => world.set_clock_rate(host, TRUE_RATE),
+            Some(Action::Scrub(host)) => world.enqueue(host, Input::Data(ToData::Scrub)),
+            Some(Action::FreeDrive(host)) => world.free_drive(host),
             None => {}
         }
         Ok(())
     }
 
-    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) -> Result<(), Violation> {
-        match sighting {
-            &Sighting::Stopped(host) => {
-                let at = if self.raging { self.later(world) } else { world.now() };
-                self.cues.at(at, Cue::Start(host));
+    pub(super) fn observe(&mut self, world: &mut World, observation: &Observation) -> Result<(), Violation> {
+        match observation {
+            &Observation::Stopped(host) => {
+                let at = if self.is_injecting { self.later(world) } else { world.now() };
+                self.actions.at(at, Action::Start(host));
             }
-            Sighting::NewHead(earlier) => {
+            Observation::NewHead(earlier) => {
                 let head = std::sync::Arc::clone(world.head());
                 let changed_hands =
                     head.slots_changed_since(earlier).into_iter().any(|slot| earlier.slot(slot).is_some());
-                if changed_hands && self.dice.one_in(4) {
+                if changed_hands && self.rng.one_in(4) {
                     world.audit_everything()?;
                 }
-                if self.raging && self.dice.one_in(self.ambush) {
+                if self.is_injecting && self.rng.one_in(self.fault_on_change) {
                     let changed =
                         head.members().filter(|&(node, member)| earlier.member(node) != Some(member));
                     let moving = head
                         .moves()
                         .flat_map(|(_, moving)| [moving.incoming_replica, moving.outgoing_replica]);
                     let target = self
-                        .dice
+                        .rng
                         .any(changed.map(|(node, _)| node).chain(moving))
                         .map(|node| world.host_of(node));
-                    self.cues
-                        .at(world.now() + self.dice.any_scale(world.lease() / 8), Cue::Strike(None, target));
+                    self.actions.at(
+                        world.now() + self.rng.any_scale(world.lease() / 8),
+                        Action::Inject(None, target),
+                    );
                 }
             }
             _ => {}

@@ -8,27 +8,27 @@ use paddock_gateway::{ClientId, IoError};
 use paddock_membership::{Command, Hold, Limits};
 use paddock_types::{BLOCK_BYTES, DiskId, OBJECT_BLOCKS, OBJECT_BYTES, Time};
 
-use crate::agenda::Agenda;
-use crate::dice::Dice;
+use crate::event_queue::EventQueue;
 use crate::guest::{Client, Kind};
 use crate::host::HostId;
-use crate::world::{Sighting, World};
+use crate::rng::Rng;
+use crate::world::{Observation, World};
 
 pub(super) struct Workload {
-    dice: Dice,
-    cues: Agenda<Cue>,
+    rng: Rng,
+    actions: EventQueue<Action>,
     pub(super) disks: Vec<Plan>,
     mix: [(Kind, u32); 4],
     depth: usize,
     /// The longest wait between an answer and the next operation.
-    think: Duration,
+    max_think_time: Duration,
     /// After one answer in so many, the guest closes its disk and opens it anywhere.
-    wander: u32,
-    pub(super) pace: Pace,
+    move_host: u32,
+    pub(super) activity: Activity,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Pace {
+pub(super) enum Activity {
     Busy,
     /// Disks are kept open, and get no operations but those that are asked for.
     Idle,
@@ -49,9 +49,9 @@ pub(super) struct Plan {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Cue {
+enum Action {
     /// Makes sure that the disk exists and has a client.
-    Tend(usize),
+    EnsureClient(usize),
     Open(usize, HostId),
     Issue(ClientId),
     /// Gives some disk other limits, or none.
@@ -59,33 +59,42 @@ enum Cue {
 }
 
 impl Workload {
-    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration, duel: bool) -> Self {
+    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration, duel: bool) -> Self {
         let disks: Vec<_> = match duel {
-            true => vec![Plan::of_hot_blocks(&mut dice, world)],
+            true => vec![Plan::of_hot_blocks(&mut rng, world)],
             false => {
-                (1..=dice.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut dice, world, number)).collect()
+                (1..=rng.pick(&[1, 1, 1, 2, 3])).map(|number| Plan::draw(&mut rng, world, number)).collect()
             }
         };
-        let depth = dice.pick(&[1, 1, 2, 4, 8]);
-        let operations = dice.pick(if duel { &[100, 250, 500] } else { &[40, 100, 250] })
-            * u32::try_from(storm.as_micros().div_ceil(world.lease().as_micros() * 10))
+        let depth = rng.pick(&[1, 1, 2, 4, 8]);
+        let operations = rng.pick(if duel { &[100, 250, 500] } else { &[40, 100, 250] })
+            * u32::try_from(fault_phase.as_micros().div_ceil(world.lease().as_micros() * 10))
                 .expect("storms are short");
         let mix = [
-            (Kind::Read, dice.pick(if duel { &[8, 40, 200] } else { &[2, 8, 24] })),
+            (Kind::Read, rng.pick(if duel { &[8, 40, 200] } else { &[2, 8, 24] })),
             (Kind::Write, 8),
-            (Kind::Zero, dice.pick(&[0, 1, 4])),
-            (Kind::Status, dice.pick(&[0, 1, 4])),
+            (Kind::Zero, rng.pick(&[0, 1, 4])),
+            (Kind::Status, rng.pick(&[0, 1, 4])),
         ];
         let streams = u32::try_from(depth * disks.len()).expect("there are few");
-        let mut cues = Agenda::new();
-        (0..disks.len()).for_each(|disk| cues.at(Time::ZERO, Cue::Tend(disk)));
+        let mut actions = EventQueue::new();
+        (0..disks.len()).for_each(|disk| actions.at(Time::ZERO, Action::EnsureClient(disk)));
         // A span of any scale is an eighth of the longest, on average.
-        let think = storm * streams * 8 / operations;
-        Self { wander: dice.pick(&[0, 0, 100, 15]), dice, cues, disks, mix, depth, think, pace: Pace::Busy }
+        let max_think_time = fault_phase * streams * 8 / operations;
+        Self {
+            move_host: rng.pick(&[0, 0, 100, 15]),
+            rng,
+            actions,
+            disks,
+            mix,
+            depth,
+            max_think_time,
+            activity: Activity::Busy,
+        }
     }
 
     pub(super) fn impose_limits(&mut self) {
-        self.cues.at(Time::ZERO, Cue::Limit);
+        self.actions.at(Time::ZERO, Action::Limit);
     }
 
     /// Most writes to the first disk follow one another, and its reads cover all that they wrote.
@@ -95,7 +104,7 @@ impl Workload {
     }
 
     pub(super) fn due(&self) -> Time {
-        self.cues.due()
+        self.actions.due()
     }
 
     /// Whether every disk has a guest that has it open.
@@ -117,42 +126,45 @@ impl Workload {
     }
 
     pub(super) fn act(&mut self, world: &mut World) {
-        match self.cues.next(world.now()) {
-            Some(Cue::Tend(disk)) => {
-                self.tend(world, disk);
-                self.cues.at(world.now() + world.lease() / 4, Cue::Tend(disk));
+        match self.actions.next(world.now()) {
+            Some(Action::EnsureClient(disk)) => {
+                self.ensure_client(world, disk);
+                self.actions.at(world.now() + world.lease() / 4, Action::EnsureClient(disk));
             }
-            Some(Cue::Open(disk, host)) => self.open(world, disk, host),
-            Some(Cue::Issue(client)) if self.pace == Pace::Busy => {
-                let kind = self.dice.weighted(&self.mix).expect("there are always writes");
+            Some(Action::Open(disk, host)) => self.open(world, disk, host),
+            Some(Action::Issue(client)) if self.activity == Activity::Busy => {
+                let kind = self.rng.weighted(&self.mix).expect("there are always writes");
                 self.issue(world, client, kind);
             }
-            Some(Cue::Limit) if self.pace == Pace::Busy => {
+            Some(Action::Limit) if self.activity == Activity::Busy => {
                 self.limit(world);
-                self.cues.at(world.now() + self.dice.up_to(world.lease() * 3), Cue::Limit);
+                self.actions.at(world.now() + self.rng.up_to(world.lease() * 3), Action::Limit);
             }
-            Some(Cue::Issue(_) | Cue::Limit) | None => {}
+            Some(Action::Issue(_) | Action::Limit) | None => {}
         }
     }
 
-    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) {
-        match *sighting {
-            Sighting::Opened(id, Ok(())) => {
-                (0..self.depth).for_each(|_| self.cues.at(world.now(), Cue::Issue(id)));
+    pub(super) fn observe(&mut self, world: &mut World, observation: &Observation) {
+        match *observation {
+            Observation::Opened(id, Ok(())) => {
+                (0..self.depth).for_each(|_| self.actions.at(world.now(), Action::Issue(id)));
             }
-            Sighting::Done { ref operation, result: Err(IoError::Fenced), .. } => {
+            Observation::Done { ref operation, result: Err(IoError::Fenced), .. } => {
                 world.close(operation.client)
             }
-            Sighting::Done { ref operation, .. }
-                if self.pace == Pace::Busy && self.dice.one_in(self.wander) =>
+            Observation::Done { ref operation, .. }
+                if self.activity == Activity::Busy && self.rng.one_in(self.move_host) =>
             {
                 world.close(operation.client);
                 self.open_elsewhere(world, operation.disk, None);
             }
-            Sighting::Done { ref operation, .. } => {
-                self.cues.at(world.now() + self.dice.any_scale(self.think), Cue::Issue(operation.client));
+            Observation::Done { ref operation, .. } => {
+                self.actions.at(
+                    world.now() + self.rng.any_scale(self.max_think_time),
+                    Action::Issue(operation.client),
+                );
             }
-            Sighting::Dropped(client) => {
+            Observation::Dropped(client) => {
                 world.end_client(client.identity);
                 self.open_elsewhere(world, client.disk, None);
             }
@@ -164,21 +176,21 @@ impl Workload {
     pub(super) fn issue(&mut self, world: &mut World, id: ClientId, kind: Kind) -> Option<Range<u64>> {
         let client = world.guests.clients.get(&id).filter(|client| client.admission.is_some())?;
         let plan = self.disks.iter_mut().find(|plan| plan.id == Some(client.disk))?;
-        if let Some(next) = plan.stream.as_mut().filter(|_| kind == Kind::Write && !self.dice.one_in(12)) {
-            let end = (*next + self.dice.pick(&[16, 200, 256, 512])).min(OBJECT_BLOCKS.into());
+        if let Some(next) = plan.stream.as_mut().filter(|_| kind == Kind::Write && !self.rng.one_in(12)) {
+            let end = (*next + self.rng.pick(&[16, 200, 256, 512])).min(OBJECT_BLOCKS.into());
             let sectors = world.guests.sectors.of_blocks(*next..end);
             *next = end % u64::from(OBJECT_BLOCKS);
             world.submit(id, kind, sectors.clone());
             return Some(sectors);
         }
-        let patch = self.dice.pick(&plan.patches);
+        let patch = self.rng.pick(&plan.patches);
         let in_a_block = world.guests.sectors.in_a_block();
         let longest =
-            self.dice.pick(&[1, 1, in_a_block, in_a_block * 3, u64::MAX]).min(patch.end - patch.start);
-        let count = self.dice.within(1..=longest);
-        let mut sectors = self.dice.within(patch.start..=patch.end - count);
+            self.rng.pick(&[1, 1, in_a_block, in_a_block * 3, u64::MAX]).min(patch.end - patch.start);
+        let count = self.rng.within(1..=longest);
+        let mut sectors = self.rng.within(patch.start..=patch.end - count);
         let mut end = sectors + count;
-        if self.dice.one_in(2) {
+        if self.rng.one_in(2) {
             (sectors, end) =
                 (sectors - sectors % in_a_block, end.next_multiple_of(in_a_block).min(patch.end));
         }
@@ -190,28 +202,28 @@ impl Workload {
     pub(super) fn open_elsewhere(&mut self, world: &World, disk: DiskId, avoided: Option<HostId>) {
         let hosts = world.running().filter(|&host| Some(host) != avoided);
         if let (Some(disk), Some(host)) =
-            (self.disks.iter().position(|plan| plan.id == Some(disk)), self.dice.any(hosts))
+            (self.disks.iter().position(|plan| plan.id == Some(disk)), self.rng.any(hosts))
         {
-            self.cues.at(world.now() + self.dice.any_scale(world.lease() / 4), Cue::Open(disk, host));
+            self.actions.at(world.now() + self.rng.any_scale(world.lease() / 4), Action::Open(disk, host));
         }
     }
 
     /// The limits bind in a burst, but hold no request for as long as the checks of progress wait.
     fn limit(&mut self, world: &mut World) {
-        let plan = self.dice.pick(&self.disks);
-        let through = self.dice.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
+        let plan = self.rng.pick(&self.disks);
+        let through = self.rng.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
         let (Some(disk), Some((host, _))) = (plan.id, through) else { return };
         let largest = plan.patches.iter().map(|patch| world.guests.sectors.bytes(patch) as u64).max();
         let rate = u64::try_from(50_000 / world.lease().as_millis()).expect("a lease is short");
         let limits = Limits {
-            operations_per_second: NonZeroU64::new(rate * self.dice.pick(&[0, 1, 4])),
-            bytes_per_second: NonZeroU64::new(rate * largest.unwrap_or(0) * self.dice.pick(&[0, 1])),
-            burst: world.lease() / self.dice.pick(&[u32::MAX, 10]),
+            operations_per_second: NonZeroU64::new(rate * self.rng.pick(&[0, 1, 4])),
+            bytes_per_second: NonZeroU64::new(rate * largest.unwrap_or(0) * self.rng.pick(&[0, 1])),
+            burst: world.lease() / self.rng.pick(&[u32::MAX, 10]),
         };
         world.command(host, Command::LimitDisk { disk, limits });
     }
 
-    fn tend(&mut self, world: &mut World, at: usize) {
+    fn ensure_client(&mut self, world: &mut World, at: usize) {
         let plan = &mut self.disks[at];
         if plan.id.is_some_and(|id| world.head().disk(id).is_none()) {
             // The disk was removed, and its guest goes on to a new one.
@@ -219,7 +231,7 @@ impl Workload {
         }
         plan.id = world.head().disk_named(&plan.name).map(|disk| disk.id);
         let Some(id) = plan.id else {
-            let through = self.dice.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
+            let through = self.rng.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
             if let Some((host, _)) = through.filter(|_| world.head().placement().zones() >= 3) {
                 world.command(host, Command::CreateDisk { name: plan.name.clone(), size: plan.size });
             }
@@ -228,9 +240,9 @@ impl Workload {
         let current = self.client(world, at);
         let clients = || world.guests.clients.iter().filter(|(_, client)| client.disk == id);
         let opening = clients().any(|(_, client)| client.admission.is_none());
-        if self.pace != Pace::Busy {
+        if self.activity != Activity::Busy {
             let unwanted = |&(&id, client): &(&ClientId, &Client)| {
-                self.pace == Pace::Closed
+                self.activity == Activity::Closed
                     || Some(id) != current && (client.admission.is_some() || current.is_some())
             };
             Vec::from_iter(clients().filter(unwanted).map(|(&id, _)| id))
@@ -240,7 +252,7 @@ impl Workload {
         self.operate(world, at, id, current.is_some());
         if current.is_none()
             && !opening
-            && let Some(host) = self.dice.any(world.running())
+            && let Some(host) = self.rng.any(world.running())
         {
             self.open(world, at, host);
         }
@@ -249,12 +261,12 @@ impl Workload {
     /// The operator readmits a barred host, and in the storm does not always wait for the hold on a disk with no guest.
     fn operate(&mut self, world: &mut World, at: usize, disk: DiskId, has_guest: bool) {
         let name = &self.disks[at].name;
-        if let Some(host) = self.dice.any(world.head().barred_hosts(name)) {
+        if let Some(host) = self.rng.any(world.head().barred_hosts(name)) {
             world.command_anywhere(Command::Readmit { host, disk: Some(name.clone()) });
         }
         let owner = world.head().disk(disk).and_then(|disk| disk.ownership.owner());
         let is_held = owner.is_some_and(|owner| matches!(owner.hold, Hold::Running(_)));
-        if is_held && !has_guest && self.pace == Pace::Busy && self.dice.one_in(2) {
+        if is_held && !has_guest && self.activity == Activity::Busy && self.rng.one_in(2) {
             world.command_anywhere(Command::TakeOver { disk });
         }
     }
@@ -263,37 +275,35 @@ impl Workload {
     fn open(&mut self, world: &mut World, disk: usize, host: HostId) {
         let Plan { id: Some(id), ref name, .. } = self.disks[disk] else { return };
         let taken = world.guests.clients.values().any(|client| client.disk == id && client.host == host);
-        if world.takes_guests(host) && !taken && self.pace != Pace::Closed {
+        if world.takes_guests(host) && !taken && self.activity != Activity::Closed {
             world.open(host, id, name, None);
         }
     }
 }
 
 impl Plan {
-    fn of_hot_blocks(dice: &mut Dice, world: &World) -> Self {
-        let patches = (0..dice.pick(&[1, 1, 3]))
-            .map(|block| world.guests.sectors.of_blocks(block..block + 1))
-            .collect();
+    fn of_hot_blocks(rng: &mut Rng, world: &World) -> Self {
+        let patches =
+            (0..rng.pick(&[1, 1, 3])).map(|block| world.guests.sectors.of_blocks(block..block + 1)).collect();
         Self { name: "d1".into(), size: OBJECT_BYTES, id: None, patches, stream: None }
     }
 
-    fn draw(dice: &mut Dice, world: &World, number: usize) -> Self {
+    fn draw(rng: &mut Rng, world: &World, number: usize) -> Self {
         let sectors = &world.guests.sectors;
-        let objects: u64 = dice.pick(&[1, 1, 1, 2, 2, 3, 4, 4, 8, 64]);
+        let objects: u64 = rng.pick(&[1, 1, 1, 2, 2, 3, 4, 4, 8, 64]);
         let blocks = objects * u64::from(OBJECT_BLOCKS);
         let mut patches = Vec::new();
-        for _ in 0..dice.pick(&[1, 1, 2, 4]) {
-            let count = if dice.one_in(60) { 300 } else { dice.pick(&[1, 1, 1, 2, 2, 5, 12, 40]) };
-            let border = dice.within(0..=objects) * u64::from(OBJECT_BLOCKS);
-            let start =
-                if dice.one_in(3) { border.saturating_sub(count / 2) } else { dice.within(0..=blocks) };
+        for _ in 0..rng.pick(&[1, 1, 2, 4]) {
+            let count = if rng.one_in(60) { 300 } else { rng.pick(&[1, 1, 1, 2, 2, 5, 12, 40]) };
+            let border = rng.within(0..=objects) * u64::from(OBJECT_BLOCKS);
+            let start = if rng.one_in(3) { border.saturating_sub(count / 2) } else { rng.within(0..=blocks) };
             let start = start.min(blocks - count);
             patches.push(sectors.of_blocks(start..start + count));
         }
         if objects > 16 {
             // Objects that are 16 apart share a slot, whose resyncs then take several pages.
             let first = |object: u64| object * u64::from(OBJECT_BLOCKS);
-            let objects = objects * dice.pick(&[1, 4]);
+            let objects = objects * rng.pick(&[1, 4]);
             patches.extend(
                 (0..objects)
                     .filter(|object| object % 16 < 2)
@@ -303,7 +313,7 @@ impl Plan {
         let end = patches.iter().map(|patch| sectors.offset(patch.end)).max().unwrap_or_default();
         let mut size = end.next_multiple_of(OBJECT_BYTES).max(objects * OBJECT_BYTES);
         let last = size / BLOCK_BYTES as u64 * sectors.in_a_block();
-        if sectors.bytes(&(last..last + 1)) == 512 && dice.one_in(2) {
+        if sectors.bytes(&(last..last + 1)) == 512 && rng.one_in(2) {
             // The disk ends within a block.
             size += 512;
             patches.push(last - sectors.in_a_block()..last + 1);

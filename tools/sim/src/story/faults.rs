@@ -5,11 +5,11 @@ use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
 use crate::host::{Input, Media, ToData, locate};
 use crate::totals::Fault;
-use crate::world::Dam;
+use crate::world::Interceptor;
 
 /// Traffic that is being held back.
 #[derive(Clone, Copy, Debug)]
-pub struct Hold(u64);
+pub struct Interception(u64);
 
 /// A copy of a node's whole data folder.
 #[derive(Clone, Debug)]
@@ -25,45 +25,46 @@ impl Backup {
 
 impl Cluster {
     /// Holds back what these hosts send to those, from now until it is released or lost.
-    pub fn hold(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Hold {
-        self.holds += 1;
-        self.world
-            .dams
-            .insert(self.holds, Dam { traffic, from: from.into(), to: to.into(), held: Vec::new() });
-        Hold(self.holds)
+    pub fn intercept(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Interception {
+        self.interceptions += 1;
+        self.world.interceptors.insert(
+            self.interceptions,
+            Interceptor { traffic, from: from.into(), to: to.into(), held: Vec::new() },
+        );
+        Interception(self.interceptions)
     }
 
-    pub fn hold_all(&mut self, traffic: Traffic) -> Hold {
-        self.hold(traffic, &self.everyone(), &self.everyone())
+    pub fn intercept_all(&mut self, traffic: Traffic) -> Interception {
+        self.intercept(traffic, &self.everyone(), &self.everyone())
     }
 
-    pub fn is_holding(&self, hold: Hold) -> bool {
-        !self.world.dams[&hold.0].held.is_empty()
+    pub fn has_intercepted(&self, interception: Interception) -> bool {
+        !self.world.interceptors[&interception.0].held.is_empty()
     }
 
     /// What was held arrives now.
-    pub fn release(&mut self, hold: Hold) {
-        let dam = self.world.dams.remove(&hold.0).expect("it is still held");
-        self.world.send_on(dam.held);
+    pub fn release(&mut self, interception: Interception) {
+        let interceptor = self.world.interceptors.remove(&interception.0).expect("it is still held");
+        self.world.forward(interceptor.held);
     }
 
     /// What was held never arrives.
-    pub fn lose(&mut self, hold: Hold) {
-        self.world.dams.remove(&hold.0);
+    pub fn lose(&mut self, interception: Interception) {
+        self.world.interceptors.remove(&interception.0);
     }
 
     pub fn pause(&mut self, host: HostId, threads: &[Thread]) {
-        self.world.hold(host, threads, Time::NEVER);
+        self.world.suspend(host, threads, Time::NEVER);
     }
 
-    pub fn hang_disk(&mut self, node: HostId) {
-        self.world.hang_disk(node, Time::NEVER);
+    pub fn hang_drive(&mut self, node: HostId) {
+        self.world.hang_drive(node, Time::NEVER);
     }
 
     /// Ends a pause, or a hang of the disk.
     pub fn resume(&mut self, host: HostId) {
-        self.world.hold(host, Thread::ALL, self.world.now());
-        self.world.hang_disk(host, self.world.now());
+        self.world.suspend(host, Thread::ALL, self.world.now());
+        self.world.hang_drive(host, self.world.now());
     }
 
     /// Returns once the process has ended.
@@ -108,7 +109,7 @@ impl Cluster {
 
     /// Restarts a node with a store of this size.
     pub fn set_capacity(&mut self, node: HostId, bytes: u64) {
-        self.world.totals.suffered(Fault::SmallStores);
+        self.world.totals.add_fault(Fault::SmallStores);
         let usual = std::mem::replace(&mut self.world.setup.capacity_bytes, bytes);
         self.stop(node, Ending::Kill);
         self.start(node);
@@ -117,13 +118,13 @@ impl Cluster {
 
     /// Another program fills the node's file system at a stroke. The node keeps its ballast.
     pub fn fill_drive(&mut self, node: HostId) {
-        self.world.totals.suffered(Fault::FullDrive);
+        self.world.totals.add_fault(Fault::FullDrive);
         self.world.fill_drive(node, Fault::FullDrive, 0);
     }
 
     /// The same, and the node's ballast is used up as well.
     pub fn exhaust_drive(&mut self, node: HostId) {
-        self.world.totals.suffered(Fault::ExhaustedDrive);
+        self.world.totals.add_fault(Fault::ExhaustedDrive);
         self.world.fill_drive(node, Fault::ExhaustedDrive, 0);
     }
 
@@ -133,7 +134,7 @@ impl Cluster {
 
     /// Cuts the node's power, and empties its data folder.
     pub fn wipe(&mut self, node: HostId) {
-        let blank = Media::blank(&mut self.world.dice);
+        let blank = Media::blank(&mut self.world.rng);
         self.restore(node, Backup(blank));
     }
 
@@ -166,14 +167,14 @@ impl Cluster {
 
     /// Garbles the node's copy of the block, and restarts it so that no cache hides that.
     #[track_caller]
-    pub fn rot_block(&mut self, node: HostId, block: Block) {
+    pub fn corrupt_block(&mut self, node: HostId, block: Block) {
         self.stop(node, Ending::PowerLoss);
-        self.rot_block_unnoticed(node, block);
+        self.corrupt_block_unnoticed(node, block);
         self.start(node);
     }
 
     #[track_caller]
-    pub fn rot_block_unnoticed(&mut self, node: HostId, block: Block) {
+    pub fn corrupt_block_unnoticed(&mut self, node: HostId, block: Block) {
         let (object, range) = locate(self.state().disk(block.disk).expect("the disk exists"), block.number);
         let mut device = self.world.host(node).media.device.clone();
         let mut copies = self.world.host(node).media.blocks().expect("the stamps can be read");
@@ -182,12 +183,12 @@ impl Cluster {
         let newest = copies.into_iter().map(|(_, copy)| copy).max_by_key(|copy| copy.version);
         let page = newest.and_then(|copy| copy.offset).expect("the node has data for the block");
         device.damage(page, &[0xff; BLOCK_BYTES]);
-        self.world.put_rotten(node, device, page);
+        self.world.put_corrupt(node, device, page);
     }
 
     /// Garbles the page that has the block's stamp, behind the running node's back.
     #[track_caller]
-    pub fn rot_stamps(&mut self, node: HostId, block: Block) {
+    pub fn corrupt_stamps(&mut self, node: HostId, block: Block) {
         let (sound, disk) =
             (&self.world.host(node).media.device, self.state().disk(block.disk).expect("the disk exists"));
         let mut trials = sound.pages().into_iter().map(|page| {
@@ -201,11 +202,11 @@ impl Cluster {
                 copy.store.lost() == Default::default() && copy.read_block(disk, block.number).is_none()
             })
         };
-        let (page, rotten) = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
-        self.world.put_rotten(node, rotten, page);
+        let (page, corrupt) = trials.find(loses_stamps).expect("a checkpoint has put the stamp in a table");
+        self.world.put_corrupt(node, corrupt, page);
     }
 
     pub fn scrub(&mut self, node: HostId) {
-        self.world.hand(node, Input::Data(ToData::Scrub));
+        self.world.enqueue(node, Input::Data(ToData::Scrub));
     }
 }

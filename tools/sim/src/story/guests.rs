@@ -129,7 +129,7 @@ impl Cluster {
     /// A write that only these nodes get.
     #[track_caller]
     pub fn write_to(&mut self, nodes: &[HostId], guest: Guest, block: Block, word: &'static str) {
-        let others = self.hold(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
+        let others = self.intercept(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
         self.write(guest, block, word);
         self.lose(others);
     }
@@ -137,7 +137,7 @@ impl Cluster {
     /// A read that only these nodes hear of.
     #[track_caller]
     pub fn read_from(&mut self, nodes: &[HostId], guest: Guest, block: Block) -> &'static str {
-        let others = self.hold(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
+        let others = self.intercept(Traffic::Io, &[guest.gateway], &self.nodes_but(nodes));
         let word = self.read(guest, block);
         self.lose(others);
         word
@@ -201,7 +201,7 @@ impl Cluster {
     pub fn wait_for_copy(&mut self, node: HostId, block: Block, word: &'static str) {
         let began = self.age();
         while self.copy_on(node, block) != Some(word) {
-            assert!(self.age() < began + super::PATIENCE, "the copy never came");
+            assert!(self.age() < began + super::WAIT_TIMEOUT, "the copy never came");
             self.run_for((self.age() - began).max(self.lease() / 1000) / 4);
         }
     }

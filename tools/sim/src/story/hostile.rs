@@ -116,7 +116,7 @@ impl Cluster {
     /// process refuses to send what its role may not propose, so such an event is dropped here, as a voter would drop it.
     pub fn propose_as(&mut self, gateway: HostId, event: Event) {
         if event.is_allowed_from(Peer::Gateway(GatewayId::of(&self.world.host(gateway).name))) {
-            self.world.hand(gateway, Input::Control(ToControl::Propose(event)));
+            self.world.enqueue(gateway, Input::Control(ToControl::Propose(event)));
         }
     }
 }

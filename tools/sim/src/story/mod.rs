@@ -30,22 +30,22 @@ use paddock_membership::{Command, Disk, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
 
-pub use self::faults::{Backup, Hold};
+pub use self::faults::{Backup, Interception};
 pub use self::guests::{Guest, Pending};
 pub use self::hostile::Forgery;
-use crate::dice::Dice;
 use crate::guest::Value;
 pub use crate::host::{HostId, Thread};
 use crate::host::{Input, ToControl};
-use crate::run::unrest;
+use crate::rng::Rng;
+use crate::run::unconverged;
 use crate::setup::Setup;
 pub use crate::setup::Tunings;
 use crate::trace::{Detail, Trace};
 pub use crate::world::{Ending, Traffic};
-use crate::world::{Sighting, World};
+use crate::world::{Observation, World};
 
 /// How long anything may take.
-const PATIENCE: Duration = Duration::from_secs(120);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Describes a cluster. Unless told otherwise it has three nodes in three zones, two gateways of their
 /// own, and the production settings.
@@ -58,7 +58,7 @@ pub struct Cluster {
     words: BTreeMap<u64, &'static str>,
     answers: BTreeMap<u64, Result<Vec<Value>, IoError>>,
     opened: BTreeMap<ClientId, Result<(), OpenError>>,
-    holds: u64,
+    interceptions: u64,
 }
 
 /// One block of one disk.
@@ -99,8 +99,8 @@ impl Sim {
 
     /// Each read, write or sync of a drive takes up to this long.
     #[must_use]
-    pub fn drive_delay(self, disk_delay: Duration) -> Self {
-        Self(Setup { disk_delay, ..self.0 })
+    pub fn drive_delay(self, drive_delay: Duration) -> Self {
+        Self(Setup { drive_delay, ..self.0 })
     }
 
     /// An audit recovers the replicas' stores, which is too slow for every write of a long story.
@@ -120,9 +120,9 @@ impl Sim {
         let detail =
             std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
         let trace = detail.map(|detail| Trace::new(std::io::stdout(), detail));
-        let world = World::new(self.0, Dice::new(0), trace).unwrap_or_else(|violation| panic!("{violation}"));
+        let world = World::new(self.0, Rng::new(0), trace).unwrap_or_else(|violation| panic!("{violation}"));
         let (words, answers, opened) = Default::default();
-        let mut cluster = Cluster { world, words, answers, opened, holds: 0 };
+        let mut cluster = Cluster { world, words, answers, opened, interceptions: 0 };
         cluster.settle();
         cluster.run_for(cluster.lease());
         cluster
@@ -256,7 +256,7 @@ impl Cluster {
 
     pub fn quorum_status(&mut self, through: HostId) -> QuorumStatus {
         self.world.quorum_status = None;
-        self.world.hand(through, Input::Control(ToControl::QuorumStatus));
+        self.world.enqueue(through, Input::Control(ToControl::QuorumStatus));
         self.wait_until(|cluster| cluster.world.quorum_status.is_some());
         self.world.quorum_status.as_deref().expect("it has come").clone()
     }
@@ -288,7 +288,7 @@ impl Cluster {
     }
 
     pub fn vouch(&mut self, through: HostId) {
-        self.world.hand(through, Input::Control(ToControl::Vouch));
+        self.world.enqueue(through, Input::Control(ToControl::Vouch));
     }
 
     pub fn run_for(&mut self, span: Duration) {
@@ -299,16 +299,16 @@ impl Cluster {
     #[track_caller]
     pub fn wait_until(&mut self, holds: impl FnMut(&Self) -> bool) {
         assert!(
-            self.comes_within(PATIENCE, holds),
+            self.comes_within(WAIT_TIMEOUT, holds),
             "waited in vain; {}",
-            unrest(&self.world).unwrap_or_default()
+            unconverged(&self.world).unwrap_or_default()
         );
     }
 
     /// Waits until every node is `Up` and every slot has three equal copies at its target, and audits them.
     #[track_caller]
     pub fn settle(&mut self) {
-        self.wait_until(|cluster| unrest(&cluster.world).is_none());
+        self.wait_until(|cluster| unconverged(&cluster.world).is_none());
         self.audit();
     }
 
@@ -324,7 +324,7 @@ impl Cluster {
         let limit = self.world.now() + span;
         while !holds(self) {
             match self.world.step(limit) {
-                Ok(true) => self.take_sightings(),
+                Ok(true) => self.take_observations(),
                 Ok(false) => return false,
                 Err(violation) => panic!("{}", self.world.allow_for_rollbacks(violation)),
             }
@@ -332,11 +332,11 @@ impl Cluster {
         true
     }
 
-    fn take_sightings(&mut self) {
-        for sighting in self.world.sightings.drain(..) {
-            match sighting {
-                Sighting::Opened(client, result) => drop(self.opened.insert(client, result)),
-                Sighting::Done { tag, result, .. } => drop(self.answers.insert(tag, result)),
+    fn take_observations(&mut self) {
+        for observation in self.world.observations.drain(..) {
+            match observation {
+                Observation::Opened(client, result) => drop(self.opened.insert(client, result)),
+                Observation::Done { tag, result, .. } => drop(self.answers.insert(tag, result)),
                 _ => {}
             }
         }

@@ -25,7 +25,7 @@ pub(super) struct Absences {
     /// The heartbeats that came in order, from a process of a node to a voter's process.
     series: BTreeMap<(Session, Session), Series>,
     /// The first position that each process installed which held its own return, and the latest term that it installed.
-    installed_returns: BTreeMap<Session, (Position, u64)>,
+    installed_rejoins: BTreeMap<Session, (Position, u64)>,
     /// When each process first had a heartbeat answered by each host.
     answers: BTreeMap<(Session, HostId), Time>,
     /// Each node that has left or returned again, with the epoch of the return before that.
@@ -37,7 +37,7 @@ pub(super) struct Absences {
     /// The processes that said, as they returned, that the voters remembered their predecessor.
     remembered: BTreeSet<Session>,
     /// When each node last returned without some of its data.
-    returns_with_loss: BTreeMap<NodeId, Time>,
+    rejoins_with_loss: BTreeMap<NodeId, Time>,
 }
 
 #[derive(Debug)]
@@ -49,12 +49,12 @@ struct Series {
     /// When the latest was sent, by the sender's clock.
     sent: Time,
     /// One of them came from a log that held the voter's return, so it cannot have outlived a blackout.
-    follows_return: bool,
+    follows_rejoin: bool,
 }
 
 impl Series {
     fn shows_a_live_process(&self, beat: Duration) -> bool {
-        self.follows_return || self.count >= 3 && self.latest - self.first >= beat
+        self.follows_rejoin || self.count >= 3 && self.latest - self.first >= beat
     }
 }
 
@@ -73,25 +73,26 @@ impl World {
         if member.is_some_and(|it| it.session == session) {
             // A view that came from a snapshot may have no entries, and no log ends in term 0.
             let last = view.entries_after(Position(position.0.saturating_sub(1))).pop();
-            let (_, term) = self.absences.installed_returns.entry(session).or_insert((position, 0));
+            let (_, term) = self.absences.installed_rejoins.entry(session).or_insert((position, 0));
             *term = last.map_or(0, |entry| entry.term);
         }
     }
 
     /// The network delivers a heartbeat, or the answer to one.
-    pub(super) fn note_beat(&mut self, beat: &Beat, from: HostId, to: HostId) {
+    pub(super) fn note_heartbeat(&mut self, beat: &Beat, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
         if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
             self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);
-            let new = Series { count: 1, first: now, latest: now, sent, follows_return: false };
+            let new = Series { count: 1, first: now, latest: now, sent, follows_rejoin: false };
             let series = self.absences.series.entry((sender, receiver)).or_insert(new);
             if sent > series.sent {
                 *series = Series { count: series.count + 1, latest: now, sent, ..*series };
             }
-            let logs = beat.heartbeat_log_end().zip(self.absences.installed_returns.get(&receiver));
-            series.follows_return |= sent == series.sent
-                && logs
-                    .is_some_and(|((term, end), &(returned, its_term))| term == its_term && end >= returned);
+            let logs = beat.heartbeat_log_end().zip(self.absences.installed_rejoins.get(&receiver));
+            series.follows_rejoin |= sent == series.sent
+                && logs.is_some_and(|((term, end), &(has_rejoined, its_term))| {
+                    term == its_term && end >= has_rejoined
+                });
         } else {
             self.absences.answers.entry((receiver, from)).or_insert(now);
         }
@@ -219,12 +220,12 @@ impl World {
         was.watermark.boot == was.rejoin_epoch && others.peek().is_some() && others.all(must_remember)
     }
 
-    pub(super) fn note_return_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {
-        self.absences.returns_with_loss.insert(node, self.now());
+    pub(super) fn note_rejoin_with_loss(&mut self, node: NodeId, earlier: &State, head: &State) {
+        self.absences.rejoins_with_loss.insert(node, self.now());
         self.note_loss_of_verifier(node, earlier, head);
     }
 
-    pub(super) fn has_returned_with_loss_since(&self, node: NodeId, time: Time) -> bool {
-        self.absences.returns_with_loss.get(&node).is_some_and(|&at| at > time)
+    pub(super) fn has_rejoined_with_loss_since(&self, node: NodeId, time: Time) -> bool {
+        self.absences.rejoins_with_loss.get(&node).is_some_and(|&at| at > time)
     }
 }

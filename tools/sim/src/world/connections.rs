@@ -43,7 +43,7 @@ impl World {
     pub(crate) fn connect(&mut self, host: HostId, id: ClientId, export: &str, identity: ClientIdentity) {
         self.connections.by_id.insert(id, Connection { host, identity, state: State::Opening });
         self.connections.running.insert(identity);
-        self.hand(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
+        self.enqueue(host, Input::Gateway(ToGateway::Open(id, export.into(), identity)));
     }
 
     /// The client closes its connection, and its process ends.
@@ -64,7 +64,7 @@ impl World {
     pub(crate) fn end_connection(&mut self, id: ClientId, ending: Ending) {
         if let Some(Connection { host, .. }) = self.connections.by_id.remove(&id) {
             self.forget_exited(host, id);
-            self.hand(host, Input::Gateway(ToGateway::Close(id, ending)));
+            self.enqueue(host, Input::Gateway(ToGateway::Close(id, ending)));
         }
     }
 
@@ -105,7 +105,7 @@ impl World {
     /// The front end probes a connection that the gateway doubts. A dead one never answers.
     pub(super) fn probe_connection(&mut self, id: ClientId, raised_by: ClientId) {
         if let Some(&Connection { host, state: State::Open, .. }) = self.connections.by_id.get(&id) {
-            self.hand(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
+            self.enqueue(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
         }
     }
 
@@ -140,6 +140,6 @@ impl World {
 
     fn forget_exited(&mut self, host: HostId, client: ClientId) {
         let running = self.connections.running.clone();
-        self.hand(host, Input::Gateway(ToGateway::ForgetExited { client, running }));
+        self.enqueue(host, Input::Gateway(ToGateway::ForgetExited { client, running }));
     }
 }

@@ -8,7 +8,7 @@ use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_membership::{Departure, Disk, Event, Intent, MemberState, Refusal, View};
 use paddock_types::{SlotId, Time};
 
-use super::{ARCHIVE_TAGS, Ending, Happening, Sighting, VM_TAGS, World};
+use super::{Ending, Observation, SNAPSHOT_LOAD_TAGS, Scheduled, VM_TAGS, World};
 use crate::check::Violation;
 use crate::guest::{Client, Kind, Operation};
 use crate::host::{Effect, HostId, Input, Packet, ToData, ToGateway, locate};
@@ -22,21 +22,21 @@ impl World {
             self.note_opened(host, *client, result.is_ok());
         }
         if let Effect::Done(tag, Ok(_)) = effect {
-            self.write_log.succeed(self.agenda.now(), tag);
+            self.write_log.succeed(self.queue.now(), tag);
         }
         match effect {
-            Effect::Hand(input) => self.hand_past_dams(host, input),
+            Effect::Hand(input) => self.enqueue_unless_intercepted(host, input),
             Effect::Send(peer, packet) => self.send(host, peer, packet),
             Effect::Contact(address, message) => {
                 let to = self.all().find(|&to| self.host(to).name == address).expect("contacts are hosts");
-                self.post(host, to, Packet::Message(message));
+                self.transmit(host, to, Packet::Message(message));
             }
             Effect::Took { link, request, tagged, installed } if tagged >= installed => {
-                self.fences.admit(host, link, request, tagged);
+                self.stale_requests.admit(host, link, request, tagged);
             }
-            Effect::Took { .. } => self.totals.did(Work::StaleRequests, 1),
+            Effect::Took { .. } => self.totals.add_work(Work::StaleRequests, 1),
             Effect::Answer(link, reply) => {
-                if !self.fences.allows(host, link, &reply) {
+                if !self.stale_requests.allows(host, link, &reply) {
                     return Err(Violation::StaleService {
                         host: self.host(host).name.clone(),
                         epoch: reply.epoch,
@@ -44,40 +44,42 @@ impl World {
                 }
                 match link.life {
                     0 => self.probed = Some(reply),
-                    _ => self.post(host, link.host, Packet::Reply(link, reply)),
+                    _ => self.transmit(host, link.host, Packet::Reply(link, reply)),
                 }
             }
             Effect::RefusedAsFull(slots) => self.note_full_replica(slots),
             Effect::Persist(write) => {
                 let earlier = self.hosts[host.0].media.writing.replace(write);
                 assert!(earlier.is_none(), "two writes to the file are outstanding");
-                let (life, delay) = (self.host(host).life(), self.dice.up_to(self.setup.disk_delay));
-                self.agenda.after(delay, Happening::Persisted { host, life });
+                let (life, delay) = (self.host(host).life(), self.rng.up_to(self.setup.drive_delay));
+                self.queue.after(delay, Scheduled::Persisted { host, life });
             }
             Effect::Install(view) => self.install(host, &view)?,
             Effect::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
             Effect::Opened(client, result) if client.0 >= VM_TAGS => {
                 let view = self.host(host).process.as_ref().and_then(|process| process.gateway_view.clone());
                 let result = result.map(|_| view.expect("the gateway has just answered"));
-                self.sightings.push_back(Sighting::VmOpened(client, result));
+                self.observations.push_back(Observation::VmOpened(client, result));
             }
             Effect::Done(tag, result) if tag >= VM_TAGS => {
-                self.sightings.push_back(Sighting::VmDone(tag, result))
+                self.observations.push_back(Observation::VmDone(tag, result))
             }
-            Effect::Opened(client, result) if client.0 >= ARCHIVE_TAGS => {
-                self.sightings.push_back(Sighting::ArchiveOpened(client, result.is_ok()));
+            Effect::Opened(client, result) if client.0 >= SNAPSHOT_LOAD_TAGS => {
+                self.observations.push_back(Observation::SnapshotLoadOpened(client, result.is_ok()));
             }
-            Effect::Done(tag, result) if tag >= ARCHIVE_TAGS => {
-                self.sightings.push_back(Sighting::ArchiveDone(tag, result))
+            Effect::Done(tag, result) if tag >= SNAPSHOT_LOAD_TAGS => {
+                self.observations.push_back(Observation::SnapshotLoadDone(tag, result))
             }
             Effect::Opened(client, result) => self.opened(client, result),
             Effect::Done(tag, result) => self.done(tag, &result)?,
             Effect::Doubt { client, raised_by } => self.probe_connection(client, raised_by),
-            Effect::Metered { kept_to_limits: true, .. } => self.totals.did(Work::RequestsUnderLimits, 1),
+            Effect::Metered { kept_to_limits: true, .. } => {
+                self.totals.add_work(Work::RequestsUnderLimits, 1)
+            }
             Effect::Metered { tag, .. } => return Err(Violation::OverLimit { tag }),
             Effect::Exit(exit) => self.exit(host, &exit)?,
             Effect::SyncFailed => {
-                self.totals.suffered(Fault::FailedSync);
+                self.totals.add_fault(Fault::FailedSync);
                 self.stop(host, Ending::Kill);
             }
         }
@@ -91,15 +93,15 @@ impl World {
         if self.positions.insert(host, position).is_some_and(|earlier| position < earlier) {
             return Err(Violation::WentBack { host: name.clone(), position });
         }
-        if let Some(earlier) = self.order.install(now, name, view, &mut self.totals)? {
+        if let Some(earlier) = self.log.install(now, name, view, &mut self.totals)? {
             self.follow_head(&earlier, view)?;
-            self.sightings.push_back(Sighting::NewHead(earlier));
+            self.observations.push_back(Observation::NewHead(earlier));
         }
         self.note_install(host, view);
         if self.host(host).node().is_some() {
-            self.hand(host, Input::Data(ToData::Install(Arc::clone(view))));
+            self.enqueue(host, Input::Data(ToData::Install(Arc::clone(view))));
         }
-        self.hand(host, Input::Gateway(ToGateway::Install(Arc::clone(view))));
+        self.enqueue(host, Input::Gateway(ToGateway::Install(Arc::clone(view))));
         Ok(())
     }
 
@@ -141,11 +143,11 @@ impl World {
             && member.state == MemberState::Away
             && member.rejoin_epoch == rejoin_epoch;
         let left = process.lease - process.clock.read(self.now());
-        let never_ran_out = !left.is_zero() && process.unleased_at < self.order.began(rejoin_epoch);
+        let never_ran_out = !left.is_zero() && process.unleased_at < self.log.began(rejoin_epoch);
         if took_effect
             && host.sessions.last() == Some(&member.session)
             && never_ran_out
-            && !self.order.clocks_skewed
+            && !self.log.clocks_skewed
         {
             return Err(Violation::GoneWithinLease { host: host.name.clone(), left });
         }
@@ -154,7 +156,7 @@ impl World {
 
     fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
         let Some(&client) = self.guests.clients.get(&id) else { return };
-        let Some(disk) = self.order.head().disk(client.disk) else {
+        let Some(disk) = self.log.head().disk(client.disk) else {
             // The name may be another disk's by now.
             return self.close(id);
         };
@@ -171,10 +173,10 @@ impl World {
         self.guests.clients.insert(id, Client { admission, ..client });
         trace!(self, Events, "client {} is answered: {:?}", id.0, result.as_ref().map(|_| admission));
         match result {
-            Ok(_) => self.totals.did(Work::Opens, 1),
+            Ok(_) => self.totals.add_work(Work::Opens, 1),
             Err(_) => drop(self.guests.clients.remove(&id)),
         }
-        self.sightings.push_back(Sighting::Opened(id, result.map(drop)));
+        self.observations.push_back(Observation::Opened(id, result.map(drop)));
     }
 
     fn done(&mut self, tag: u64, result: &Result<Outcome, IoError>) -> Result<(), Violation> {
@@ -195,18 +197,18 @@ impl World {
                 self.excuse(&operation, error).ok_or(Violation::NeedlessError { tag, error })?
             }
         };
-        self.totals.did(work, 1);
+        self.totals.add_work(work, 1);
         // A write that has lived through an epoch is the likeliest to have been counted wrong.
         let gap = if operation.epoch == self.head().epoch() {
             self.setup.audit_gap
         } else {
             self.setup.audit_gap.min(2)
         };
-        if matches!(work, Work::Writes | Work::Zeroings) && self.dice.one_in(gap) {
+        if matches!(work, Work::Writes | Work::Zeroings) && self.rng.one_in(gap) {
             self.audit(operation.disk, operation.sectors.clone())?;
         }
         let result = result.as_ref().map(|_| values).map_err(|&error| error);
-        self.sightings.push_back(Sighting::Done { tag, operation, result });
+        self.observations.push_back(Observation::Done { tag, operation, result });
         Ok(())
     }
 
@@ -216,7 +218,7 @@ impl World {
         let process = self.host(operation.host).process.as_ref();
         let has_claim = process.zip(disk).is_some_and(|(it, disk)| it.has_claim(disk, operation.admission));
         // Rot cannot reach what was written after it.
-        let is_rotten = |sector| {
+        let is_corrupt = |sector| {
             let written =
                 self.guests.histories[&(operation.disk, sector)].acknowledged_before(operation.rank);
             disk.is_none_or(|disk| self.may_stay_damaged(disk, sector, written))
@@ -244,7 +246,7 @@ impl World {
             IoError::NoSpace if needs_space && self.met_full_replica(disk, blocks, operation.began) => {
                 Some(Work::FailedAsFull)
             }
-            IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_rotten) => {
+            IoError::Damaged if self.has_lasting_rot() && operation.sectors.clone().any(is_corrupt) => {
                 Some(Work::FailedAsDamaged)
             }
             _ => None,

@@ -26,7 +26,7 @@ pub enum Traffic {
 }
 
 #[derive(Debug)]
-pub(crate) struct Dam {
+pub(crate) struct Interceptor {
     pub(crate) traffic: Traffic,
     pub(crate) from: Vec<HostId>,
     pub(crate) to: Vec<HostId>,
@@ -41,35 +41,35 @@ pub(crate) enum Held {
 
 impl World {
     /// Gives the packet back unless a dam takes it.
-    pub(super) fn pass_dams(&mut self, from: HostId, to: HostId, packet: Packet) -> Option<Packet> {
-        let takes = |dam: &&mut Dam| {
-            dam.from.contains(&from) && dam.to.contains(&to) && dam.traffic.includes(&packet)
+    pub(super) fn pass_interceptors(&mut self, from: HostId, to: HostId, packet: Packet) -> Option<Packet> {
+        let takes = |interceptor: &&mut Interceptor| {
+            interceptor.from.contains(&from)
+                && interceptor.to.contains(&to)
+                && interceptor.traffic.includes(&packet)
         };
-        let Some(dam) = self.dams.values_mut().find(takes) else { return Some(packet) };
-        dam.held.push(Held::Packet { from, to, packet });
+        let Some(interceptor) = self.interceptors.values_mut().find(takes) else { return Some(packet) };
+        interceptor.held.push(Held::Packet { from, to, packet });
         None
     }
 
     /// Hands an input from one thread to another, unless it is a notice that a dam takes.
-    pub(super) fn hand_past_dams(&mut self, host: HostId, input: Input) {
+    pub(super) fn enqueue_unless_intercepted(&mut self, host: HostId, input: Input) {
         let life = self.host(host).life();
         let is_notice = matches!(&input, Input::Control(ToControl::Notice(_)));
-        match self
-            .dams
-            .values_mut()
-            .find(|dam| is_notice && dam.traffic == Traffic::Notices && dam.from.contains(&host))
-        {
-            Some(dam) => dam.held.push(Held::Notice { host, life, input }),
-            None => self.hand(host, input),
+        match self.interceptors.values_mut().find(|interceptor| {
+            is_notice && interceptor.traffic == Traffic::Notices && interceptor.from.contains(&host)
+        }) {
+            Some(interceptor) => interceptor.held.push(Held::Notice { host, life, input }),
+            None => self.enqueue(host, input),
         }
     }
 
-    pub(crate) fn send_on(&mut self, held: Vec<Held>) {
+    pub(crate) fn forward(&mut self, held: Vec<Held>) {
         for held in held {
             match held {
-                Held::Packet { from, to, packet } => self.post(from, to, packet),
+                Held::Packet { from, to, packet } => self.transmit(from, to, packet),
                 Held::Notice { host, life, input } if self.host(host).life() == life => {
-                    self.hand(host, input)
+                    self.enqueue(host, input)
                 }
                 Held::Notice { .. } => {}
             }

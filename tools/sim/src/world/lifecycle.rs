@@ -7,7 +7,7 @@ use paddock_membership::Session;
 use paddock_store::{OpenError, Owner, Room, Settings, Store};
 use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
 
-use super::{Sighting, World};
+use super::{Observation, World};
 use crate::check::Violation;
 use crate::clock::Clock;
 use crate::host::{HostId, Input, Inspection, Packet, Process, Thread, ToControl, ToGateway};
@@ -37,7 +37,7 @@ impl World {
             Err(OpenError::Device(error))
                 if error.kind() == ErrorKind::StorageFull && self.host(id).media.device.is_exhausted() =>
             {
-                self.sightings.push_back(Sighting::Stopped(id));
+                self.observations.push_back(Observation::Stopped(id));
                 return Ok(());
             }
             Err(error) => {
@@ -50,19 +50,19 @@ impl World {
         let config = Config {
             name: self.host(id).name.clone(),
             role: self.host(id).role.clone(),
-            session: Session(self.dice.bits()),
+            session: Session(self.rng.bits()),
             contacts: self.nodes().map(|(host, _)| self.host(host).name.clone()).collect(),
             tuning: self.setup.tunings.group,
         };
         self.note_start(config.session);
         let now = self.now();
-        let clock = Clock::new(now, Time::from_micros(self.dice.pick(&[0, 1 << 36])));
+        let clock = Clock::new(now, Time::from_micros(self.rng.pick(&[0, 1 << 36])));
         let host = &mut self.hosts[id.0];
         host.sessions.push(config.session);
         host.powered = true;
         let (me, tunings) = ((id, host.life()), self.setup.tunings.clone());
         host.process = Some(Box::new(Process::new(me, config, tunings, clock, now, &host.media.file, store)));
-        self.hold(id, Thread::ALL, now);
+        self.suspend(id, Thread::ALL, now);
         Ok(())
     }
 
@@ -77,15 +77,15 @@ impl World {
         trace!(self, Events, "{} stops: {ending:?}", self.host(id).name);
         if let (Ending::Goodbye, Some(process)) = (ending, &mut self.hosts[id.0].process) {
             process.is_leaving = true;
-            self.hand(id, Input::Gateway(ToGateway::PrepareToStop));
-            self.sightings.push_back(Sighting::Leaving(id));
-            return self.hand(id, Input::Control(ToControl::Goodbye));
+            self.enqueue(id, Input::Gateway(ToGateway::PrepareToStop));
+            self.observations.push_back(Observation::Leaving(id));
+            return self.enqueue(id, Input::Control(ToControl::Goodbye));
         }
         self.note_stop(id);
         let host = &mut self.hosts[id.0];
         host.process = None;
         host.media.device.kill();
-        host.media.interrupt_writing(&mut self.dice);
+        host.media.interrupt_writing(&mut self.rng);
         self.positions.remove(&id);
         if self.host(id).node().is_some_and(|node| self.head().is_voter(node)) {
             self.voters_forgot_at = self.now();
@@ -94,8 +94,8 @@ impl World {
             self.close_links(id);
         }
         self.lose_connections(id);
-        let dropped = self.guests.lose_host(id).into_iter().map(|(_, client)| Sighting::Dropped(client));
-        self.sightings.extend(dropped.chain([Sighting::Stopped(id)]));
+        let dropped = self.guests.lose_host(id).into_iter().map(|(_, client)| Observation::Dropped(client));
+        self.observations.extend(dropped.chain([Observation::Stopped(id)]));
     }
 
     /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].
@@ -135,7 +135,7 @@ impl World {
             for &lane in Lane::ALL {
                 let Some(process) = &self.host(other).process else { continue };
                 if matches!(lane, Lane::Guest | Lane::Resync) || process.linked.contains(&(peer, lane)) {
-                    self.post(ended, other, Packet::Closed(lane));
+                    self.transmit(ended, other, Packet::Closed(lane));
                 }
             }
         }
@@ -143,7 +143,7 @@ impl World {
 
     /// Formats the node's blank drive as far as its label.
     pub(crate) fn interrupt_formatting(&mut self, host: HostId) {
-        let (node, id) = (self.host(host).node().expect("only nodes have stores"), StoreId(self.dice.bits()));
+        let (node, id) = (self.host(host).node().expect("only nodes have stores"), StoreId(self.rng.bits()));
         let settings = self.store_settings(host, node, id);
         let device = &mut self.hosts[host.0].media.device;
         device.fail_next_sync();
@@ -151,10 +151,10 @@ impl World {
     }
 
     fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, OpenError> {
-        let fresh_id = StoreId(self.dice.bits());
+        let fresh_id = StoreId(self.rng.bits());
         let settings = self.store_settings(host, node, fresh_id);
         let device = &mut self.hosts[host.0].media.device;
-        device.set_delay(self.setup.disk_delay);
+        device.set_delay(self.setup.drive_delay);
         Store::open(device, settings).or_else(|error| match error {
             // A sync that was set to fail has failed now, and the process is started once more.
             OpenError::Device(_) => Store::open(device, settings),

@@ -23,21 +23,21 @@ use crate::trace::trace;
 #[derive(Clone, Debug)]
 pub(super) struct Loss {
     host: HostId,
-    harm: Harm,
+    kind: LossKind,
     /// The process that had the disk before it came to harm.
     life: usize,
     /// Whether the group layer's file is affected.
     takes_log: bool,
     /// Whether a later process has returned, and whether how it was received has been checked.
-    returned: bool,
+    has_rejoined: bool,
     judged: bool,
-    made_good: bool,
+    is_repaired: bool,
     /// Whether another copy was lost or given up before that, or cannot be shown not to have been.
     compounded: bool,
     /// For rot on a verifier: its bad blocks whose stamp no other replica had. Each is lost without a second fault.
-    lone_blocks: BTreeSet<(ObjectId, u16)>,
+    orphan_blocks: BTreeSet<(ObjectId, u16)>,
     /// For rot: the page's offset, and what it held afterwards.
-    rotten: Option<(u64, [Bytes; 2])>,
+    corrupt: Option<(u64, [Bytes; 2])>,
     /// What the node can have held by then: these slots, and writes with a lower tag.
     slots: Vec<SlotId>,
     next_tag: u64,
@@ -50,7 +50,7 @@ pub(super) struct Loss {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Harm {
+enum LossKind {
     /// The store is behind a watermark in the log, or is another store.
     Erasure,
     /// The store is behind a watermark that a majority of voters had heard by then, but not logged.
@@ -67,30 +67,31 @@ enum Harm {
 
 impl Loss {
     /// In whichever layer, because a coalesce or a flattening carries the damage along.
-    fn is_lone(&self, disk: &Disk, block: u64) -> bool {
+    fn is_orphan(&self, disk: &Disk, block: u64) -> bool {
         let (wanted, range) = locate(disk, block);
-        let mut lone = self.lone_blocks.iter();
-        lone.any(|&(object, within)| {
+        let mut orphans = self.orphan_blocks.iter();
+        orphans.any(|&(object, within)| {
             (object.slot, object.index, within) == (wanted.slot, wanted.index, range.start)
         })
     }
 
     /// Whether this is rot, and its bytes are there.
     fn is_on(&self, device: &MemoryDevice) -> bool {
-        self.rotten
+        self.corrupt
             .as_ref()
-            .is_some_and(|(page, rotten)| device.page(*page).iter().any(|now| rotten.contains(now)))
+            .is_some_and(|(page, corrupt)| device.page(*page).iter().any(|now| corrupt.contains(now)))
     }
 }
 
 impl World {
-    pub(crate) fn is_hurt(&self, host: HostId) -> bool {
+    pub(crate) fn has_open_loss(&self, host: HostId) -> bool {
         self.open_losses().any(|loss| loss.host == host)
     }
 
     /// Whether the host's drive has gone back so far that the cluster must notice, when the node returns.
     pub(super) fn awaits_distrust(&self, host: HostId) -> bool {
-        self.open_losses().any(|loss| loss.host == host && loss.harm == Harm::Erasure && !loss.returned)
+        self.open_losses()
+            .any(|loss| loss.host == host && loss.kind == LossKind::Erasure && !loss.has_rejoined)
     }
 
     pub(crate) fn has_losses(&self) -> bool {
@@ -115,7 +116,7 @@ impl World {
         let block = sector / self.guests.sectors.in_a_block();
         let slot = locate(disk, block).0.slot;
         self.lasting_rot().any(|loss| {
-            let has_reached = loss.compounded && loss.slots.contains(&slot) || loss.is_lone(disk, block);
+            let has_reached = loss.compounded && loss.slots.contains(&slot) || loss.is_orphan(disk, block);
             has_reached && tag < loss.next_tag
         })
     }
@@ -123,13 +124,13 @@ impl World {
     /// Whether such rot explains an error on this block of a disk or snapshot, whose writes have no common order of tags.
     pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
         let disk = export.split('@').next().and_then(|name| self.head().disk_named(name));
-        self.lasting_rot().any(|loss| loss.compounded || disk.is_none_or(|disk| loss.is_lone(disk, block)))
+        self.lasting_rot().any(|loss| loss.compounded || disk.is_none_or(|disk| loss.is_orphan(disk, block)))
     }
 
     fn lasting_rot(&self) -> impl Iterator<Item = &Loss> {
         self.losses
             .iter()
-            .filter(|loss| loss.harm == Harm::Rot && (loss.compounded || !loss.lone_blocks.is_empty()))
+            .filter(|loss| loss.kind == LossKind::Rot && (loss.compounded || !loss.orphan_blocks.is_empty()))
     }
 
     pub(crate) fn has_lost_a_log(&self) -> bool {
@@ -141,11 +142,11 @@ impl World {
     pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
         let found =
             self.inspect_device(host, &older.device).map(|copy| copy.store.watermark()).unwrap_or_default();
-        let Some(harm) = self.erasure(host, found) else { return false };
+        let Some(kind) = self.erasure(host, found) else { return false };
         trace!(
             self,
             Events,
-            "{} goes back to {found:?}, {harm:?}, with its file: {whole}",
+            "{} goes back to {found:?}, {kind:?}, with its file: {whole}",
             self.host(host).name
         );
         self.stop(host, Ending::PowerLoss);
@@ -158,12 +159,12 @@ impl World {
         }
         // An old disk brings back the rot that it had.
         for loss in self.losses.iter_mut().filter(|loss| loss.host == host) {
-            loss.made_good &= !loss.is_on(&media.device);
+            loss.is_repaired &= !loss.is_on(&media.device);
         }
         if let Some(drive) = erased {
             self.note_erased(&drive);
         }
-        self.record(host, harm, whole);
+        self.record(host, kind, whole);
         self.losses.last_mut().expect("it was just recorded").had = had;
         true
     }
@@ -176,7 +177,7 @@ impl World {
         assert!(earlier.host(id).media.writing.is_none(), "the node was writing to its log");
         process.clock = Clock::new(self.now(), process.clock.read(earlier.now()));
         let had = versions_on(&self.host(id).media);
-        self.record(id, Harm::Reversion, true);
+        self.record(id, LossKind::Reversion, true);
         self.losses.last_mut().expect("it was just recorded").had = had;
         let (host, was) = (&mut self.hosts[id.0], &earlier.hosts[id.0]);
         if host.life() != was.life() {
@@ -185,39 +186,41 @@ impl World {
         process.life = host.life();
         (host.process, host.media, host.powered) = (Some(process), was.media.clone(), true);
         self.positions.remove(&id);
-        self.hold(id, Thread::ALL, self.now());
+        self.suspend(id, Thread::ALL, self.now());
     }
 
     pub(super) fn was_reverted(&self, host: HostId) -> bool {
-        self.open_losses().any(|loss| loss.host == host && loss.harm == Harm::Reversion)
+        self.open_losses().any(|loss| loss.host == host && loss.kind == LossKind::Reversion)
     }
 
-    pub(crate) fn rot_anywhere(&mut self, host: HostId) -> bool {
+    pub(crate) fn corrupt_any_page(&mut self, host: HostId) -> bool {
         // Picking the neighbourhood first gives the few pages of stamps a chance beside the many of data.
         let pages = self.host(host).media.device.pages();
-        let near = self.dice.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
-        near.map(|near| self.dice.pick(near)).is_some_and(|page| self.rot(host, page))
+        let near = self.rng.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
+        near.map(|near| self.rng.pick(near)).is_some_and(|page| self.corrupt_page(host, page))
     }
 
     /// Garbles the data of one of the node's blocks, of any layer, and the `others`' copies of it. Says how many.
-    pub(crate) fn rot_block(&mut self, host: HostId, others: &[HostId]) -> usize {
+    pub(crate) fn corrupt_block(&mut self, host: HostId, others: &[HostId]) -> usize {
         let with_data = |world: &Self, host| {
             let blocks = world.host(host).media.blocks().into_iter().flatten();
             blocks.filter_map(|(object, it)| Some(((object, it.block), it.offset?)))
         };
-        let Some((block, _)) = self.dice.any(with_data(self, host)) else { return 0 };
+        let Some((block, _)) = self.rng.any(with_data(self, host)) else { return 0 };
         let rots = |&host: &HostId| {
-            with_data(self, host).find(|&(it, _)| it == block).is_some_and(|(_, page)| self.rot(host, page))
+            with_data(self, host)
+                .find(|&(it, _)| it == block)
+                .is_some_and(|(_, page)| self.corrupt_page(host, page))
         };
         iter::once(host).chain(others.iter().copied()).filter(rots).count()
     }
 
     /// Garbles a byte, a sector or all of a page. Does nothing if that would pass for a crash.
-    fn rot(&mut self, host: HostId, page: u64) -> bool {
+    fn corrupt_page(&mut self, host: HostId, page: u64) -> bool {
         let mut device = self.host(host).media.device.clone();
-        let length = self.dice.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
-        let offset = page + (self.dice.below(BLOCK_BYTES / length) * length) as u64;
-        device.damage(offset, &Vec::from_iter((0..length).map(|_| self.dice.bits().to_le_bytes()[0] | 1)));
+        let length = self.rng.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
+        let offset = page + (self.rng.below(BLOCK_BYTES / length) * length) as u64;
+        device.damage(offset, &Vec::from_iter((0..length).map(|_| self.rng.bits().to_le_bytes()[0] | 1)));
         // The last commit passes for torn only if its seal is lost, so that must not be left to chance.
         let [before, after] = [self.host(host).media.device.clone(), device.clone()].map(|mut device| {
             device.lose_unsynced();
@@ -226,30 +229,30 @@ impl World {
         let (Ok(before), Ok(after)) = (before, after) else { return false };
         let unnoticed =
             after.store.lost() == Losses::None && !after.store.watermark().covers(before.store.watermark());
-        if unnoticed && self.erasure(host, after.store.watermark()) != Some(Harm::Erasure) {
+        if unnoticed && self.erasure(host, after.store.watermark()) != Some(LossKind::Erasure) {
             return false;
         }
         trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
-        self.put_rotten(host, device, page);
+        self.put_corrupt(host, device, page);
         true
     }
 
-    pub(crate) fn put_rotten(&mut self, host: HostId, device: MemoryDevice, page: u64) {
+    pub(crate) fn put_corrupt(&mut self, host: HostId, device: MemoryDevice, page: u64) {
         self.hosts[host.0].media.device = device;
-        self.record(host, Harm::Rot, false);
-        let rotten = Some((page, self.host(host).media.device.page(page)));
-        self.losses.last_mut().expect("it was just recorded").rotten = rotten;
+        self.record(host, LossKind::Rot, false);
+        let corrupt = Some((page, self.host(host).media.device.page(page)));
+        self.losses.last_mut().expect("it was just recorded").corrupt = corrupt;
     }
 
     /// Stops the node, and flips a bit of its file.
-    pub(crate) fn rot_file(&mut self, host: HostId) {
+    pub(crate) fn corrupt_log_file(&mut self, host: HostId) {
         self.stop(host, Ending::PowerLoss);
         let file = &mut self.hosts[host.0].media.file;
         // The first byte names the format, and a node rightly refuses a file of a format unknown to it.
-        let at = 1 + self.dice.below(file.len().max(1));
-        file.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << self.dice.below(8));
+        let at = 1 + self.rng.below(file.len().max(1));
+        file.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << self.rng.below(8));
         trace!(self, Events, "the file of {} rots at byte {at}", self.host(host).name);
-        self.record(host, Harm::OldLog, true);
+        self.record(host, LossKind::OldLog, true);
     }
 
     pub(crate) fn destroy(&mut self, host: HostId) {
@@ -259,7 +262,7 @@ impl World {
         if self.may_have_stamps_without_data() {
             self.note_erased(&self.host(host).media.clone());
         }
-        self.record(host, Harm::Destruction, true);
+        self.record(host, LossKind::Destruction, true);
     }
 
     /// Looks for rot and unnoticed rollbacks that have been repaired since. This reads whole stores, so it is done only on demand.
@@ -267,14 +270,16 @@ impl World {
         self.note_healed_blocks();
         if self.open_losses().any(|loss| loss.is_unnoticed) && self.has_healed_exposures() {
             for loss in self.losses.iter_mut().filter(|loss| loss.is_unnoticed) {
-                loss.made_good |= is_whole(self.order.head(), &self.hosts[loss.host.0]);
+                loss.is_repaired |= is_whole(self.log.head(), &self.hosts[loss.host.0]);
             }
         }
         for at in 0..self.losses.len() {
-            let Loss { host, made_good: false, harm: Harm::Rot, .. } = self.losses[at] else { continue };
+            let Loss { host, is_repaired: false, kind: LossKind::Rot, .. } = self.losses[at] else {
+                continue;
+            };
             // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
             if !self.losses[at].is_on(&self.host(host).media.device) && self.is_sound(host) {
-                self.losses[at].made_good = true;
+                self.losses[at].is_repaired = true;
             }
         }
     }
@@ -287,17 +292,19 @@ impl World {
             }
         }
         let open = self.open_losses().count();
-        for loss in self.losses.iter_mut().filter(|loss| !loss.made_good) {
+        for loss in self.losses.iter_mut().filter(|loss| !loss.is_repaired) {
             let node = self.hosts[loss.host.0].node().expect("only nodes lose data");
             let is_gone = head.slots_of(node).next().is_none() && !head.is_voter(node);
             loss.lacks_data.extend(earlier.distrusted_slots(node).filter(|&slot| head.trusts(node, slot)));
             loss.lacks_data.retain(|&slot| !head.is_verified(node, slot));
-            loss.made_good = match loss.harm {
-                Harm::Rot => false,
+            loss.is_repaired = match loss.kind {
+                LossKind::Rot => false,
                 _ if loss.is_unnoticed => false,
-                Harm::Destruction => is_gone && head.member(node).is_some_and(|member| !member.is_target()),
+                LossKind::Destruction => {
+                    is_gone && head.member(node).is_some_and(|member| !member.is_target())
+                }
                 _ => {
-                    loss.returned
+                    loss.has_rejoined
                         && head.distrusted_slots(node).next().is_none()
                         && loss.lacks_data.is_empty()
                         || is_gone && self.retired.contains(&loss.host)
@@ -327,24 +334,26 @@ impl World {
             .distrusted_slots(node)
             .any(|slot| earlier.is_source(node, slot) || earlier.trusts(node, slot));
         self.has_unaccepted_loss |= doubted || head.unverified_copies().any(|copy| copy.0 == node);
-        let explains = |loss: &Loss| loss.host == id && (!loss.made_good || loss.harm == Harm::Rot);
+        let explains = |loss: &Loss| loss.host == id && (!loss.is_repaired || loss.kind == LossKind::Rot);
         if doubted && !self.losses.iter().any(explains) && !self.totals.has(Fault::SecondLoss) {
-            return Err(Violation::IntactDiskDistrusted { host: host.name.clone() });
+            return Err(Violation::IntactDriveDistrusted { host: host.name.clone() });
         }
-        let is_news = |loss: &Loss| {
-            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_) | Harm::LateErasure);
-            loss.host == id && (is_erasure && !loss.returned || loss.harm == Harm::Rot)
+        let is_unreported = |loss: &Loss| {
+            let is_erasure =
+                matches!(loss.kind, LossKind::Erasure | LossKind::ErasureAfter(_) | LossKind::LateErasure);
+            loss.host == id && (is_erasure && !loss.has_rejoined || loss.kind == LossKind::Rot)
         };
-        if doubted || head.distrusted_slots(node).next().is_some() && self.losses.iter().any(is_news) {
+        if doubted || head.distrusted_slots(node).next().is_some() && self.losses.iter().any(is_unreported) {
             self.has_unaccepted_loss = true;
-            self.note_return_with_loss(node, earlier, head);
+            self.note_rejoin_with_loss(node, earlier, head);
         }
         let host = &self.hosts[id.0];
         // A return is judged by the last old disk that its process was given. If another has been put in since,
         // that process never stored anything, so nothing more was lost.
         let is_answered = |loss: &Loss| {
-            let is_erasure = matches!(loss.harm, Harm::Erasure | Harm::ErasureAfter(_) | Harm::LateErasure);
-            loss.host == id && loss.life < life && !loss.returned && is_erasure
+            let is_erasure =
+                matches!(loss.kind, LossKind::Erasure | LossKind::ErasureAfter(_) | LossKind::LateErasure);
+            loss.host == id && loss.life < life && !loss.has_rejoined && is_erasure
         };
         if let Some(last) = self.losses.iter().rposition(is_answered) {
             for (at, loss) in self.losses.iter_mut().enumerate() {
@@ -353,17 +362,17 @@ impl World {
         }
         let mut unnoticed = Vec::new();
         for loss in
-            self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.returned)
+            self.losses.iter_mut().filter(|loss| loss.host == id && loss.life < life && !loss.has_rejoined)
         {
-            loss.returned = true;
-            let must_be_noticed = match loss.harm {
-                Harm::Erasure => true,
-                Harm::ErasureAfter(heard) => self.voters_forgot_at < heard,
-                Harm::LateErasure | Harm::Reversion => false,
-                Harm::Rot | Harm::OldLog | Harm::Destruction => continue,
+            loss.has_rejoined = true;
+            let must_be_noticed = match loss.kind {
+                LossKind::Erasure => true,
+                LossKind::ErasureAfter(heard) => self.voters_forgot_at < heard,
+                LossKind::LateErasure | LossKind::Reversion => false,
+                LossKind::Rot | LossKind::OldLog | LossKind::Destruction => continue,
             };
             if trusted && must_be_noticed && !loss.judged {
-                return Err(Violation::OldDiskTrusted { host: host.name.clone() });
+                return Err(Violation::OldDriveTrusted { host: host.name.clone() });
             }
             loss.is_unnoticed = trusted;
             unnoticed.extend(trusted.then(|| loss.had.take()));
@@ -397,33 +406,33 @@ impl World {
     }
 
     fn open_losses(&self) -> impl Iterator<Item = &Loss> {
-        self.losses.iter().filter(|loss| !loss.made_good)
+        self.losses.iter().filter(|loss| !loss.is_repaired)
     }
 
-    fn record(&mut self, host: HostId, harm: Harm, takes_log: bool) {
+    fn record(&mut self, host: HostId, kind: LossKind, takes_log: bool) {
         if self.open_losses().any(|loss| loss.host != host) {
-            self.totals.suffered(Fault::SecondLoss);
+            self.totals.add_fault(Fault::SecondLoss);
         }
         if takes_log && self.host(host).node().is_some_and(|node| self.head().is_voter(node)) {
-            self.totals.suffered(Fault::OldVoterDisk);
+            self.totals.add_fault(Fault::OldVoterDisk);
         }
         let life = self.host(host).life();
-        let (returned, judged, made_good, compounded, rotten) = Default::default();
+        let (has_rejoined, judged, is_repaired, compounded, corrupt) = Default::default();
         let (head, node) = (self.head(), self.host(host).node().expect("only nodes lose data"));
         let arriving =
             head.moves().filter(|(_, moving)| moving.incoming_replica == node).map(|(slot, _)| slot);
         let slots = head.slots_of(node).chain(arriving).collect();
         self.losses.push(Loss {
             host,
-            harm,
+            kind,
             life,
             takes_log,
-            returned,
+            has_rejoined,
             judged,
-            made_good,
+            is_repaired,
             compounded,
-            lone_blocks: BTreeSet::new(),
-            rotten,
+            orphan_blocks: BTreeSet::new(),
+            corrupt,
             slots,
             next_tag: self.guests.next_tag,
             had: None,
@@ -434,32 +443,34 @@ impl World {
     }
 
     fn note_compounding(&mut self) {
-        let head = self.order.head();
+        let head = self.log.head();
         let is_given_up = |(node, member): (NodeId, &Member)| {
             member.state == MemberState::Out && head.slots_of(node).next().is_some()
         };
-        let mut hurt: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
-        hurt.extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
-        self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.made_good && hurt.len() > 1);
-        self.note_lone_blocks();
+        let mut affected: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
+        affected
+            .extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
+        self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.is_repaired && affected.len() > 1);
+        self.note_orphan_blocks();
     }
 
     /// Call this as soon as a wait for a verifier begins. The resync that ends the wait copies the damaged stamp,
     /// and after that nothing shows that one replica had it alone.
-    pub(super) fn note_lone_blocks(&mut self) {
+    pub(super) fn note_orphan_blocks(&mut self) {
         for at in 0..self.losses.len() {
-            let Loss { host, harm: Harm::Rot, made_good: false, compounded: false, .. } = self.losses[at]
+            let Loss { host, kind: LossKind::Rot, is_repaired: false, compounded: false, .. } =
+                self.losses[at]
             else {
                 continue;
             };
-            let lone = self.lone_bad_blocks_of_verifier(host);
-            self.losses[at].lone_blocks.extend(lone);
+            let orphans = self.corrupt_orphans_of_verifier(host);
+            self.losses[at].orphan_blocks.extend(orphans);
         }
     }
 
     /// The bad blocks that hold the only copy of a write, in the slots where an unverified copy waits for this host.
     /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (rejoin rule).
-    fn lone_bad_blocks_of_verifier(&self, host: HostId) -> Vec<(ObjectId, u16)> {
+    fn corrupt_orphans_of_verifier(&self, host: HostId) -> Vec<(ObjectId, u16)> {
         let (head, node) = (self.head(), self.host(host).node());
         let verified = self.justified_waits().filter(|&(.., verifier)| Some(verifier) == node);
         let slots: BTreeSet<SlotId> = verified.map(|(_, slot, _)| slot).collect();
@@ -470,7 +481,7 @@ impl World {
         let bad = blocks.filter(|(object, block)| {
             slots.contains(&object.slot) && (!block.intact || block.version.content == Content::Damaged)
         });
-        let lone = bad.filter(|&(object, ref block)| {
+        let orphans = bad.filter(|&(object, ref block)| {
             let has_it = |replica: NodeId| {
                 let versions = versions_on(&self.host(self.host_of(replica)).media).unwrap_or_default();
                 versions.get(&(object, block.block)).is_some_and(|copy| copy.stamp >= block.version.stamp)
@@ -478,23 +489,23 @@ impl World {
             let mut replicas = head.slot(object.slot).into_iter().flat_map(|slot| slot.old_replicas());
             replicas.all(|replica| Some(replica) == node || !has_it(replica))
         });
-        lone.map(|(object, block)| (object, block.block)).collect()
+        orphans.map(|(object, block)| (object, block.block)).collect()
     }
 
     /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.
-    fn erasure(&self, host: HostId, found: Watermark) -> Option<Harm> {
+    fn erasure(&self, host: HostId, found: Watermark) -> Option<LossKind> {
         let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
         match heard {
-            _ if !found.covers(logged) => Some(Harm::Erasure),
+            _ if !found.covers(logged) => Some(LossKind::Erasure),
             Some((at, watermark))
                 if watermark.store == logged.store
                     && watermark.boot == rejoin_epoch
                     && !found.covers(watermark) =>
             {
-                Some(Harm::ErasureAfter(at))
+                Some(LossKind::ErasureAfter(at))
             }
-            _ => Some(Harm::LateErasure),
+            _ => Some(LossKind::LateErasure),
         }
     }
 

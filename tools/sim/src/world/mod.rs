@@ -5,13 +5,13 @@
 
 mod absences;
 mod connections;
-mod dams;
 mod effects;
 mod erased;
+mod interceptors;
+mod lifecycle;
 mod losses;
-mod post;
-mod power;
 mod rollbacks;
+mod transport;
 mod verifiers;
 mod write_log;
 
@@ -29,55 +29,55 @@ use paddock_wire::Reply;
 use self::absences::Absences;
 use self::connections::Connections;
 pub(crate) use self::connections::process_identity;
-pub(crate) use self::dams::Dam;
-pub use self::dams::Traffic;
 use self::erased::Erased;
+pub(crate) use self::interceptors::Interceptor;
+pub use self::interceptors::Traffic;
+pub use self::lifecycle::Ending;
 use self::losses::Loss;
-pub use self::power::Ending;
 use self::rollbacks::{Ancestry, Exposure};
 use self::verifiers::Verifiers;
 use self::write_log::WriteLog;
-use crate::agenda::Agenda;
-use crate::check::{Fences, Order, Progress, Violation};
-use crate::dice::Dice;
+use crate::check::{LogCheck, Progress, StaleRequestCheck, Violation};
+use crate::event_queue::EventQueue;
 use crate::guest::{Client, Guests, Kind, Operation, Value};
 use crate::host::{Effect, Host, HostId, Input, Media, Packet, Thread, ToControl, ToGateway};
 use crate::network::Network;
+use crate::rng::Rng;
 use crate::setup::Setup;
 use crate::totals::Totals;
 use crate::trace::{Trace, trace};
 
 /// Clients and operations from this number on are the archive's, which judges them itself.
-pub(crate) const ARCHIVE_TAGS: u64 = 1_000_000_000;
+pub(crate) const SNAPSHOT_LOAD_TAGS: u64 = 1_000_000_000;
 
 /// Those from this number on are the virtual machines', which also judge their own.
 pub(crate) const VM_TAGS: u64 = 2_000_000_000;
 
 pub(crate) struct World {
     pub(crate) setup: Setup,
-    pub(crate) dice: Dice,
+    pub(crate) rng: Rng,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) guests: Guests,
-    pub(crate) order: Order,
+    pub(crate) log: LogCheck,
     /// `None` until the calm, which begins it anew for each thing that it waits for.
     pub(crate) progress: Option<Progress>,
     pub(crate) totals: Totals,
     pub(crate) trace: Option<Trace>,
     /// For the driver to take.
-    pub(crate) sightings: VecDeque<Sighting>,
+    pub(crate) observations: VecDeque<Observation>,
     pub(crate) quorum_status: Option<Arc<QuorumStatus>>,
-    pub(crate) dams: BTreeMap<u64, Dam>,
+    pub(crate) interceptors: BTreeMap<u64, Interceptor>,
     /// The reply to a request that no gateway sent.
     pub(crate) probed: Option<Reply>,
     /// The operator has accepted no loss yet, or a node has been distrusted anew since (no-silent-loss rule).
     pub(crate) has_unaccepted_loss: bool,
     /// Hosts that will never run again.
     pub(crate) retired: Vec<HostId>,
-    agenda: Agenda<Happening>,
+    queue: EventQueue<Scheduled>,
     by_peer: BTreeMap<Peer, HostId>,
     connections: Connections,
-    fences: Fences,
+    stale_requests: StaleRequestCheck,
     losses: Vec<Loss>,
     erased: Erased,
     exposures: Vec<Exposure>,
@@ -97,7 +97,7 @@ pub(crate) struct World {
 }
 
 #[derive(Debug)]
-enum Happening {
+enum Scheduled {
     Arrival { from: HostId, to: HostId, packet: Packet },
     Turn(HostId, Thread),
     Persisted { host: HostId, life: usize },
@@ -105,15 +105,15 @@ enum Happening {
 
 /// Something that the driver may want to react to.
 #[derive(Debug)]
-pub(crate) enum Sighting {
+pub(crate) enum Observation {
     Opened(ClientId, Result<(), OpenError>),
     Done {
         tag: u64,
         operation: Operation,
         result: Result<Vec<Value>, IoError>,
     },
-    ArchiveOpened(ClientId, bool),
-    ArchiveDone(u64, Result<Outcome, IoError>),
+    SnapshotLoadOpened(ClientId, bool),
+    SnapshotLoadDone(u64, Result<Outcome, IoError>),
     /// If it succeeded, with the state in which the gateway answered.
     VmOpened(ClientId, Result<Arc<View>, OpenError>),
     VmDone(u64, Result<Outcome, IoError>),
@@ -129,27 +129,27 @@ pub(crate) enum Sighting {
 
 impl World {
     /// Founds a cluster, and starts every process.
-    pub(crate) fn new(setup: Setup, dice: Dice, trace: Option<Trace>) -> Result<Self, Violation> {
+    pub(crate) fn new(setup: Setup, rng: Rng, trace: Option<Trace>) -> Result<Self, Violation> {
         let mut world = Self {
-            dice,
+            rng,
             hosts: Vec::new(),
-            network: Network { weather: setup.weather, obstacles: Vec::new() },
+            network: Network { conditions: setup.conditions, link_faults: Vec::new() },
             guests: Guests::new(setup.sectors.clone()),
-            order: Order::new(State::genesis(setup.settings.clone())),
+            log: LogCheck::new(State::genesis(setup.settings.clone())),
             progress: None,
             totals: Totals::default(),
             trace,
-            sightings: VecDeque::new(),
+            observations: VecDeque::new(),
             quorum_status: None,
-            dams: BTreeMap::new(),
+            interceptors: BTreeMap::new(),
             probed: None,
             has_unaccepted_loss: true,
             retired: Vec::new(),
-            agenda: Agenda::new(),
+            queue: EventQueue::new(),
             full_at: BTreeMap::new(),
             by_peer: BTreeMap::new(),
             connections: Connections::default(),
-            fences: Fences::default(),
+            stale_requests: StaleRequestCheck::default(),
             losses: Vec::new(),
             erased: Erased::new(),
             exposures: Vec::new(),
@@ -185,14 +185,14 @@ impl World {
     }
 
     fn add_host(&mut self, name: String, role: Role) -> HostId {
-        let (id, host) = (HostId(self.hosts.len()), Host::new(name, role, Media::blank(&mut self.dice)));
+        let (id, host) = (HostId(self.hosts.len()), Host::new(name, role, Media::blank(&mut self.rng)));
         self.by_peer.insert(host.peer, id);
         self.hosts.push(host);
         id
     }
 
     pub(crate) fn now(&self) -> Time {
-        self.agenda.now()
+        self.queue.now()
     }
 
     pub(crate) fn lease(&self) -> Duration {
@@ -200,7 +200,7 @@ impl World {
     }
 
     pub(crate) fn head(&self) -> &Arc<View> {
-        self.order.head()
+        self.log.head()
     }
 
     pub(crate) fn host(&self, host: HostId) -> &Host {
@@ -225,14 +225,14 @@ impl World {
 
     /// Lets the next thing happen. Says whether anything was due by `limit`.
     pub(crate) fn step(&mut self, limit: Time) -> Result<bool, Violation> {
-        match self.agenda.next(limit) {
+        match self.queue.next(limit) {
             None => return Ok(false),
-            Some(Happening::Arrival { from, to, packet }) => self.arrive(from, to, packet)?,
-            Some(Happening::Turn(host, thread)) => self.turn_if_due(host, thread)?,
-            Some(Happening::Persisted { host, life }) => {
+            Some(Scheduled::Arrival { from, to, packet }) => self.arrive(from, to, packet)?,
+            Some(Scheduled::Turn(host, thread)) => self.turn_if_due(host, thread)?,
+            Some(Scheduled::Persisted { host, life }) => {
                 if self.host(host).life() == life && self.host(host).is_running() {
                     self.hosts[host.0].media.finish_writing();
-                    self.hand(host, Input::Control(ToControl::Persisted));
+                    self.enqueue(host, Input::Control(ToControl::Persisted));
                 }
             }
         }
@@ -242,14 +242,14 @@ impl World {
     /// Proposes an operator's command through a node. Like a real one, it may be lost with that node.
     pub(crate) fn command(&mut self, through: HostId, command: Command) {
         trace!(self, Events, "the operator asks {} to {command:?}", self.host(through).name);
-        self.hand(through, Input::Control(ToControl::Propose(Event::Command(command))));
+        self.enqueue(through, Input::Control(ToControl::Propose(Event::Command(command))));
     }
 
     /// The same, through any node that runs.
     pub(crate) fn command_anywhere(&mut self, command: Command) {
         let nodes =
             Vec::from_iter(self.nodes().map(|(host, _)| host).filter(|&host| self.takes_guests(host)));
-        if let Some(through) = self.dice.any(nodes) {
+        if let Some(through) = self.rng.any(nodes) {
             self.command(through, command);
         }
     }
@@ -278,7 +278,7 @@ impl World {
     pub(crate) fn submit(&mut self, client: ClientId, kind: Kind, sectors: Range<u64>) -> u64 {
         let (tag, io) = self.guests.begin(client, kind, sectors.clone(), self.head().epoch(), self.now());
         trace!(self, Guests, "client {} begins {tag}: sectors {sectors:?}, {io:?}", client.0);
-        self.hand(self.guests.clients[&client].host, Input::Gateway(ToGateway::Submit(client, tag, io)));
+        self.enqueue(self.guests.clients[&client].host, Input::Gateway(ToGateway::Submit(client, tag, io)));
         tag
     }
 
@@ -290,9 +290,9 @@ impl World {
     }
 
     /// Puts an input in its thread's inbox, and wakes the thread soon. A stopped host drops it.
-    pub(crate) fn hand(&mut self, host: HostId, input: Input) {
+    pub(crate) fn enqueue(&mut self, host: HostId, input: Input) {
         if let Input::Gateway(ToGateway::Submit(_, tag, ref io)) = input {
-            self.write_log.begin(self.agenda.now(), tag);
+            self.write_log.begin(self.queue.now(), tag);
             if matches!(io, Io::Zero { .. }) {
                 self.write_log.note_zeroing(tag);
             }
@@ -300,12 +300,12 @@ impl World {
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let thread = input.thread();
         process.schedule(thread).inbox.push_back(input);
-        let soon = self.now() + self.dice.up_to(self.setup.hop);
+        let soon = self.now() + self.rng.up_to(self.setup.hop);
         self.wake(host, thread, soon);
     }
 
     /// Keeps threads from running until then. Their inboxes fill, and their clocks go on.
-    pub(crate) fn hold(&mut self, host: HostId, threads: &[Thread], until: Time) {
+    pub(crate) fn suspend(&mut self, host: HostId, threads: &[Thread], until: Time) {
         for &thread in threads {
             let Some(process) = &mut self.hosts[host.0].process else { return };
             let schedule = process.schedule(thread);
@@ -314,18 +314,18 @@ impl World {
         }
     }
 
-    pub(crate) fn hang_disk(&mut self, host: HostId, until: Time) {
+    pub(crate) fn hang_drive(&mut self, host: HostId, until: Time) {
         if let Some(process) = &mut self.hosts[host.0].process {
             process.disk_hung_until = until;
             self.wake(host, Thread::Data, self.now());
         }
     }
 
-    pub(crate) fn set_pace(&mut self, host: HostId, pace: u64) {
+    pub(crate) fn set_clock_rate(&mut self, host: HostId, rate: u64) {
         let now = self.now();
         if let Some(process) = &mut self.hosts[host.0].process {
-            process.clock.set_pace(now, pace);
-            self.order.clocks_skewed |= pace != crate::clock::TRUE_PACE;
+            process.clock.set_clock_rate(now, rate);
+            self.log.clocks_skewed |= rate != crate::clock::TRUE_RATE;
             Thread::ALL.iter().for_each(|&thread| self.wake(host, thread, now));
         }
     }
@@ -334,10 +334,10 @@ impl World {
     fn wake(&mut self, host: HostId, thread: Thread, at: Time) {
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let schedule = process.schedule(thread);
-        let at = at.max(schedule.held_until).max(self.agenda.now());
+        let at = at.max(schedule.held_until).max(self.queue.now());
         if at < schedule.wakes_at {
             schedule.wakes_at = at;
-            self.agenda.at(at, Happening::Turn(host, thread));
+            self.queue.at(at, Scheduled::Turn(host, thread));
         }
     }
 

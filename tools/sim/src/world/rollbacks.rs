@@ -38,7 +38,7 @@ type LostBlocks = BTreeMap<(ObjectId, u16), LostBlock>;
 #[derive(Debug)]
 pub(super) struct Exposure {
     node: NodeId,
-    returned_at: Time,
+    rejoined_at: Time,
     /// The node's slots, with the replicas that they had at its return.
     slots: BTreeMap<SlotId, [AssignedReplica; 3]>,
     /// `None` if rot on the node's drive hides which they are. Then any earlier write to its slots may be lost.
@@ -78,10 +78,10 @@ impl World {
             "the rollback of {} is not noticed: {blocks:?}, {guarded:?}",
             self.host(host).name
         );
-        self.totals.did(Work::UnnoticedRollbacks, 1);
+        self.totals.add_work(Work::UnnoticedRollbacks, 1);
         self.exposures.push(Exposure {
             node,
-            returned_at: self.now(),
+            rejoined_at: self.now(),
             slots: head.slots_of(node).filter_map(|id| Some((id, head.slot(id)?.replicas))).collect(),
             blocks,
             guarded,
@@ -112,7 +112,7 @@ impl World {
                 has(partner, stamp)
                     || !drives.contains_key(&partner)
                     || self.awaits_distrust(self.host_of(partner))
-                    || self.has_returned_with_loss_since(partner, sent) && !head.trusts(partner, object.slot)
+                    || self.has_rejoined_with_loss_since(partner, sent) && !head.trusts(partner, object.slot)
             };
             let must_wait = |stamp: Stamp, sent: Time| {
                 let pair = Vec::from_iter(slot.old_replicas().into_iter().filter(|&replica| replica != node));
@@ -140,7 +140,7 @@ impl World {
         if blocks.all(|(_, lost)| lost.healed_at.is_some() || lost.sent.is_empty()) {
             return;
         }
-        let (drives, head, now) = (self.readable_drives(), self.order.head(), self.now());
+        let (drives, head, now) = (self.readable_drives(), self.log.head(), self.now());
         for (key, lost) in self.exposures.iter_mut().filter_map(|it| it.blocks.as_mut()).flatten() {
             // An incoming replica may have been filled before the repair, and then its handover takes a copy away.
             let Some(slot) = head.slot(key.0.slot).filter(|slot| slot.moving.is_none()) else { continue };
@@ -187,7 +187,7 @@ impl World {
     /// Whether the replicas have made up for every unnoticed rollback, as far as they ever can, and the gateways know.
     pub(super) fn has_healed_exposures(&self) -> bool {
         let drives = self.readable_drives();
-        if drives.len() < self.nodes().count() || self.wary_gateways().next().is_some() {
+        if drives.len() < self.nodes().count() || self.gateways_waiting_after_rollback().next().is_some() {
             return false;
         }
         let has_yet_to_learn = |exposure: &Exposure| {
@@ -210,7 +210,7 @@ impl World {
     }
 
     /// The hosts whose gateway reports that its reads are held up by a rollback.
-    pub(crate) fn wary_gateways(&self) -> impl Iterator<Item = HostId> {
+    pub(crate) fn gateways_waiting_after_rollback(&self) -> impl Iterator<Item = HostId> {
         self.running().filter(|&host| {
             let gateway = self.host(host).process.as_ref().and_then(|process| process.gateway.as_ref());
             gateway.is_some_and(|gateway| gateway.report().rolled_back.is_some())
@@ -309,7 +309,7 @@ impl World {
         let (object, range) = locate(disk, block);
         let Some(span) = self.write_log.span_of(write) else { return false };
         let Some(blocks) = &exposure.blocks else {
-            return exposure.slots.contains_key(&object.slot) && *span.start() < exposure.returned_at;
+            return exposure.slots.contains_key(&object.slot) && *span.start() < exposure.rejoined_at;
         };
         let began = read.and_then(|tag| self.write_log.span_of(tag)).map(|span| *span.start());
         // A discard stores nothing for a block that reads as zeroes, so it is lost with the version that it found.
@@ -320,7 +320,7 @@ impl World {
             self.write_log.is_zeroing(write)
                 && self.write_log.is_zero(object.index, range.start, stamp, sent)
                 && sent < *span.start()
-                && *span.end() < exposure.returned_at
+                && *span.end() < exposure.rejoined_at
         });
         blocks.iter().any(|(&(of, within), lost)| {
             let was_relied_on = |sent| relied_on.is_some_and(|(_, found)| found == sent);

@@ -4,10 +4,10 @@ use paddock_replica::Caller;
 use paddock_types::Peer;
 use paddock_wire::Request;
 
-use super::{Happening, World};
+use super::{Scheduled, World};
 use crate::check::Violation;
 use crate::host::{HostId, Input, Link, Packet, ToControl, ToData, ToGateway, ToLiveness};
-use crate::network::{Fate, Lane};
+use crate::network::{Delivery, Lane};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
 
@@ -19,70 +19,70 @@ impl World {
         let address = match lane {
             Lane::Control => process.control.address_of(peer),
             Lane::Liveness => process.liveness.address_of(peer),
-            Lane::Guest | Lane::Resync => return self.post(from, self.by_peer[&peer], packet),
+            Lane::Guest | Lane::Resync => return self.transmit(from, self.by_peer[&peer], packet),
         };
         if address.is_some() || process.linked.contains(&(peer, lane)) {
-            self.post(from, self.by_peer[&peer], packet);
+            self.transmit(from, self.by_peer[&peer], packet);
         }
     }
 
     /// Delivers a request past every obstacle. Its link must be of a life that never was.
     pub(crate) fn probe(&mut self, to: HostId, link: Link, request: Request) {
-        self.agenda.at(
+        self.queue.at(
             self.now(),
-            Happening::Arrival { from: link.host, to, packet: Packet::Request(link, request) },
+            Scheduled::Arrival { from: link.host, to, packet: Packet::Request(link, request) },
         );
     }
 
-    pub(super) fn post(&mut self, from: HostId, to: HostId, packet: Packet) {
+    pub(super) fn transmit(&mut self, from: HostId, to: HostId, packet: Packet) {
         if let Packet::Request(_, request) = &packet {
-            self.write_log.see(self.agenda.now(), &request.ask);
+            self.write_log.observe(self.queue.now(), &request.ask);
         }
-        let Some(packet) = self.pass_dams(from, to, packet) else { return };
+        let Some(packet) = self.pass_interceptors(from, to, packet) else { return };
         if let (Some(progress), Packet::Request(_, request)) = (&mut self.progress, &packet) {
-            progress.see(self.agenda.now(), from, &request.ask);
+            progress.observe(self.queue.now(), from, &request.ask);
         }
         let sent = &mut self.hosts[from.0].control_bytes;
         let packet = if self.setup.encode { packet.through_encoding(sent) } else { packet };
-        let fate = self.network.fate(from, to, packet.lane(), &mut self.dice);
-        self.totals.did(Work::Messages, 1);
-        let delay = match (fate, &packet) {
-            (Fate::Blocked, _) => return self.trace_packet(from, "-x", to, &packet),
+        let delivery = self.network.delivery(from, to, packet.lane(), &mut self.rng);
+        self.totals.add_work(Work::Messages, 1);
+        let delay = match (delivery, &packet) {
+            (Delivery::Blocked, _) => return self.trace_packet(from, "-x", to, &packet),
             // The end of a connection is not lost, and never comes late enough to be taken for another's.
-            (_, Packet::Closed(_)) => self.network.weather.latency,
-            (Fate::Lost, _) => {
-                self.totals.suffered(Fault::MessageLost);
+            (_, Packet::Closed(_)) => self.network.conditions.latency,
+            (Delivery::Lost, _) => {
+                self.totals.add_fault(Fault::MessageLost);
                 return self.trace_packet(from, "-x", to, &packet);
             }
-            (Fate::Arrives(delay), _) => delay,
-            (Fate::Straggles(delay), _) => {
-                self.totals.suffered(Fault::MessageDelayed);
+            (Delivery::Arrives(delay), _) => delay,
+            (Delivery::Delayed(delay), _) => {
+                self.totals.add_fault(Fault::MessageDelayed);
                 delay
             }
-            (Fate::ArrivesTwice(delay, again), _) => {
-                self.totals.suffered(Fault::MessageDuplicated);
-                self.agenda.after(again, Happening::Arrival { from, to, packet: packet.clone() });
+            (Delivery::ArrivesTwice(delay, again), _) => {
+                self.totals.add_fault(Fault::MessageDuplicated);
+                self.queue.after(again, Scheduled::Arrival { from, to, packet: packet.clone() });
                 delay
             }
         };
         let due = self.now() + delay;
         if self.last_due.insert((from, to), due).is_some_and(|last| due < last) {
-            self.totals.suffered(Fault::MessageReordered);
+            self.totals.add_fault(Fault::MessageReordered);
         }
-        self.agenda.at(due, Happening::Arrival { from, to, packet });
+        self.queue.at(due, Scheduled::Arrival { from, to, packet });
     }
 
     pub(super) fn arrive(&mut self, from: HostId, to: HostId, packet: Packet) -> Result<(), Violation> {
         let (peer, lane, life) = (self.host(from).peer, packet.lane(), self.host(to).life());
         if !self.host(to).is_running() {
             if self.host(to).powered && !matches!(packet, Packet::Closed(_) | Packet::Reply(..)) {
-                self.post(to, from, Packet::Closed(lane));
+                self.transmit(to, from, Packet::Closed(lane));
             }
             return Ok(());
         }
         self.trace_packet(from, "->", to, &packet);
         if let (Packet::Beat(beat), Peer::Node(_)) = (&packet, peer) {
-            self.note_beat(beat, from, to);
+            self.note_heartbeat(beat, from, to);
         }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
@@ -106,13 +106,13 @@ impl World {
     /// A thread that sleeps on its sockets runs as soon as something arrives.
     fn receive(&mut self, host: HostId, from: Peer, lane: Lane, input: Input) -> Result<(), Violation> {
         let (now, thread) = (self.now(), input.thread());
-        let busy = self.dice.one_in(8);
+        let busy = self.rng.one_in(8);
         let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
         if matches!(lane, Lane::Control | Lane::Liveness) {
             process.linked.insert((from, lane));
         }
         if busy || process.schedule(thread).held_until > now {
-            self.hand(host, input);
+            self.enqueue(host, input);
             return Ok(());
         }
         process.schedule(thread).inbox.push_back(input);
@@ -130,7 +130,7 @@ impl World {
             (Lane::Resync, Peer::Node(node)) => Input::Data(ToData::Disconnected(node)),
             (Lane::Guest | Lane::Resync, Peer::Gateway(_)) => return,
         };
-        self.hand(host, input);
+        self.enqueue(host, input);
     }
 
     fn trace_packet(&mut self, from: HostId, arrow: &str, to: HostId, packet: &Packet) {

@@ -16,19 +16,20 @@ pub(super) struct Verifiers {
     /// A node, a slot and a verifier, for each unverified copy that has a reason to be so.
     justified: BTreeSet<(NodeId, SlotId, NodeId)>,
     /// A node, and another that has returned without its data since the first last had a watermark logged for that.
-    unmarked: BTreeSet<(NodeId, NodeId)>,
+    lacks_watermark: BTreeSet<(NodeId, NodeId)>,
     /// A node, and another that lost its data when the first needed it as a verifier.
     lost: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl World {
     pub(super) fn note_loss_of_verifier(&mut self, verifier: NodeId, earlier: &State, head: &State) {
-        let Verifiers { justified, unmarked, lost } = &mut self.verifiers;
+        let Verifiers { justified, lacks_watermark, lost } = &mut self.verifiers;
         lost.extend(justified.iter().filter(|it| it.2 == verifier).map(|&(node, ..)| (node, verifier)));
         for slot in earlier.slots_of(verifier).chain(head.slots_of(verifier)) {
             let others = Vec::from_iter(replicas(slot, earlier, head).filter(|&it| it != verifier));
             for &third in others.iter().filter(|&&third| may_be_behind(third, earlier, head)) {
-                unmarked.extend(others.iter().filter(|&&node| node != third).map(|&node| (node, verifier)));
+                lacks_watermark
+                    .extend(others.iter().filter(|&&node| node != third).map(|&node| (node, verifier)));
             }
         }
     }
@@ -42,7 +43,7 @@ impl World {
             let is_unchecked = has_rejoined(node, earlier, head)
                 && thirds.any(|third| may_be_behind(third, earlier, head))
                 && !self.is_surely_remembered(node, earlier, head);
-            if is_unchecked && self.verifiers.unmarked.contains(&(node, verifier)) {
+            if is_unchecked && self.verifiers.lacks_watermark.contains(&(node, verifier)) {
                 self.verifiers.lost.insert((node, verifier));
             }
             // An incoming replica takes the place of a verifier that leaves the slot.
@@ -61,13 +62,13 @@ impl World {
         let has_new_waits = !justified.is_subset(&self.verifiers.justified);
         self.verifiers.justified = justified;
         if has_new_waits {
-            self.note_lone_blocks();
+            self.note_orphan_blocks();
         }
         for event in events {
             let &&Event::WatermarkAfterLoss { node, watermark, epoch } = event else { continue };
             let is_current = head.member(node).is_some_and(|it| it.rejoin_epoch == watermark.boot);
             let is_covered = |by| head.member(by).is_some_and(|it| it.rejoin_epoch <= epoch);
-            self.verifiers.unmarked.retain(|&(of, by)| !(of == node && is_current && is_covered(by)));
+            self.verifiers.lacks_watermark.retain(|&(of, by)| !(of == node && is_current && is_covered(by)));
         }
     }
 
@@ -78,7 +79,8 @@ impl World {
 
     /// Whether `verifier` has lost data at a time when the node may have needed it to verify its drive.
     pub(crate) fn may_have_lost_verifier(&self, node: NodeId, verifier: NodeId) -> bool {
-        self.verifiers.lost.contains(&(node, verifier)) || self.verifiers.unmarked.contains(&(node, verifier))
+        self.verifiers.lost.contains(&(node, verifier))
+            || self.verifiers.lacks_watermark.contains(&(node, verifier))
     }
 }
 

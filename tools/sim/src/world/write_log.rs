@@ -41,7 +41,7 @@ impl WriteLog {
         }
     }
 
-    pub(super) fn see(&mut self, now: Time, ask: &RequestBody) {
+    pub(super) fn observe(&mut self, now: Time, ask: &RequestBody) {
         let RequestBody::Write { fence, index, blocks, .. } = ask else { return };
         let mut start = blocks.range().start;
         for span in &blocks.spans {

@@ -8,7 +8,7 @@ use paddock_types::GatewayId;
 use crate::{MOMENT, monday};
 
 #[test]
-fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_up() {
+fn a_node_attaches_in_the_background_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_up() {
     let mut cluster = Sim::new().start();
     let disks = Vec::from_iter((0..8).map(|number| cluster.create_disk(&format!("web-{number}"))));
     let block =
@@ -19,7 +19,7 @@ fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_u
     cluster.run_for(MOMENT);
 
     // The guest's attachment is asked for, and refused.
-    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[caretaker]);
+    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[caretaker]);
     cluster.command(Command::SetAccess { disk, access: Access::Nobody });
     let guest = cluster.begin_open(caretaker, block);
     cluster.run_for(MOMENT);
@@ -35,7 +35,7 @@ fn a_caretaker_adopts_a_disk_that_is_migrating_to_it_and_whose_guest_has_given_u
 #[test]
 fn a_guest_that_comes_to_a_gateway_which_is_cut_off_is_not_fenced_with_those_before_it() {
     let (mut cluster, old, block) = monday(Sim::new());
-    let cut = cluster.hold(Traffic::Everything, &cluster.everyone(), &[old.gateway]);
+    let cut = cluster.intercept(Traffic::Everything, &cluster.everyone(), &[old.gateway]);
     let elsewhere = cluster.take_over(cluster.gateway(2), block);
     cluster.write(elsewhere, block, "tuesday");
     cluster.close(elsewhere);
@@ -52,13 +52,13 @@ fn a_guest_that_comes_to_a_gateway_which_is_cut_off_is_not_fenced_with_those_bef
 }
 
 #[test]
-fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_to_its_gateway() {
+fn a_preempted_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_to_its_gateway() {
     let (mut cluster, old, block) = monday(Sim::new());
     let (disk, everyone) = (block.disk, cluster.everyone());
     let is_live = |cluster: &Cluster| cluster.state().gateway(GatewayId::of("g1")).unwrap().live;
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old.gateway], &everyone);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old.gateway], &everyone);
     cluster.wait_until(|cluster| !is_live(cluster));
-    let proposals = cluster.hold(Traffic::Events, &[old.gateway], &everyone);
+    let proposals = cluster.intercept(Traffic::Events, &[old.gateway], &everyone);
     cluster.command(Command::Snapshot { disk, name: "daily".into() });
     cluster.wait_until(|cluster| {
         cluster.disk(block).attachment.is_none_or(|held| held.gateway != GatewayId::of("g1"))
@@ -68,7 +68,7 @@ fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
     assert!(cluster.stalls(write));
 
     // The gateway hears of all this at once.
-    let news = cluster.hold(Traffic::Events, &everyone, &[old.gateway]);
+    let news = cluster.intercept(Traffic::Events, &everyone, &[old.gateway]);
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.write(new, block, "tuesday");
     cluster.release(proposals);
@@ -83,14 +83,14 @@ fn a_displaced_guest_stays_fenced_although_the_disk_has_since_begun_to_migrate_t
 }
 
 #[test]
-fn a_caretaker_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_back() {
+fn a_background_attachment_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_back() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let (everyone, owner, [.., replica]) = (cluster.everyone(), GatewayId::of("g1"), cluster.replicas(block));
-    let _heartbeats = cluster.hold(Traffic::Heartbeats, &[guest.gateway], &everyone);
+    let _heartbeats = cluster.intercept(Traffic::Heartbeats, &[guest.gateway], &everyone);
     cluster.wait_until(|cluster| !cluster.state().gateway(owner).unwrap().live);
     // No consistency check can end without this replica, so the snapshot stays pending.
-    let cut = cluster.hold(Traffic::Everything, &everyone, &[replica]);
-    let proposals = cluster.hold(Traffic::Events, &[guest.gateway], &everyone);
+    let cut = cluster.intercept(Traffic::Everything, &everyone, &[replica]);
+    let proposals = cluster.intercept(Traffic::Events, &[guest.gateway], &everyone);
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_some_and(|held| held.gateway != owner));
     cluster.release(proposals);
@@ -102,32 +102,32 @@ fn a_caretaker_leaves_the_disk_to_an_owner_that_is_reported_gone_but_takes_it_ba
     cluster.write(guest, block, "tuesday");
 
     // If the owner then really falls silent, no new report says so, and the caretaker must still come back.
-    let _silence = cluster.hold(Traffic::Everything, &[guest.gateway], &everyone);
+    let _silence = cluster.intercept(Traffic::Everything, &[guest.gateway], &everyone);
     cluster.lose(cut);
     cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
 }
 
 #[test]
-fn a_caretaker_forgets_a_rollback_when_it_gives_the_disk_back() {
+fn a_background_attachment_forgets_a_rollback_when_it_gives_the_disk_back() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [caretaker, old, third] = cluster.replicas(block);
     let other = cluster.create_disk("web-2");
     let writer = cluster.open(cluster.gateway(2), other);
-    let consistency_check = cluster.hold(Traffic::ConsistencyChecks, &[caretaker], &[old]);
-    cluster.hold(Traffic::ConsistencyChecks, &[caretaker], &[third]);
+    let consistency_check = cluster.intercept(Traffic::ConsistencyChecks, &[caretaker], &[old]);
+    cluster.intercept(Traffic::ConsistencyChecks, &[caretaker], &[third]);
     cluster.stop(guest.gateway, Ending::Kill);
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
-    cluster.wait_until(|cluster| cluster.is_holding(consistency_check));
+    cluster.wait_until(|cluster| cluster.has_intercepted(consistency_check));
 
     // The caretaker sees a watermark that the voters never hear, and then the drive goes back behind it.
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &cluster.everyone());
     let backup = cluster.back_up(old);
     cluster.write(writer, other, "tuesday");
     cluster.release(consistency_check);
     cluster.run_for(MOMENT);
     cluster.restore(old, backup);
     cluster.lose(heartbeats);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.start(old);
     let reports_it = |cluster: &mut Cluster| {
         cluster.run_for(cluster.lease());

@@ -30,11 +30,11 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
 #[test]
 fn an_answer_counts_although_the_gateway_has_taken_its_request_for_lost() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let answers = cluster.hold(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
+    let answers = cluster.intercept(Traffic::Io, &cluster.nodes(), &[guest.gateway]);
     let read = cluster.begin_read(guest, block);
     cluster.run_for(Tuning::default().forget * 2);
 
-    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes());
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes());
     cluster.release(answers);
     assert!(!cluster.stalls(read));
     assert_eq!(cluster.finish(read), Ok("monday"));

@@ -30,12 +30,12 @@ fn a_node_that_slept_past_the_end_of_the_log_agrees_with_the_others() {
 fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() {
     let mut cluster = Sim::new().start();
     let (first, late) = (cluster.nodes(), cluster.add_node());
-    let partition = cluster.hold(Traffic::Everything, &[late], &first);
-    let calls = cluster.hold(Traffic::Everything, &first, &[late]);
+    let partition = cluster.intercept(Traffic::Everything, &[late], &first);
+    let calls = cluster.intercept(Traffic::Everything, &first, &[late]);
     // A node's contacts are the nodes that exist when it starts.
     cluster.launch(late);
     let successors = [(); 3].map(|()| cluster.add_node());
-    let early_calls = cluster.hold(Traffic::Everything, &successors, &[late]);
+    let early_calls = cluster.intercept(Traffic::Everything, &successors, &[late]);
     successors.into_iter().for_each(|node| cluster.start(node));
     for &node in &first {
         set_intent(&mut cluster, node, Intent::Remove);
@@ -50,8 +50,8 @@ fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() 
 fn a_cut_off_node_stops_answering_before_it_is_reported_gone() {
     let (mut cluster, _, block) = monday(Sim::new());
     let ([lonely, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
-    cluster.hold(Traffic::Everything, &[lonely], &cluster.everyone());
-    cluster.hold(Traffic::Everything, &cluster.everyone(), &[lonely]);
+    cluster.intercept(Traffic::Everything, &[lonely], &cluster.everyone());
+    cluster.intercept(Traffic::Everything, &cluster.everyone(), &[lonely]);
     assert_eq!(cluster.read_at(lonely, block, epoch), Ok("monday"));
 
     cluster.wait_until(|cluster| cluster.member(lonely).state == MemberState::Away);
@@ -66,14 +66,14 @@ fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() 
         cluster.run_for(cluster.lease() * 2);
         let (node, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [first, second] = cluster.nodes_but(&[node])[..] else { unreachable!() };
-        let to_first = cluster.hold(Traffic::Heartbeats, &[node], &[first]);
+        let to_first = cluster.intercept(Traffic::Heartbeats, &[node], &[first]);
         cluster.run_for(beat * head_start);
-        let to_second = cluster.hold(Traffic::Heartbeats, &[node], &[second]);
+        let to_second = cluster.intercept(Traffic::Heartbeats, &[node], &[second]);
         cluster.run_for(beat * (8 - head_start) + beat * extra / 4);
         // The leader goes on counting the first voter's report, because it does not hear that withdrawn.
         cluster.release(to_first);
         cluster.run_for(beat / 16);
-        let from_first = cluster.hold(Traffic::Heartbeats, &[first], &[node]);
+        let from_first = cluster.intercept(Traffic::Heartbeats, &[first], &[node]);
         cluster.run_for(beat * 4);
         [to_second, from_first].into_iter().for_each(|hold| cluster.release(hold));
         cluster.settle();
@@ -86,8 +86,8 @@ fn a_node_whose_lease_ran_out_serves_again_without_waiting_for_a_paused_voter() 
     let leader = cluster.leader().unwrap();
     let [node, _] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
     // The voters report the node silent, but no entry can be ordered that says so.
-    cluster.hold_all(Traffic::Events);
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &cluster.everyone());
+    cluster.intercept_all(Traffic::Events);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
     cluster.run_for(cluster.lease() * 3 / 2);
     assert_eq!(cluster.read_at(node, block, cluster.state().epoch()), Err(Refusal::NotServing));
 
@@ -98,10 +98,10 @@ fn a_node_whose_lease_ran_out_serves_again_without_waiting_for_a_paused_voter() 
 }
 
 #[test]
-fn a_node_whose_disk_hangs_is_reported_gone() {
+fn a_node_whose_drive_hangs_is_reported_gone() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [sick, ..] = cluster.replicas(block);
-    cluster.hang_disk(sick);
+    cluster.hang_drive(sick);
     cluster.write(guest, block, "tuesday");
     cluster.wait_until(|cluster| cluster.member(sick).state == MemberState::Away);
 
@@ -125,7 +125,7 @@ fn an_election_disturbs_no_lease_and_no_guest() {
 }
 
 #[test]
-fn a_voter_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
+fn a_voter_with_an_old_drive_cannot_help_to_undo_what_it_helped_to_order() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let leader = cluster.leader().unwrap();
     let [forgetful, ignorant] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
@@ -133,7 +133,7 @@ fn a_voter_with_an_old_disk_cannot_help_to_undo_what_it_helped_to_order() {
     cluster.write(guest, block, "tuesday");
     cluster.run_for(cluster.lease() * 2);
 
-    let deaf = cluster.hold(Traffic::Everything, &cluster.everyone(), &[ignorant]);
+    let deaf = cluster.intercept(Traffic::Everything, &cluster.everyone(), &[ignorant]);
     cluster.create_disk("ledger");
     cluster.pause(leader, Thread::ALL);
     cluster.stop(cluster.gateway(1), Ending::Kill);

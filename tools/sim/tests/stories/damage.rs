@@ -13,11 +13,11 @@ fn a_coalesce_carries_a_lost_block_along_and_never_uncovers_the_one_before_it() 
     take_snapshot(&mut cluster, block);
     cluster.write(guest, block, "tuesday");
     cluster.write(guest, block.plus(1), "neighbour");
-    rot_everywhere(&mut cluster, block);
+    corrupt_everywhere(&mut cluster, block);
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
 
     remove_snapshot(&mut cluster, block);
-    cluster.wait_until(|cluster| is_kempt(cluster, block));
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(try_read(&mut cluster, guest, block), Err(IoError::Damaged));
     assert_eq!(cluster.read(guest, block.plus(1)), "neighbour");
     cluster.wait_until(|cluster| lost_blocks(cluster) == [("web-1", 0)]);
@@ -39,9 +39,9 @@ fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
 
     remove_snapshot(&mut cluster, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| is_kempt(cluster, block)));
+    assert!(!cluster.comes_within(minutes(1), |cluster| has_no_background_jobs(cluster, block)));
     cluster.start(sound);
-    cluster.wait_until(|cluster| is_kempt(cluster, block));
+    cluster.wait_until(|cluster| has_no_background_jobs(cluster, block));
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
@@ -56,22 +56,22 @@ fn a_flattening_carries_a_lost_block_along() {
 }
 
 #[test]
-fn a_copy_that_rots_in_the_middle_of_a_flattening_does_not_hide_the_base() {
+fn a_copy_that_is_corrupted_in_the_middle_of_a_flattening_does_not_hide_the_base() {
     let (mut cluster, _, block) = monday(Sim::new());
     take_snapshot(&mut cluster, block);
     let block = cluster.clone_disk(block, "daily", "web-2");
     let guest = cluster.open(cluster.gateway(2), block);
     let [rotten, sound, _] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
-    let others = cluster.hold(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[rotten]));
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let others = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[rotten]));
     cluster.command(Command::Flatten { disk: block.disk });
     cluster.wait_for_copy(rotten, block, "monday");
-    let writes = cluster.hold_all(Traffic::Writes);
+    let writes = cluster.intercept_all(Traffic::Writes);
     cluster.lose(others);
     rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
     cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
 
-    let third = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let third = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten, sound]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(third);
@@ -95,7 +95,7 @@ fn a_clone_that_has_overwritten_a_lost_block_no_longer_meets_it() {
 fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_are_both_lost() {
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
     rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
 
@@ -105,10 +105,10 @@ fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_
 }
 
 #[test]
-fn a_dead_writers_damaged_write_is_removed_although_nobody_opens_the_disk() {
+fn a_dead_writers_damaged_write_is_undone_although_nobody_opens_the_disk() {
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
     cluster.stop(old.gateway, Ending::PowerLoss);
     rot(&mut cluster, &replicas[..1], block, |cluster| cluster.lose(resyncs));
@@ -124,7 +124,7 @@ fn a_dead_writers_damaged_write_is_removed_although_nobody_opens_the_disk() {
 fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
     let (mut cluster, old, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
     rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
     replicas.into_iter().for_each(|node| cluster.scrub(node));
@@ -134,15 +134,15 @@ fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
 }
 
 #[test]
-fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
+fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_repaired() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [rotten, behind, silent] = cluster.replicas(block);
-    let repairs = cluster.hold_all(Traffic::ResyncData);
+    let repairs = cluster.intercept_all(Traffic::ResyncData);
     cluster.write_to(&[rotten, silent], guest, block, "tuesday");
-    cluster.hold(Traffic::Io, &[silent], &[guest.gateway]);
+    cluster.intercept(Traffic::Io, &[silent], &[guest.gateway]);
     cluster.write_to(&[rotten, behind], guest, block.plus(1), "neighbour");
     cluster.run_for(MOMENT);
-    cluster.rot_block(rotten, block);
+    cluster.corrupt_block(rotten, block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
@@ -151,18 +151,18 @@ fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_mended() {
 }
 
 #[test]
-fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_rotted_there() {
+fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_was_corrupted_there() {
     let (mut cluster, source, block) = monday(Sim::new());
     let [rotten, sound, _] = cluster.replicas(block);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
     cluster.run_for(MOMENT);
     let destination = cluster.open(cluster.gateway(2), block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, source, block, &[rotten]);
     rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
     cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
 
-    let third = cluster.hold(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let third = cluster.intercept(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[rotten, sound]));
     let read = cluster.begin_read(destination, block);
     assert!(cluster.stalls(read));
     cluster.release(third);
@@ -175,25 +175,25 @@ fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
     take_snapshot(&mut cluster, block);
     cluster.command(Command::Clone { disk: block.disk, snapshot: "daily".into(), name: "web-2".into() });
     cluster.wait_until(|cluster| cluster.state().disk_named("web-2").is_some());
-    rot_everywhere(&mut cluster, block);
+    corrupt_everywhere(&mut cluster, block);
     let block = Block { disk: cluster.state().disk_named("web-2").unwrap().id, ..block };
     let guest = cluster.open(cluster.gateway(2), block);
     (cluster, guest, block)
 }
 
-fn rot_everywhere(cluster: &mut Cluster, block: Block) {
+fn corrupt_everywhere(cluster: &mut Cluster, block: Block) {
     cluster.settle();
     rot(cluster, &cluster.replicas(block), block, |_| {});
 }
 
 /// No copy is repaired until all have rotted, and `meanwhile` has happened.
 fn rot(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
-    let repairs = cluster.hold_all(Traffic::ResyncData);
+    let repairs = cluster.intercept_all(Traffic::ResyncData);
     for &node in nodes {
         // Rot in the very last commit may pass for a torn write, so the store is made to commit once more.
         cluster.stop(node, Ending::Kill);
         cluster.start(node);
-        cluster.rot_block(node, block);
+        cluster.corrupt_block(node, block);
     }
     meanwhile(cluster);
     cluster.lose(repairs);
@@ -209,7 +209,7 @@ fn remove_snapshot(cluster: &mut Cluster, block: Block) {
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_none());
 }
 
-fn is_kempt(cluster: &Cluster, block: Block) -> bool {
+fn has_no_background_jobs(cluster: &Cluster, block: Block) -> bool {
     !cluster.state().disk(block.disk).unwrap().history.needs_background_job()
 }
 

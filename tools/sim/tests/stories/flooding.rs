@@ -8,12 +8,12 @@ use paddock_wire::{FencingToken, Refusal, ReplyBody, RequestBody, Target};
 use crate::{MOMENT, monday};
 
 #[test]
-fn a_gateway_that_fills_a_store_s_queue_leaves_room_for_another() {
+fn a_gateway_that_fills_a_store_s_queue_leaves_capacity_for_another() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.store_bytes = 64 << 10));
     let ([node, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
     // A ping is answered only after the writes before it, so each now stays in the queue.
-    cluster.hang_disk(node);
+    cluster.hang_drive(node);
     cluster.write(guest, block, "tuesday");
     cluster.flood(hostile, node, epoch, &RequestBody::Ping);
     assert_eq!(cluster.ask_as(hostile, node, RequestBody::Ping), ReplyBody::Refused(Refusal::NotReady));
@@ -26,7 +26,7 @@ fn a_gateway_that_fills_a_store_s_queue_leaves_room_for_another() {
 }
 
 #[test]
-fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_room_for_another_s_to_wait() {
+fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_capacity_for_another_s_to_wait() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hold_bytes = 64 << 10));
     let ([node, ..], next) = (cluster.replicas(block), cluster.state().epoch().next());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
@@ -76,8 +76,8 @@ fn a_gateway_that_keeps_claiming_missed_writes_holds_up_a_wait_only_until_the_no
     let (mut cluster, guest, block) = monday(Sim::new());
     let [missing, other, third] = cluster.replicas(block);
     // To the cluster, a gateway that cannot deliver its hints looks exactly like one that lies about them.
-    cluster.hold(Traffic::Io, &[guest.gateway], &[missing]);
-    let resyncs = cluster.hold(Traffic::Resyncs, &[missing], &[other, third]);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[missing]);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[missing], &[other, third]);
     cluster.write(guest, block, "tuesday");
     let began = cluster.age();
     let is_settled = |cluster: &mut Cluster| {

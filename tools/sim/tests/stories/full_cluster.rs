@@ -43,7 +43,7 @@ fn reboot(cluster: &mut Cluster, node: HostId) {
 }
 
 #[test]
-fn writes_that_race_for_the_last_room_are_stored_or_reach_no_replica() {
+fn writes_that_race_for_the_last_space_are_stored_or_reach_no_replica() {
     let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(Sim::new());
     let blocks = Vec::from_iter((1..100).map(|number| block.plus(number)));
     let writes = Vec::from_iter(blocks.iter().map(|&block| cluster.begin_write(guest, block, "tuesday")));
@@ -58,7 +58,7 @@ fn writes_that_race_for_the_last_room_are_stored_or_reach_no_replica() {
 }
 
 #[test]
-fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
+fn a_full_cluster_overwrites_and_zeroes_and_then_has_space_again() {
     let (mut cluster, guest, block, _) = two_small_replicas(Sim::new());
     let refused = fill(&mut cluster, guest, block);
     cluster.write(guest, block, "wednesday");
@@ -69,7 +69,7 @@ fn a_full_cluster_overwrites_and_zeroes_and_then_has_room_again() {
 }
 
 #[test]
-fn a_returning_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_meanwhile() {
+fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_meanwhile() {
     let mut cluster = Sim::new().nodes(3).start();
     let (removed, block) = (cluster.create_disk("web-1"), cluster.create_disk("web-2"));
     for node in cluster.nodes() {
@@ -84,20 +84,20 @@ fn a_returning_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     cluster.command(Command::RemoveDisk { disk: removed.disk, force: true });
     cluster.run_for(cluster.lease());
 
-    cluster.hold(Traffic::Io, &[guest.gateway], &[silent]);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[silent]);
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     // The write reaches the node while its store records the return, and so is the first thing that it serves.
     cluster.launch_with_capacity(returning, SMALL_BYTES);
     cluster.wait_until(|cluster| cluster.member(returning).state.is_present());
-    cluster.hang_disk(returning);
+    cluster.hang_drive(returning);
     cluster.run_for(MOMENT);
     cluster.resume(returning);
     assert_eq!(cluster.finish(write), Ok(""));
 }
 
 /// One replica is small, has missed more than it can hold, and has just returned. Gives the last block.
-fn one_returns_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
+fn one_rejoins_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
     let replicas = cluster.replicas(block);
     cluster.set_capacity(replicas[0], SMALL_BYTES);
@@ -107,8 +107,8 @@ fn one_returns_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
 }
 
 #[test]
-fn a_replica_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
-    let (mut cluster, guest, block, [small, other, _]) = one_returns_full(Sim::new());
+fn a_replica_with_no_space_to_catch_up_still_makes_a_quorum_for_reads() {
+    let (mut cluster, guest, block, [small, other, _]) = one_rejoins_full(Sim::new());
     cluster.stop(other, Ending::PowerLoss);
 
     assert_eq!(cluster.read(guest, block), "tuesday");
@@ -118,8 +118,8 @@ fn a_replica_with_no_room_to_catch_up_still_makes_a_quorum_for_reads() {
 #[test]
 fn a_replica_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
     let patient = Sim::new().tune(|tunings| tunings.gateway.silence = minutes(1));
-    let (mut cluster, guest, block, [_, slow, _]) = one_returns_full(patient);
-    let delay = cluster.hold(Traffic::Io, &[guest.gateway], &[slow]);
+    let (mut cluster, guest, block, [_, slow, _]) = one_rejoins_full(patient);
+    let delay = cluster.intercept(Traffic::Io, &[guest.gateway], &[slow]);
 
     // All three have this block, so nothing but the doubt holds the read up.
     let read = cluster.begin_read(guest, Block { number: 0, ..block });
@@ -129,12 +129,12 @@ fn a_replica_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
 }
 
 #[test]
-fn a_dead_writers_write_is_settled_from_the_reserve_after_others_have_taken_its_room() {
+fn a_dead_writers_write_is_resolved_from_the_reserve_after_others_have_taken_its_space() {
     let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
     let stranded = block.plus(500);
-    cluster.hold_all(Traffic::Resyncs);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Writes, &[old.gateway], &[first, second]);
     cluster.begin_write(old, stranded, "lost");
     cluster.wait_for_copy(roomy, stranded, "lost");
     cluster.stop(old.gateway, Ending::PowerLoss);
@@ -174,11 +174,11 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
 }
 
 #[test]
-fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
+fn a_write_that_fails_for_lack_of_space_is_resolved_by_the_next_read() {
     let unwarned = Sim::new().tune(|tunings| tunings.replica.plenty_bytes = 0);
     let (mut cluster, guest, block, [roomy, first, second]) = two_small_replicas(unwarned);
-    cluster.hold_all(Traffic::Resyncs);
-    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
     cluster.wait_for_copy(roomy, refused, "tuesday");
 
@@ -187,9 +187,9 @@ fn a_write_that_fails_for_lack_of_space_is_settled_by_the_next_read() {
 }
 
 #[test]
-fn a_gateway_buries_its_own_failed_write_although_a_full_replica_has_rebooted() {
+fn a_gateway_undoes_its_own_failed_write_although_a_full_replica_has_rebooted() {
     let (mut cluster, guest, block, [roomy, first, _]) = two_small_replicas(without_warning());
-    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     let refused = fill(&mut cluster, guest, block);
     cluster.wait_for_copy(roomy, refused, "tuesday");
     reboot(&mut cluster, first);
@@ -198,13 +198,13 @@ fn a_gateway_buries_its_own_failed_write_although_a_full_replica_has_rebooted() 
 }
 
 #[test]
-fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_reserve() {
+fn a_dead_writers_write_over_a_snapshot_is_undone_with_the_last_block_of_the_reserve() {
     let (mut cluster, old, block, [roomy, first, second]) = two_small_replicas(Sim::new());
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
-    cluster.hold_all(Traffic::Resyncs);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold(Traffic::Writes, &[old.gateway], &[first, second]);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Writes, &[old.gateway], &[first, second]);
     let others = Vec::from_iter((500..508).map(|number| block.plus(number)));
     for stranded in others.iter().copied().chain([block]) {
         cluster.begin_write(old, stranded, "lost");
@@ -226,20 +226,20 @@ fn a_dead_writers_write_over_a_snapshot_is_buried_with_the_last_block_of_the_res
 /// The first gateway has left a write on one replica, the others have no reserve, and the second has the disk.
 fn strand_a_write_without_reserve() -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, old, block, replicas) = two_small_replicas(without_warning());
-    cluster.hold(Traffic::ConsistencyChecks, &[old.gateway], &replicas);
+    cluster.intercept(Traffic::ConsistencyChecks, &[old.gateway], &replicas);
     let refused = fill(&mut cluster, old, block);
     let new = cluster.take_over(cluster.gateway(2), block);
     (cluster, new, refused, replicas)
 }
 
 #[test]
-fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_buried() {
+fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_undone() {
     let (mut cluster, guest, block, _) = strand_a_write_without_reserve();
     assert_eq!(cluster.read(guest, block), "");
 }
 
 #[test]
-fn a_read_that_can_neither_keep_nor_bury_a_write_waits_and_lets_a_discard_pass() {
+fn a_read_that_can_neither_keep_nor_undo_a_write_waits_and_lets_a_discard_pass() {
     let (mut cluster, guest, block, [_, full, _]) = strand_a_write_without_reserve();
     // For all that anyone knows, this replica had acknowledged the write and has come back with an older disk.
     reboot(&mut cluster, full);
@@ -299,15 +299,15 @@ fn a_discard_hides_what_a_snapshot_and_a_clone_s_base_hold() {
 }
 
 #[test]
-fn a_discard_buries_a_dead_writers_write_on_a_replica_that_it_cannot_hear() {
+fn a_discard_undoes_a_dead_writers_write_on_a_replica_that_it_cannot_hear() {
     let (mut cluster, old, block) = monday(Sim::new());
     let (block, [hidden, first, _]) = (block.plus(1), cluster.replicas(block));
-    cluster.hold_all(Traffic::Resyncs);
-    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     strand_tuesday(&mut cluster, old, block, &[hidden]);
     let new = cluster.take_over(cluster.gateway(2), block);
 
-    let cut = cluster.hold(Traffic::Io, &[new.gateway], &[hidden]);
+    let cut = cluster.intercept(Traffic::Io, &[new.gateway], &[hidden]);
     zero(&mut cluster, new, block);
     cluster.lose(cut);
     assert_eq!(cluster.read_from(&[hidden, first], new, block), "");
@@ -372,7 +372,7 @@ fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_wind
 }
 
 #[test]
-fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
+fn a_discard_over_a_snapshot_waits_for_space_when_the_overflow_area_is_used_up() {
     let (mut cluster, guest, block) = monday(Sim::new());
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
@@ -390,11 +390,11 @@ fn a_discard_over_a_snapshot_waits_for_space_when_the_ballast_is_gone() {
 }
 
 #[test]
-fn a_read_with_no_room_to_settle_unwritten_blocks_ends_when_the_third_replica_answers() {
+fn a_read_with_no_space_to_resolve_unwritten_blocks_ends_when_the_third_replica_answers() {
     let (mut cluster, old, block) = monday(Sim::new());
     cluster.settle();
     let replicas = cluster.replicas(block);
-    let silence = cluster.hold(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
+    let silence = cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
     let guest = cluster.take_over(cluster.gateway(2), block);
     cluster.stop(old.gateway, Ending::Kill);
     replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
@@ -407,7 +407,7 @@ fn a_read_with_no_room_to_settle_unwritten_blocks_ends_when_the_third_replica_an
 }
 
 #[test]
-fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_room_for_it() {
+fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_space_for_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
     (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
     cluster.settle();
@@ -419,7 +419,7 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_ro
 
     let guest = cluster.open(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block.plus(100)), "tuesday");
-    let cut = cluster.hold(Traffic::Io, &[guest.gateway], &[last]);
+    let cut = cluster.intercept(Traffic::Io, &[guest.gateway], &[last]);
     let read = cluster.begin_read(guest, block.plus(99));
     assert!(cluster.stalls(read), "the replicas without the data must not answer with zeroes");
     cluster.release(cut);
@@ -468,7 +468,7 @@ fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_on
     wiped.into_iter().for_each(|node| cluster.wipe(node));
     wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
     cluster.start(last);
-    let slow = cluster.hold(Traffic::Notices, &[last], &cluster.everyone());
+    let slow = cluster.intercept(Traffic::Notices, &[last], &cluster.everyone());
     cluster.command(Command::AcceptLoss { slots: vec![slot] });
     cluster.wait_until(|cluster| wiped.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
 

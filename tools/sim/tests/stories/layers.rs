@@ -1,7 +1,7 @@
 //! Nodes coalesce and flatten layers, and nothing that a gateway sends changes a snapshot or a clone of one.
 
 use paddock_membership::{Command, Event, Transfer};
-use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Hold, Sim, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Forgery, Guest, Interception, Sim, Thread, Traffic};
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Content, GatewayId, Generation, LayerId, OBJECT_BYTES, ObjectIndex, Stamp,
     Version,
@@ -13,7 +13,7 @@ use crate::{MOMENT, monday};
 const OBJECT: u64 = OBJECT_BYTES / BLOCK_BYTES as u64;
 
 #[test]
-fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_fills() {
+fn a_gateway_cannot_write_into_the_layer_that_a_coalesce_writes() {
     let Coalesce { mut cluster, guest, block, clone, transfer, copying } = Coalesce::begin();
     let destination = cluster.gateway(2);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
@@ -174,7 +174,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let deaf = cluster.nodes().into_iter().find(|&node| Some(node) != cluster.leader()).unwrap();
     let late = cluster.forgery(block, "forged");
-    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[deaf]);
+    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[deaf]);
     let layer = take_snapshot(&mut cluster, block, "daily");
 
     let (index, range) = (ObjectIndex(0), BlockRange::new(0, 1));
@@ -183,7 +183,7 @@ fn a_replica_that_has_not_heard_of_a_snapshot_answers_no_read_of_it() {
     assert!(cluster.forge(guest.gateway, deaf, late).is_done());
     assert!(!cluster.state().is_reconciled(layer));
 
-    let _resyncs = cluster.hold_all(Traffic::Resyncs);
+    let _resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.release(news);
     finish_transfers(&mut cluster);
     assert_eq!(cluster.replicas(block).map(|node| cluster.layer_at(node, layer, block).1), ["forged"; 3]);
@@ -249,7 +249,7 @@ fn a_coalesce_of_an_unreconciled_layer_leaves_the_older_layer_to_be_reconciled()
 fn a_read_writes_nothing_back_to_a_replica_that_lacks_a_sealed_block() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [lacking, sound, third] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[sound, third], guest, block, "tuesday");
     take_snapshot(&mut cluster, block, "daily");
 
@@ -266,7 +266,7 @@ fn a_coalesce_copies_an_object_that_one_replica_has_never_heard_of() {
     take_snapshot(&mut cluster, block, "first");
     // These objects share a slot, and each replica misses another of them.
     let blocks = [0, 16, 32].map(|object| block.plus(object * OBJECT));
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     for (block, lacking) in blocks.into_iter().zip(cluster.nodes()) {
         cluster.write_to(&cluster.nodes_but(&[lacking]), guest, block, "monday");
     }
@@ -299,9 +299,9 @@ fn a_flattening_misses_nothing_when_its_base_is_flattened_meanwhile() {
     let clone = clone_apart(&mut cluster, middle);
     finish_transfers(&mut cluster);
 
-    let listing = cluster.hold(Traffic::Io, &cluster.replicas(clone), &cluster.replicas(image));
+    let listing = cluster.intercept(Traffic::Io, &cluster.replicas(clone), &cluster.replicas(image));
     cluster.command(Command::Flatten { disk: clone.disk });
-    cluster.wait_until(|cluster| cluster.is_holding(listing));
+    cluster.wait_until(|cluster| cluster.has_intercepted(listing));
     cluster.command(Command::Flatten { disk: middle.disk });
     cluster
         .wait_until(|cluster| cluster.state().base(cluster.state().disk(middle.disk).unwrap().top).is_none());
@@ -344,9 +344,9 @@ fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster
     let guest = cluster.open(cluster.gateway(1), block);
     cluster.write(guest, block.plus(OBJECT - 1), "monday");
     cluster.settle();
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     forge(&mut cluster, guest, block);
-    let reconciliation = cluster.hold(Traffic::Io, &cluster.nodes(), &cluster.nodes());
+    let reconciliation = cluster.intercept(Traffic::Io, &cluster.nodes(), &cluster.nodes());
     take_snapshot(&mut cluster, block, "daily");
     let last = cluster.clone_disk(block.plus(OBJECT - 1), "daily", "web-2");
     let clone = Block { disk: last.disk, ..block };
@@ -370,7 +370,7 @@ struct Coalesce {
     block: Block,
     clone: Block,
     transfer: Transfer,
-    copying: Hold,
+    copying: Interception,
 }
 
 impl Coalesce {
@@ -380,9 +380,9 @@ impl Coalesce {
         cluster.write(guest, block, "tuesday");
         take_snapshot(&mut cluster, block, "second");
         let clone = cluster.clone_disk(block, "second", "web-2");
-        let copying = cluster.hold(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
+        let copying = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes());
         remove_snapshot(&mut cluster, block, "first");
-        cluster.wait_until(|cluster| cluster.is_holding(copying));
+        cluster.wait_until(|cluster| cluster.has_intercepted(copying));
         let transfer = cluster.state().disk(block.disk).unwrap().history.transfer.unwrap();
         Self { cluster, guest, block, clone, transfer, copying }
     }

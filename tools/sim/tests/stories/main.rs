@@ -2,18 +2,18 @@
 
 mod background_jobs;
 mod backlogs;
+mod consensus;
 mod damage;
-mod filling;
 mod flooding;
-mod group;
+mod full_cluster;
 mod layers;
 mod moving;
 mod old_drives;
 mod ownership;
 mod reading;
 mod rebooting;
+mod rejoining;
 mod resyncing;
-mod returning;
 mod sharing;
 mod size;
 mod stalled_slots;
@@ -22,7 +22,7 @@ mod writing;
 use std::time::Duration;
 
 use paddock_membership::{Command, Intent};
-use paddock_sim::story::{Block, Cluster, Guest, Hold, HostId, Sim, Traffic};
+use paddock_sim::story::{Block, Cluster, Guest, HostId, Interception, Sim, Traffic};
 
 /// Seven nodes and seven voters, so that events are still ordered while three nodes hear nothing.
 fn seven_nodes() -> Sim {
@@ -41,10 +41,10 @@ fn monday(sim: Sim) -> (Cluster, Guest, Block) {
 
 /// Begins a write of "tuesday" that only these nodes ever get, and cuts its gateway off for good.
 fn strand_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[HostId]) {
-    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(reached));
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(reached));
     cluster.begin_write(guest, block, "tuesday");
     reached.iter().for_each(|&node| cluster.wait_for_copy(node, block, "tuesday"));
-    cluster.hold(Traffic::Everything, &[guest.gateway], &cluster.everyone());
+    cluster.intercept(Traffic::Everything, &[guest.gateway], &cluster.everyone());
 }
 
 /// A move that stays open until `handover` is released.
@@ -52,13 +52,13 @@ struct Moving {
     outgoing_replica: HostId,
     stayers: [HostId; 2],
     incoming_replica: HostId,
-    handover: Hold,
+    handover: Interception,
 }
 
 /// Drains one of the block's replicas, and returns once the move is open.
 fn begin_move(cluster: &mut Cluster, block: Block) -> Moving {
     let [outgoing_replica, stayers @ ..] = cluster.replicas(block);
-    let handover = cluster.hold_all(Traffic::Notices);
+    let handover = cluster.intercept_all(Traffic::Notices);
     set_intent(cluster, outgoing_replica, Intent::Drain);
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
     Moving { outgoing_replica, stayers, incoming_replica: cluster.incoming_replica(block).unwrap(), handover }
@@ -67,7 +67,7 @@ fn begin_move(cluster: &mut Cluster, block: Block) -> Moving {
 impl Moving {
     /// Waits until the incoming replica has its copy, and wants to say so.
     fn fill(&self, cluster: &mut Cluster) {
-        cluster.wait_until(|cluster| cluster.is_holding(self.handover));
+        cluster.wait_until(|cluster| cluster.has_intercepted(self.handover));
     }
 
     fn hand_over(&self, cluster: &mut Cluster, block: Block) {

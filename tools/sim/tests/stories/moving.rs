@@ -8,10 +8,10 @@ use paddock_sim::story::{Cluster, Ending, Sim, Traffic};
 use crate::{MOMENT, begin_move, minutes, monday, set_intent, seven_nodes, strand_tuesday};
 
 #[test]
-fn a_incoming_replica_needs_two_sources() {
+fn an_incoming_replica_needs_two_sources() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [outgoing_replica, stayer, behind] = cluster.replicas(block);
-    let resyncs = cluster.hold(Traffic::Resyncs, &[outgoing_replica, stayer], &cluster.everyone());
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[outgoing_replica, stayer], &cluster.everyone());
     cluster.write_to(&[outgoing_replica, stayer], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
@@ -31,7 +31,7 @@ fn a_late_notice_of_a_move_that_was_called_off_does_not_count_for_the_next() {
     first.fill(&mut cluster);
     set_intent(&mut cluster, first.outgoing_replica, Intent::Serve);
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_none());
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[first.outgoing_replica, first.stayers[0]], guest, block, "tuesday");
 
     set_intent(&mut cluster, first.outgoing_replica, Intent::Drain);
@@ -46,7 +46,7 @@ fn a_late_notice_of_a_move_that_was_called_off_does_not_count_for_the_next() {
 fn a_move_whose_target_changes_leaves_the_old_replicas_in_place() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let replicas = cluster.replicas(block);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&replicas[..2], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
 
@@ -57,17 +57,17 @@ fn a_move_whose_target_changes_leaves_the_old_replicas_in_place() {
 }
 
 #[test]
-fn a_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
+fn an_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
     let (mut cluster, guest, block) =
         monday(seven_nodes().tune(|tuning| tuning.group.balancer.pace = minutes(1)));
     let [outgoing_replica, stayer, behind] = cluster.replicas(block);
-    cluster.hold(Traffic::Resyncs, &[behind], &[outgoing_replica, stayer]);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[outgoing_replica, stayer]);
     cluster.write_to(&[outgoing_replica, stayer], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
     cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.filled));
 
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.stop(moving.incoming_replica, Ending::Kill);
     cluster.start(moving.incoming_replica);
     cluster.run_for(minutes(2));
@@ -80,7 +80,7 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
         monday(seven_nodes().tune(|tuning| tuning.replica.reclaim_delay = minutes(1)));
     let away = begin_move(&mut cluster, block);
     away.fill(&mut cluster);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[away.outgoing_replica]);
     away.hand_over(&mut cluster, block);
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -116,7 +116,7 @@ fn a_balancer_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_pl
 }
 
 #[test]
-fn a_incoming_replica_whose_notices_are_slow_to_be_ordered_does_not_name_each_move_again_and_again() {
+fn an_incoming_replica_whose_notices_are_slow_to_be_ordered_does_not_name_each_move_again_and_again() {
     let mut cluster = Sim::new()
         .nodes(4)
         .tune(|tunings| {

@@ -131,7 +131,7 @@ fn closing_the_last_client_releases_a_disk_and_bars_nobody() {
 }
 
 #[test]
-fn a_look_from_its_own_host_does_not_release_a_disk_whose_guest_has_yet_to_reconnect() {
+fn an_inspection_from_its_own_host_does_not_release_a_disk_whose_guest_has_yet_to_reconnect() {
     let (mut cluster, guest, block) = gateway_down();
     cluster.launch(guest.gateway);
     let look = cluster.open(guest.gateway, block);
@@ -170,7 +170,7 @@ fn a_write_at_a_destination_takes_the_disk_although_the_migration_is_cancelled_a
     let (mut cluster, [source, destination], block) = migrating();
     cluster.close(source);
     cluster.wait_until(|cluster| cluster.disk(block).ownership.owner().is_none());
-    let delay = cluster.hold(Traffic::Events, &[destination.gateway], &cluster.everyone());
+    let delay = cluster.intercept(Traffic::Events, &[destination.gateway], &cluster.everyone());
     let write = cluster.begin_write(destination, block, "tuesday");
     for to in [None, Some(cluster.gateway_id(destination.gateway))] {
         order(&mut cluster, Command::Migrate { disk: block.disk, to });
@@ -199,7 +199,7 @@ fn the_source_of_a_migration_is_barred_from_the_destination_s_first_write_until_
 #[test]
 fn a_read_that_a_closed_client_left_at_a_migration_s_destination_ends_when_the_generation_does() {
     let (mut cluster, [source, destination], block) = migrating();
-    let slow = cluster.hold(Traffic::Io, &[destination.gateway], &cluster.nodes());
+    let slow = cluster.intercept(Traffic::Io, &[destination.gateway], &cluster.nodes());
     let read = cluster.begin_read(destination, block);
     cluster.run_for(MOMENT);
     cluster.close(destination);
@@ -260,7 +260,7 @@ fn a_new_guest_is_not_barred_by_its_own_first_write_if_its_connection_breaks_mea
     cluster.launch(old.gateway);
     cluster.run_for(minutes(3));
     let new = cluster.open(old.gateway, block);
-    let delay = cluster.hold(Traffic::Events, &[new.gateway], &cluster.everyone());
+    let delay = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
     let write = cluster.begin_write(new, block, "tuesday");
     assert!(cluster.stalls(write), "the old guest is not barred yet");
     cluster.break_connection(new);
@@ -279,7 +279,7 @@ fn a_disk_is_released_if_a_new_guest_closes_while_its_first_write_waits_for_the_
     cluster.launch(old.gateway);
     cluster.run_for(minutes(3));
     let new = cluster.open(old.gateway, block);
-    let cut = cluster.hold(Traffic::Events, &[new.gateway], &cluster.everyone());
+    let cut = cluster.intercept(Traffic::Events, &[new.gateway], &cluster.everyone());
     let write = cluster.begin_write(new, block, "tuesday");
     assert!(cluster.stalls(write), "the old guest is not barred yet");
     cluster.close(new);
@@ -308,13 +308,13 @@ fn a_migration_does_not_outlive_a_take_over_that_comes_before_its_destination_ha
 #[test]
 fn a_client_that_opens_as_the_last_one_closes_does_not_wait_for_the_voters_once_it_is_admitted() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let proposals = cluster.hold_all(Traffic::Events);
+    let proposals = cluster.intercept_all(Traffic::Events);
     cluster.close(guest);
     cluster.run_for(MOMENT);
     cluster.lose(proposals);
 
     let next = cluster.open(guest.gateway, block);
-    cluster.hold_all(Traffic::Events);
+    cluster.intercept_all(Traffic::Events);
     let read = cluster.begin_read(next, block);
     assert!(!cluster.stalls(read));
 }

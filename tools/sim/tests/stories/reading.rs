@@ -35,8 +35,8 @@ fn small_reads_that_come_together_wake_only_two_replicas() {
 fn a_dead_writers_write_that_was_read_once_stays() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -48,8 +48,8 @@ fn a_dead_writers_write_that_was_read_once_stays() {
 fn a_dead_writers_write_that_was_missed_once_never_appears() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -61,8 +61,8 @@ fn a_dead_writers_write_that_was_missed_once_never_appears() {
 fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
     cluster.command(Command::TakeOver { disk: block.disk });
     cluster.wait_until(|cluster| !cluster.is_clean(block));
@@ -77,11 +77,11 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean(
 }
 
 #[test]
-fn a_dead_writers_write_cannot_hide_on_a_incoming_replica() {
+fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     strand_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -95,8 +95,8 @@ fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.stayers[0]]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -113,8 +113,8 @@ fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
     cluster.run_for(MOMENT);
     let (behind, ahead) =
         ([moving.outgoing_replica, moving.stayers[0]], [moving.incoming_replica, moving.stayers[1]]);
-    cluster.hold(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
-    let refusals = cluster.hold(Traffic::Io, &[old.gateway], &ahead);
+    cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
+    let refusals = cluster.intercept(Traffic::Io, &[old.gateway], &ahead);
     moving.hand_over(&mut cluster, block);
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.write_to(&ahead, new, block, "tuesday");
@@ -129,11 +129,11 @@ fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
 fn a_consistency_check_ends_only_when_no_replica_can_still_take_a_dead_writers_write() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let [behind, first, second] = cluster.replicas(block);
-    cluster.hold_all(Traffic::Resyncs);
-    let late = cluster.hold(Traffic::Writes, &[old.gateway], &[behind]);
-    cluster.hold(Traffic::Everything, &[old.gateway], &cluster.nodes_but(&[behind]));
+    cluster.intercept_all(Traffic::Resyncs);
+    let late = cluster.intercept(Traffic::Writes, &[old.gateway], &[behind]);
+    cluster.intercept(Traffic::Everything, &[old.gateway], &cluster.nodes_but(&[behind]));
     cluster.begin_write(old, block, "tuesday");
-    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[behind]);
+    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.run_for(MOMENT);
@@ -146,12 +146,12 @@ fn a_consistency_check_ends_only_when_no_replica_can_still_take_a_dead_writers_w
 }
 
 #[test]
-fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
+fn a_dead_writers_write_that_is_corrupted_takes_no_good_copy_with_it() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [lucky, first, second] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[lucky]);
-    cluster.rot_block(lucky, block);
+    cluster.corrupt_block(lucky, block);
     cluster.lose(resyncs);
     cluster.run_for(crate::minutes(1));
     assert_eq!([first, second].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
@@ -165,13 +165,13 @@ fn a_dead_writers_write_that_rots_takes_no_good_copy_with_it() {
 fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [first, second, _] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.stop(old.gateway, Ending::Kill);
     let new = cluster.take_over(cluster.gateway(2), block);
 
     // A read that hears two replicas rewrites what it found, which must not bury the write.
-    cluster.hold(Traffic::Io, &[new.gateway], &cluster.nodes_but(&[first, second]));
-    let writes = cluster.hold_all(Traffic::Writes);
+    cluster.intercept(Traffic::Io, &[new.gateway], &cluster.nodes_but(&[first, second]));
+    let writes = cluster.intercept_all(Traffic::Writes);
     let write = cluster.begin_write(new, block, "tuesday");
     let read = cluster.begin_read(new, block);
     cluster.run_for(MOMENT / 3);
@@ -185,15 +185,15 @@ fn a_read_does_not_wait_for_a_replica_that_named_a_newer_stamp_and_fell_silent()
     for lucky in 0..3 {
         let (mut cluster, old, block) = monday(Sim::new());
         let lucky = cluster.replicas(block)[lucky];
-        cluster.hold_all(Traffic::ConsistencyChecks);
-        cluster.hold_all(Traffic::Resyncs);
+        cluster.intercept_all(Traffic::ConsistencyChecks);
+        cluster.intercept_all(Traffic::Resyncs);
         strand_tuesday(&mut cluster, old, block, &[lucky]);
         let new = cluster.take_over(cluster.gateway(2), block);
 
-        let answers = cluster.hold(Traffic::Io, &[lucky], &[new.gateway]);
-        let others = cluster.hold(Traffic::Io, &cluster.nodes_but(&[lucky]), &[new.gateway]);
+        let answers = cluster.intercept(Traffic::Io, &[lucky], &[new.gateway]);
+        let others = cluster.intercept(Traffic::Io, &cluster.nodes_but(&[lucky]), &[new.gateway]);
         let read = cluster.begin_read(new, block);
-        cluster.wait_until(|cluster| cluster.is_holding(answers));
+        cluster.wait_until(|cluster| cluster.has_intercepted(answers));
         cluster.pause(lucky, &[Thread::Data]);
         cluster.release(answers);
         cluster.run_for(MOMENT / 100);

@@ -30,7 +30,7 @@ fn slow_resyncs() -> Sim {
 }
 
 #[test]
-fn a_returning_node_keeps_its_pace_before_any_guest_has_found_it() {
+fn a_rejoining_node_keeps_its_pace_before_any_guest_has_found_it() {
     let blocks = copied_after_a_reboot(slow_resyncs(), |cluster, _, _, _| cluster.run_for(200 * MILLISECOND));
     assert!(blocks < 200, "it copied {blocks} blocks");
 }
@@ -52,10 +52,10 @@ fn a_node_keeps_its_pace_on_its_first_slots_before_any_guest_has_found_it() {
 }
 
 #[test]
-fn a_replica_that_is_a_little_late_does_not_make_a_returning_node_break_its_pace() {
+fn a_replica_that_is_a_little_late_does_not_make_a_rejoining_node_break_its_pace() {
     let blocks = copied_after_a_reboot(slow_resyncs(), |cluster, guest, block, others| {
         cluster.run_for(100 * MILLISECOND);
-        let late = cluster.hold(Traffic::Io, &others[..1], &[guest.gateway]);
+        let late = cluster.intercept(Traffic::Io, &others[..1], &[guest.gateway]);
         let read = cluster.begin_read(guest, block);
         cluster.run_for(8 * MILLISECOND);
         cluster.release(late);
@@ -79,7 +79,7 @@ fn a_replica_that_was_paused_hears_what_it_missed_while_reads_still_avoid_it() {
     // Under load some answer is always a little late.
     for _ in 0..5 {
         cluster.run_for(cluster.lease() / 15);
-        let late = cluster.hold(Traffic::Io, &[paused], &[guest.gateway]);
+        let late = cluster.intercept(Traffic::Io, &[paused], &[guest.gateway]);
         cluster.write(guest, block.plus(1), "thursday");
         cluster.run_for(5 * MILLISECOND);
         cluster.release(late);
@@ -92,7 +92,7 @@ fn the_voters_hear_at_once_that_a_node_has_caught_up() {
     let (mut cluster, _, block) = monday(Sim::new());
     let [sleeper, other, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.start(sleeper);
     let is_behind = |cluster: &mut Cluster| {
         let peer = Peer::Node(cluster.id(sleeper));
@@ -132,7 +132,7 @@ fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up
     let [sleeper, ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Kill);
     cluster.write(guest, block, "tuesday");
-    let hints = cluster.hold(Traffic::Io, &[guest.gateway], &[sleeper]);
+    let hints = cluster.intercept(Traffic::Io, &[guest.gateway], &[sleeper]);
 
     cluster.start(sleeper);
     cluster.wait_until(|cluster| cluster.member(sleeper).state == MemberState::Up);
@@ -145,16 +145,16 @@ fn a_node_that_restarts_before_it_is_reported_gone_is_not_told_what_its_catch_up
 }
 
 #[test]
-fn a_write_that_a_node_refuses_only_after_its_return_leaves_no_hint() {
+fn a_write_that_a_node_refuses_only_after_its_rejoin_leaves_no_hint() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [sleeper, ..] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Kill);
-    let events = cluster.hold_all(Traffic::Events);
+    let events = cluster.intercept_all(Traffic::Events);
     cluster.launch(sleeper);
     cluster.run_for(MOMENT);
-    let requests = cluster.hold(Traffic::Io, &[guest.gateway], &[sleeper]);
+    let requests = cluster.intercept(Traffic::Io, &[guest.gateway], &[sleeper]);
     cluster.write(guest, block, "tuesday");
-    assert!(cluster.is_holding(requests));
+    assert!(cluster.has_intercepted(requests));
 
     cluster.release(events);
     cluster.wait_until(|cluster| cluster.copy_on(sleeper, block) == Some("tuesday"));

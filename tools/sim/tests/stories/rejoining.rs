@@ -21,7 +21,7 @@ fn a_rebooted_node_never_serves_what_it_slept_through() {
     cluster.run_for(minutes(4));
 
     // Catch-up is held back so that the read arrives while the stale copy is still there.
-    let catch_up = cluster.hold_all(Traffic::Resyncs);
+    let catch_up = cluster.intercept_all(Traffic::Resyncs);
     cluster.start(sleeper);
     assert_eq!(cluster.read_at(sleeper, block, cluster.state().epoch()), Err(Refusal::NotReady));
 
@@ -32,7 +32,7 @@ fn a_rebooted_node_never_serves_what_it_slept_through() {
 }
 
 #[test]
-fn a_returning_node_does_not_wait_for_a_replica_that_hangs_unreported() {
+fn a_rejoining_node_does_not_wait_for_a_replica_that_hangs_unreported() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [sleeper, hung, _] = cluster.replicas(block);
     cluster.stop(sleeper, Ending::Goodbye);
@@ -65,7 +65,7 @@ fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
     cluster.write(guest, block, "tuesday");
     cluster.run_for(cluster.lease() / 2);
 
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.restore(victim, backup);
     cluster.start(victim);
     assert!(!is_trusted(&cluster, victim, block));
@@ -75,7 +75,7 @@ fn a_rollback_is_noticed_even_if_the_node_is_back_before_anyone_misses_it() {
 fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [wiped, other, behind] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[wiped, other], guest, block, "tuesday");
     cluster.wipe(wiped);
     cluster.start(wiped);
@@ -93,29 +93,29 @@ fn a_wiped_node_is_not_trusted_for_having_restarted_again() {
 }
 
 #[test]
-fn a_node_that_went_out_is_still_checked_when_it_returns() {
+fn a_node_that_went_out_is_still_checked_when_it_rejoins() {
     let (mut cluster, _, block) = monday(Sim::new().grace(minutes(1)));
     let [wiped, ..] = cluster.replicas(block);
     cluster.wipe(wiped);
     cluster.wait_until(|cluster| cluster.member(wiped).state == MemberState::Out);
 
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
     cluster.start(wiped);
     assert!(!is_trusted(&cluster, wiped, block));
 }
 
 #[test]
-fn a_incoming_replica_is_no_source_for_a_wiped_replica() {
+fn an_incoming_replica_is_no_source_for_a_wiped_replica() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [outgoing_replica, wiped, _] = cluster.replicas(block);
-    cluster.hold(Traffic::Resyncs, &[outgoing_replica], &cluster.everyone());
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept(Traffic::Resyncs, &[outgoing_replica], &cluster.everyone());
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[outgoing_replica, wiped], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.wipe(wiped);
     cluster.lose(resyncs);
     cluster.lose(moving.handover);
-    cluster.hold(Traffic::Notices, &[moving.incoming_replica], &[]);
+    cluster.intercept(Traffic::Notices, &[moving.incoming_replica], &[]);
 
     cluster.start(wiped);
     cluster.run_for(cluster.lease());
@@ -132,8 +132,8 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     // Until it has heard that they have room, a gateway sends its replicas no data.
     cluster.write(guest, block, "monday");
     cluster.settle();
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
-    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
+    let rest = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
     let write = cluster.begin_write(guest, block, "tuesday");
     // Other writes push the stamp out of the journal, and out of the cache.
     for object in 1..64 {
@@ -143,8 +143,8 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     cluster.scrub(rotten);
     cluster.run_for(MOMENT);
 
-    cluster.hold(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[late]));
-    cluster.rot_stamps(rotten, block);
+    cluster.intercept(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[late]));
+    cluster.corrupt_stamps(rotten, block);
     cluster.scrub(rotten);
     cluster.run_for(MOMENT);
     cluster.lose(resyncs);
@@ -159,7 +159,7 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
 fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [first, second, _] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[first, second], guest, block, "tuesday");
     for node in [first, second] {
         cluster.wipe(node);
@@ -180,7 +180,8 @@ fn a_slot_that_lost_two_copies_stalls_until_the_operator_accepts_the_loss() {
 }
 
 #[test]
-fn a_disk_that_is_put_back_after_its_replacement_was_clean_brings_no_dead_writers_write_with_it() {
+fn a_drive_that_is_put_back_after_a_consistency_check_on_its_replacement_brings_no_dead_writers_write_with_it()
+ {
     let (mut cluster, old, block) = monday(Sim::new());
     let [replica, ..] = cluster.replicas(block);
     strand_tuesday(&mut cluster, old, block, &[replica]);
@@ -199,10 +200,10 @@ fn a_disk_that_is_put_back_after_its_replacement_was_clean_brings_no_dead_writer
 }
 
 #[test]
-fn disks_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() {
+fn drives_that_are_put_back_keep_their_data_where_no_two_others_can_replace_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [first, second, behind] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[first, second], guest, block, "tuesday");
     let disks = [first, second].map(|node| (node, cluster.back_up(node)));
     for node in [first, second] {

@@ -13,9 +13,9 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     let (mut cluster, old, block) = monday(patient);
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    let page = cluster.hold(Traffic::ResyncData, &[moving.outgoing_replica], &moving.stayers);
+    let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.stayers);
     strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
-    cluster.wait_until(|cluster| cluster.is_holding(page));
+    cluster.wait_until(|cluster| cluster.has_intercepted(page));
     moving.hand_over(&mut cluster, block);
 
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -33,8 +33,8 @@ fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
     });
     let (mut cluster, old, block) = monday(eager);
     let [ahead, first, second] = cluster.replicas(block);
-    cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
-    cluster.hold(Traffic::Io, &[old.gateway], &[ahead]);
+    cluster.intercept(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    cluster.intercept(Traffic::Io, &[old.gateway], &[ahead]);
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.begin_write(new, block, "wednesday");
     cluster.wait_for_copy(ahead, block, "wednesday");
@@ -50,8 +50,8 @@ fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
 fn a_damaged_block_is_never_returned_and_is_repaired() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [rotten, sound, _] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::ResyncData);
-    cluster.rot_block(rotten, block);
+    let resyncs = cluster.intercept_all(Traffic::ResyncData);
+    cluster.corrupt_block(rotten, block);
     assert_eq!(cluster.copy_on(rotten, block), None);
     assert_eq!(cluster.read_from(&[sound, rotten], guest, block), "monday");
 
@@ -61,12 +61,12 @@ fn a_damaged_block_is_never_returned_and_is_repaired() {
 }
 
 #[test]
-fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
+fn a_scrub_leaves_no_corruption_in_the_write_ahead_log_of_an_idle_node() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [rotten, ..] = cluster.replicas(block);
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.run_for(MOMENT);
-    cluster.rot_block_unnoticed(rotten, block);
+    cluster.corrupt_block_unnoticed(rotten, block);
     assert_eq!(cluster.copy_on(rotten, block), None);
 
     cluster.scrub(rotten);
@@ -75,14 +75,14 @@ fn a_scrub_leaves_no_rot_in_the_journal_of_an_idle_node() {
 }
 
 #[test]
-fn a_scrub_finds_rot_in_a_table_that_is_in_memory() {
+fn a_scrub_finds_corruption_in_a_table_that_is_in_memory() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let [rotten, ..] = cluster.replicas(block);
     cluster.write(guest, block.plus(2), "tuesday");
     cluster.settle();
     cluster.scrub(rotten);
     cluster.run_for(MOMENT);
-    cluster.rot_stamps(rotten, block);
+    cluster.corrupt_stamps(rotten, block);
     assert_eq!(cluster.copy_on(rotten, block), None);
 
     cluster.scrub(rotten);
@@ -131,12 +131,12 @@ fn slow_to_scrub() -> (Cluster, HostId, Block) {
     cluster.stop(node, Ending::Goodbye);
     cluster.start(node);
     cluster.settle();
-    cluster.rot_block_unnoticed(node, last);
+    cluster.corrupt_block_unnoticed(node, last);
     (cluster, node, last)
 }
 
 #[test]
-fn a_anti_entropy_reaches_the_last_slot_although_its_peers_are_late_again_and_again() {
+fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_and_again() {
     let tick = Duration::from_millis(5);
     let mut cluster = Sim::new()
         .tune(|tunings| {
@@ -150,20 +150,20 @@ fn a_anti_entropy_reaches_the_last_slot_although_its_peers_are_late_again_and_ag
     let ([reached, other, _], guest) = (cluster.replicas(block), cluster.open(cluster.gateway(1), block));
     cluster.write(guest, block, "monday");
     cluster.run_for(tick);
-    let mut resyncs = cluster.hold_all(Traffic::Resyncs);
+    let mut resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, guest, block, &[reached]);
 
     for _ in 0..100 {
         cluster.run_for(tick * 4);
         cluster.release(resyncs);
         cluster.run_for(tick);
-        resyncs = cluster.hold_all(Traffic::Resyncs);
+        resyncs = cluster.intercept_all(Traffic::Resyncs);
     }
     assert_eq!(cluster.copy_on(other, block), Some("tuesday"));
 }
 
 #[test]
-fn a_anti_entropy_that_never_rests_does_not_hold_up_a_rebuild() {
+fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
         tunings.replica.passes = 1;
         tunings.replica.anti_entropy_step = Duration::from_millis(2);

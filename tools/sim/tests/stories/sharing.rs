@@ -59,7 +59,7 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     // Only one replica hears of the writes, so none ends, and that replica shows how many have started.
     let started_of_fifty = |cluster: &mut Cluster, word| {
         let blocks = (0..50).map(|number| Block { number, ..block });
-        let hold = cluster.hold(Traffic::Io, &[busy.gateway], &others);
+        let hold = cluster.intercept(Traffic::Io, &[busy.gateway], &others);
         let writes: Vec<_> = blocks.clone().map(|block| cluster.begin_write(busy, block, word)).collect();
         cluster.run_for(MOMENT / 10);
         let started = blocks.filter(|&block| cluster.copy_on(replica, block) == Some(word)).count();
@@ -75,7 +75,7 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
 }
 
 #[test]
-fn requests_that_wait_for_room_on_a_link_are_sent_oldest_first() {
+fn requests_that_wait_for_capacity_on_a_link_are_sent_oldest_first() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 4096));
     let writes = Vec::from_iter((0..20).map(|at| cluster.begin_write(guest, block.plus(at), "tuesday")));
 

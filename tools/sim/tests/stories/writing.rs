@@ -50,9 +50,9 @@ fn a_second_writer_is_refused_and_a_fenced_one_never_writes_again() {
 fn a_replica_serves_a_new_generation_only_once_it_refuses_the_old_one() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let [first, second, _] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    let news = cluster.hold(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
-    cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[first, second]));
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    let news = cluster.intercept(Traffic::Events, &cluster.everyone(), &[first, second, old.gateway]);
+    cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[first, second]));
     let new = cluster.take_over(cluster.gateway(2), block);
 
     let read = cluster.begin_read(new, block);
@@ -66,14 +66,14 @@ fn a_replica_serves_a_new_generation_only_once_it_refuses_the_old_one() {
 fn answers_under_different_epochs_are_no_quorum() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [early, late, _] = cluster.replicas(block);
-    cluster.hold_all(Traffic::Resyncs);
-    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[early]));
+    cluster.intercept_all(Traffic::Resyncs);
+    let rest = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[early]));
     let write = cluster.begin_write(guest, block, "tuesday");
     cluster.wait_for_copy(early, block, "tuesday");
     cluster.run_for(MOMENT);
 
     // The replica that has answered loses the write, and an epoch says so.
-    cluster.hold(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[late]));
+    cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[late]));
     cluster.wipe(early);
     cluster.start(early);
     cluster.lose(rest);
@@ -85,9 +85,9 @@ fn answers_under_different_epochs_are_no_quorum() {
 fn a_replica_answers_a_new_generation_only_after_the_old_ones_writes_are_durable() {
     let (mut cluster, old, block) = monday(Sim::new());
     let [slow, quick, _] = cluster.replicas(block);
-    cluster.hold_all(Traffic::ConsistencyChecks);
-    cluster.hold(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
-    cluster.hang_disk(slow);
+    cluster.intercept_all(Traffic::ConsistencyChecks);
+    cluster.intercept(Traffic::Io, &[old.gateway], &cluster.nodes_but(&[slow]));
+    cluster.hang_drive(slow);
     cluster.begin_write(old, block, "tuesday");
     cluster.run_for(MOMENT / 100);
     let new = cluster.take_over(cluster.gateway(2), block);
@@ -105,9 +105,10 @@ fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
-    cluster.hold_all(Traffic::Resyncs);
+    cluster.intercept_all(Traffic::Resyncs);
 
-    let rest = cluster.hold(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.incoming_replica]);
+    let rest =
+        cluster.intercept(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.incoming_replica]);
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     cluster.release(rest);
@@ -119,7 +120,7 @@ fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
 fn a_write_is_acknowledged_only_once_it_is_durable() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
-    replicas.into_iter().for_each(|replica| cluster.hang_disk(replica));
+    replicas.into_iter().for_each(|replica| cluster.hang_drive(replica));
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
 

@@ -13,21 +13,21 @@ use paddock_gateway::{ClientId, Io, IoError, Outcome};
 use paddock_types::{BLOCK_BYTES, GatewayId, OBJECT_BYTES, Time};
 
 use self::model::{Contents, ZERO};
-use super::follower::Follower;
+use super::log_reader::LogReader;
 use crate::check::Violation;
-use crate::dice::Dice;
 use crate::host::{HostId, Input, ToGateway};
+use crate::rng::Rng;
 use crate::totals::Work;
 use crate::trace::trace;
-use crate::world::{ARCHIVE_TAGS, Sighting, World, process_identity};
+use crate::world::{Observation, SNAPSHOT_LOAD_TAGS, World, process_identity};
 
 /// Offsets and lengths: a whole block, two halves of one, and a block that only a grown disk has.
 const PLACES: [(u64, u32); 4] = [(0, 4096), (BLOCK, 2048), (BLOCK + 2048, 2048), (2 * OBJECT_BYTES, 4096)];
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
-pub(super) struct Archive {
-    dice: Dice,
-    follower: Follower,
+pub(super) struct SnapshotLoad {
+    rng: Rng,
+    log_reader: LogReader,
     /// Of every disk and snapshot that exists, and of the snapshots that were asked for.
     contents: BTreeMap<String, Contents>,
     pending: BTreeMap<String, Contents>,
@@ -62,21 +62,21 @@ struct Operation {
     straddles: bool,
 }
 
-impl Archive {
-    pub(super) fn new(dice: Dice, world: &World, storm: Duration) -> Self {
+impl SnapshotLoad {
+    pub(super) fn new(rng: Rng, world: &World, fault_phase: Duration) -> Self {
         let (contents, pending, clients, destinations) = Default::default();
-        let follower = Follower::new(world.head());
-        let (gap, due) = (storm / 150, Time::ZERO);
+        let log_reader = LogReader::new(world.head());
+        let (gap, due) = (fault_phase / 150, Time::ZERO);
         Self {
-            dice,
-            follower,
+            rng,
+            log_reader,
             contents,
             pending,
             clients,
             destinations,
             writes: Vec::new(),
             names: 0,
-            next_tag: ARCHIVE_TAGS,
+            next_tag: SNAPSHOT_LOAD_TAGS,
             gap,
             due,
             given_up: false,
@@ -92,17 +92,17 @@ impl Archive {
         if world.now() < self.due {
             return;
         }
-        self.due = world.now() + Duration::from_micros(1) + self.dice.up_to(self.gap);
-        let export = self.dice.any(self.contents.keys()).cloned();
-        match (self.dice.below(12), export) {
+        self.due = world.now() + Duration::from_micros(1) + self.rng.up_to(self.gap);
+        let export = self.rng.any(self.contents.keys()).cloned();
+        match (self.rng.below(12), export) {
             (0..3, _) | (_, None) => self.command(world),
             (3, Some(export)) => {
                 self.hang_up(world, |client| client.export == export && client.operation.is_none())
             }
             (_, Some(export)) => {
-                let place = self.dice.below(PLACES.len());
-                let writes = (!export.contains('@') && self.dice.one_in(2))
-                    .then(|| self.dice.pick(&[self.next_tag, self.next_tag, ZERO]));
+                let place = self.rng.below(PLACES.len());
+                let writes = (!export.contains('@') && self.rng.one_in(2))
+                    .then(|| self.rng.pick(&[self.next_tag, self.next_tag, ZERO]));
                 self.try_io(world, &export, place, writes);
             }
         }
@@ -136,7 +136,8 @@ impl Archive {
         writes: Option<u64>,
     ) -> bool {
         let (offset, length) = PLACES[place];
-        let size = paddock_gateway::Export::of(self.follower.state(), export).map_or(0, |export| export.size);
+        let size =
+            paddock_gateway::Export::of(self.log_reader.state(), export).map_or(0, |export| export.size);
         let of_export = || self.clients.iter().filter(|(_, client)| client.export == export);
         if offset >= size || !self.contents.contains_key(export) {
             return true;
@@ -144,7 +145,8 @@ impl Archive {
         if of_export().any(|(_, client)| !client.is_open || client.operation.is_some()) {
             return false;
         }
-        let migration = self.follower.state().disk_named(export).and_then(|disk| disk.ownership.migration());
+        let migration =
+            self.log_reader.state().disk_named(export).and_then(|disk| disk.ownership.migration());
         let is_destination =
             |&host: &HostId| migration.is_some_and(|to| to.to == GatewayId::of(&world.host(host).name));
         let unopened = world
@@ -152,15 +154,15 @@ impl Archive {
             .find(is_destination)
             .filter(|&host| of_export().all(|(_, client)| client.host != host));
         let Some(id) = self
-            .dice
+            .rng
             .any(of_export().map(|(&id, _)| id))
             .filter(|_| unopened.is_none() || self.due == Time::NEVER)
         else {
-            let disk = self.follower.state().disk_named(export.split('@').next().unwrap_or(export));
+            let disk = self.log_reader.state().disk_named(export.split('@').next().unwrap_or(export));
             // Now and then a stranger tries too.
-            let only = disk.map(|disk| disk.access).filter(|_| !self.dice.one_in(4)).unwrap_or_default();
+            let only = disk.map(|disk| disk.access).filter(|_| !self.rng.one_in(4)).unwrap_or_default();
             let welcome = world.running().filter(|&host| only.allows(GatewayId::of(&world.host(host).name)));
-            let host = unopened.or(self.dice.any(welcome));
+            let host = unopened.or(self.rng.any(welcome));
             if let Some(host) = host.filter(|&host| world.takes_guests(host)) {
                 self.open(world, export, host);
             }
@@ -180,23 +182,23 @@ impl Archive {
         trace!(world, Events, "the archive begins {tag} on {export}, place {place}, writing {writes:?}");
         let client = self.clients.get_mut(&id).expect("it was just picked");
         client.operation = Some(Operation { tag, place, writes, straddles: false });
-        world.hand(client.host, Input::Gateway(ToGateway::Submit(id, tag, io)));
+        world.enqueue(client.host, Input::Gateway(ToGateway::Submit(id, tag, io)));
         true
     }
 
-    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) -> Result<(), Violation> {
+    pub(super) fn observe(&mut self, world: &mut World, observation: &Observation) -> Result<(), Violation> {
         self.follow(world);
-        match *sighting {
-            Sighting::ArchiveOpened(id, true) => {
+        match *observation {
+            Observation::SnapshotLoadOpened(id, true) => {
                 self.clients.get_mut(&id).into_iter().for_each(|client| client.is_open = true)
             }
-            Sighting::ArchiveOpened(id, false) => drop(self.clients.remove(&id)),
-            Sighting::Stopped(host) => {
+            Observation::SnapshotLoadOpened(id, false) => drop(self.clients.remove(&id)),
+            Observation::Stopped(host) => {
                 for (id, _) in self.clients.extract_if(.., |_, client| client.host == host) {
                     world.end_client(process_identity(id.0));
                 }
             }
-            Sighting::ArchiveDone(tag, ref result) => self.judge(world, tag, result)?,
+            Observation::SnapshotLoadDone(tag, ref result) => self.judge(world, tag, result)?,
             _ => {}
         }
         Ok(())
@@ -212,7 +214,7 @@ impl Archive {
             Some((id, client.operation.take_if(|operation| operation.tag == tag)?, &*client))
         });
         let Some((id, Operation { place, writes, straddles, .. }, client)) = answered else { return Ok(()) };
-        let (export, may_visit) = (
+        let (export, is_migration_target) = (
             client.export.clone(),
             self.destinations
                 .contains(&(client.export.clone(), GatewayId::of(&world.host(client.host).name))),
@@ -238,10 +240,10 @@ impl Archive {
                         possible: possible.into_iter().collect(),
                     });
                 };
-                if !may_visit {
+                if !is_migration_target {
                     contents.settle(place, value);
                 }
-                world.totals.did(Work::ArchiveReads, 1);
+                world.totals.add_work(Work::ArchiveReads, 1);
             }
             (Err(IoError::Fenced), ..) => self.close(world, id),
             (&Err(error @ IoError::Damaged), ..)

@@ -3,23 +3,23 @@
 use paddock_membership::{Access, Command, Disk, Event, Origin, State, Transfer};
 use paddock_types::{GatewayId, OBJECT_BYTES};
 
-use super::Archive;
+use super::SnapshotLoad;
 use super::model::Contents;
-use crate::run::follower::Progress;
+use crate::run::log_reader::LogStep;
 use crate::totals::Work;
 use crate::world::World;
 
-const MOST_DISKS: usize = 4;
-const MOST_SNAPSHOTS: usize = 4;
+const MAX_DISKS: usize = 4;
+const MAX_SNAPSHOTS: usize = 4;
 
-impl Archive {
+impl SnapshotLoad {
     pub(super) fn command(&mut self, world: &mut World) {
         let head = world.head();
         let through =
-            self.dice.any(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
+            self.rng.any(world.nodes().map(|(host, _)| host).filter(|&host| world.takes_guests(host)));
         self.names += 1;
         let name = format!("a{}", self.names);
-        let command = match self.dice.any(head.disks()) {
+        let command = match self.rng.any(head.disks()) {
             _ if self.contents.is_empty() => Some(Command::CreateDisk { name, size: OBJECT_BYTES }),
             Some(disk) => self.draw_command(world, disk, name),
             None => None,
@@ -30,40 +30,40 @@ impl Archive {
     }
 
     fn draw_command(&mut self, world: &World, disk: &Disk, name: String) -> Option<Command> {
-        let snapshot = self.dice.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
+        let snapshot = self.rng.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
         let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
         // The other guests' disks get snapshots too, under their overlapping I/O, but are not rewound or copied.
         let is_ours = self.contents.contains_key(&disk.name);
-        Some(match self.dice.below(if is_ours { 20 } else { 8 }) {
-            0..5 if disk.history.snapshots.len() < MOST_SNAPSHOTS => {
+        Some(match self.rng.below(if is_ours { 20 } else { 8 }) {
+            0..5 if disk.history.snapshots.len() < MAX_SNAPSHOTS => {
                 if let Some(contents) = self.contents.get(&disk.name) {
                     self.pending.insert(format!("{}@{name}", disk.name), contents.clone());
                 }
                 Command::Snapshot { disk: id, name }
             }
             0..8 => Command::RemoveSnapshot { disk: id, name: snapshot? },
-            8 | 9 if disks < MOST_DISKS => Command::Clone { disk: id, snapshot: snapshot?, name },
+            8 | 9 if disks < MAX_DISKS => Command::Clone { disk: id, snapshot: snapshot?, name },
             8 | 9 => Command::RemoveDisk { disk: id, force: true },
             10 | 11 => Command::Flatten { disk: id },
             12 | 13 => Command::RollBack { disk: id, snapshot: snapshot? },
             14 => Command::GrowDisk { disk: id, size: 3 * OBJECT_BYTES },
             15 => Command::Migrate { disk: id, to: self.any_gateway(world) },
             16 | 17 => Command::Readmit {
-                host: self.dice.any(world.head().barred_hosts(&disk.name))?,
+                host: self.rng.any(world.head().barred_hosts(&disk.name))?,
                 disk: Some(disk.name.clone()),
             },
             _ => {
                 let only = Access::Only(self.any_gateway(world)?);
                 Command::SetAccess {
                     disk: id,
-                    access: self.dice.pick(&[only, only, Access::Anyone, Access::Nobody]),
+                    access: self.rng.pick(&[only, only, Access::Anyone, Access::Nobody]),
                 }
             }
         })
     }
 
     fn any_gateway(&mut self, world: &World) -> Option<GatewayId> {
-        self.dice.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
+        self.rng.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
     }
 
     /// Lets any gateway have any disk again. Not before their background jobs has ended, which must need no such help.
@@ -92,34 +92,32 @@ impl Archive {
 
     /// Brings the model up to the newest state. Commands may be ordered late, so only the order says what happened.
     pub(super) fn follow(&mut self, world: &mut World) {
-        while let Some(progress) = self.follower.advance(world.head()) {
-            match progress {
-                Progress::Entry { earlier, events } => {
+        while let Some(step) = self.log_reader.advance(world.head()) {
+            match step {
+                LogStep::Entry { earlier, events } => {
                     events.iter().for_each(|event| self.take_effect(world, &earlier, event));
                 }
-                Progress::Gap
-                    if self.names > 0 && world.head().disks().any(|it| it.name.starts_with('a')) =>
-                {
+                LogStep::Gap if self.names > 0 && world.head().disks().any(|it| it.name.starts_with('a')) => {
                     self.give_up(world);
                 }
-                Progress::Gap => {}
+                LogStep::Gap => {}
             }
             let taken: Vec<_> = self
                 .pending
-                .extract_if(.., |name, _| self.follower.state().snapshot_named(name).is_some())
+                .extract_if(.., |name, _| self.log_reader.state().snapshot_named(name).is_some())
                 .collect();
-            world.totals.did(Work::Snapshots, taken.len());
+            world.totals.add_work(Work::Snapshots, taken.len());
             self.contents.extend(taken);
-            let state = self.follower.state();
+            let state = self.log_reader.state();
             self.contents
                 .retain(|name, _| state.disk_named(name).is_some() || state.snapshot_named(name).is_some());
         }
     }
 
     fn take_effect(&mut self, world: &mut World, earlier: &State, event: &Event) {
-        let snapshot_of = |archive: &Self, disk, snapshot: &str| {
+        let snapshot_of = |snapshot_load: &Self, disk, snapshot: &str| {
             let disk = earlier.disk(disk).expect("the operator saw the disk").name.clone();
-            (archive.contents[&format!("{disk}@{snapshot}")].clone(), disk)
+            (snapshot_load.contents[&format!("{disk}@{snapshot}")].clone(), disk)
         };
         match event {
             _ if self.given_up => {}
@@ -128,14 +126,14 @@ impl Archive {
             }
             Event::Command(Command::Clone { disk, snapshot, name }) => {
                 self.contents.insert(name.clone(), snapshot_of(self, *disk, snapshot).0);
-                world.totals.did(Work::Clones, 1);
+                world.totals.add_work(Work::Clones, 1);
             }
             Event::Command(Command::RollBack { disk, snapshot })
                 if earlier.disk(*disk).is_some_and(|disk| disk.name.starts_with('a')) =>
             {
                 let (contents, name) = snapshot_of(self, *disk, snapshot);
                 self.roll_back(world, &name, contents);
-                world.totals.did(Work::SnapshotsRestored, 1);
+                world.totals.add_work(Work::SnapshotsRestored, 1);
             }
             &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
                 self.destinations.extend(earlier.disk(disk).map(|disk| (disk.name.clone(), to)));
@@ -143,15 +141,15 @@ impl Archive {
             Event::Command(Command::AcceptLoss { slots }) => {
                 let has_lost =
                     |state: &State| state.disks_using(slots).iter().any(|disk| disk.name.starts_with('a'));
-                if has_lost(earlier) || has_lost(self.follower.state()) {
+                if has_lost(earlier) || has_lost(self.log_reader.state()) {
                     self.give_up(world);
                 }
             }
-            Event::Command(Command::SetAccess { .. }) => world.totals.did(Work::AccessChanges, 1),
+            Event::Command(Command::SetAccess { .. }) => world.totals.add_work(Work::AccessChanges, 1),
             // Every snapshot is reconciled, which would hide it if no seed ever coalesced or flattened.
             Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}
-            Event::Transferred { .. } => world.totals.did(Work::Transfers, 1),
-            Event::SwitchOver { .. } => world.totals.did(Work::Migrations, 1),
+            Event::Transferred { .. } => world.totals.add_work(Work::Transfers, 1),
+            Event::SwitchOver { .. } => world.totals.add_work(Work::Migrations, 1),
             _ => {}
         }
     }

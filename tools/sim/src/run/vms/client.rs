@@ -7,7 +7,7 @@ use paddock_gateway::{ClientId, Ending, Io, IoError, OpenError, Outcome};
 use paddock_membership::{ClientIdentity, View};
 use paddock_types::{BLOCK_BYTES, Position, SlotId, Time};
 
-use super::{BLOCKS, Cue, Phase, Vms};
+use super::{Action, BLOCKS, Phase, Vms};
 use crate::check::{Attempt, Violation};
 use crate::guest::{Sectors, Value};
 use crate::host::{HostId, Input, ToGateway, locate};
@@ -54,7 +54,7 @@ pub(super) enum Role {
 pub(super) enum Migrating {
     No,
     /// The guest is paused, and switches over once its requests have ended.
-    Draining,
+    Quiescing,
     /// The guest runs at the destination, and no write of its has been acknowledged there.
     Arrived,
 }
@@ -121,7 +121,7 @@ impl Vms {
                 requests: BTreeMap::new(),
             },
         );
-        self.cues.at(world.now(), Cue::Step(id));
+        self.actions.at(world.now(), Action::Step(id));
     }
 
     /// Ends the process. Its unanswered writes may or may not take effect.
@@ -142,7 +142,7 @@ impl Vms {
         } else if !self.share_addresses && world.takes_guests(client.host) {
             // A gateway watches the processes that it waits for.
             let exited = ToGateway::ClientExited(self.disks[client.disk].name.clone(), process_identity(id));
-            world.hand(client.host, Input::Gateway(exited));
+            world.enqueue(client.host, Input::Gateway(exited));
         }
     }
 
@@ -168,15 +168,15 @@ impl Vms {
                 writes.len()
             );
             world.abandon_connection(connection);
-            let arrival = world.now() + self.dice.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
-            self.cues.at(arrival, Cue::LateWrites(host, connection, writes));
+            let arrival = world.now() + self.rng.any_scale(self.reconnect_gap.min(world.lease() * 4) * 2);
+            self.actions.at(arrival, Action::LateWrites(host, connection, writes));
             self.disconnect(world, id);
         }
     }
 
     fn disconnect(&mut self, world: &World, id: u64) {
-        let gap = if self.phase == Phase::Storm { self.reconnect_gap } else { world.lease() * 4 };
-        let retry_at = world.now() + self.dice.any_scale(gap);
+        let gap = if self.phase == Phase::Faults { self.reconnect_gap } else { world.lease() * 4 };
+        let retry_at = world.now() + self.rng.any_scale(gap);
         let client = self.client(id);
         (client.connection, client.undelivered) = (Connection::Lost { retry_at }, None);
         client.requests.values_mut().for_each(|request| request.sent = None);
@@ -191,7 +191,7 @@ impl Vms {
         {
             return self.connect(world, id);
         }
-        if self.clients[&id].undelivered.is_some() && (self.phase != Phase::Storm || self.dice.one_in(4)) {
+        if self.clients[&id].undelivered.is_some() && (self.phase != Phase::Faults || self.rng.one_in(4)) {
             return self.abandon_connection(world, id);
         }
         if self.phase == Phase::LastGuests && role.guest().is_some() && self.clients[&id].requests.is_empty()
@@ -199,28 +199,28 @@ impl Vms {
             self.disks[self.clients[&id].disk].is_checked = true;
             return self.stop(world, id);
         }
-        if self.phase != Phase::Storm {
+        if self.phase != Phase::Faults {
             return;
         }
         let (block, is_open) =
-            (self.dice.within(0..=BLOCKS - 1), matches!(connection, Connection::Open { .. }));
+            (self.rng.within(0..=BLOCKS - 1), matches!(connection, Connection::Open { .. }));
         match role {
-            Role::Starting | Role::Guest { .. } | Role::Destination { .. } if self.dice.one_in(150) => {
+            Role::Starting | Role::Guest { .. } | Role::Destination { .. } if self.rng.one_in(150) => {
                 self.stop(world, id);
             }
-            Role::Source { .. } if self.dice.one_in(12) => self.stop(world, id),
-            Role::Inspector if self.dice.one_in(if is_open { 3 } else { 30 }) => self.stop(world, id),
-            Role::Guest { guest, migration: Migrating::Draining } => self.switch_over(world, id, guest),
+            Role::Source { .. } if self.rng.one_in(12) => self.stop(world, id),
+            Role::Inspector if self.rng.one_in(if is_open { 3 } else { 30 }) => self.stop(world, id),
+            Role::Guest { guest, migration: Migrating::Quiescing } => self.switch_over(world, id, guest),
             Role::Guest { guest, migration: Migrating::No }
-                if self.ready_destination(id, guest).is_some() && self.dice.one_in(8) =>
+                if self.ready_destination(id, guest).is_some() && self.rng.one_in(8) =>
             {
-                self.client(id).role = Role::Guest { guest, migration: Migrating::Draining };
+                self.client(id).role = Role::Guest { guest, migration: Migrating::Quiescing };
             }
             Role::Guest { migration, .. } => {
-                let writes = self.dice.one_in(if migration == Migrating::Arrived { 6 } else { 2 });
+                let writes = self.rng.one_in(if migration == Migrating::Arrived { 6 } else { 2 });
                 self.request(world, id, block, writes);
             }
-            Role::Destination { .. } | Role::Inspector if is_open && self.dice.one_in(2) => {
+            Role::Destination { .. } | Role::Inspector if is_open && self.rng.one_in(2) => {
                 self.request(world, id, block, false);
             }
             _ => {}
@@ -271,10 +271,10 @@ impl Vms {
         let Client { disk, host, role, .. } = self.clients[&id];
         trace!(world, Events, "vm {id} is answered: {:?}", result.as_ref().map(|view| view.position()));
         let Ok(view) = result else {
-            world.totals.did(Work::OpensRefused, 1);
+            world.totals.add_work(Work::OpensRefused, 1);
             let is_barred = role.guest().is_some()
                 && matches!(result, Err(OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }));
-            world.totals.did(Work::GuestsKeptOut, is_barred.into());
+            world.totals.add_work(Work::GuestsKeptOut, is_barred.into());
             match role {
                 Role::Starting | Role::Inspector | Role::Destination { is_ready: false, .. } => {
                     self.stop(world, id)
@@ -301,14 +301,14 @@ impl Vms {
             Role::Destination { guest, is_ready: false } => {
                 self.client(id).role = Role::Destination { guest, is_ready: true };
             }
-            Role::Inspector => world.totals.did(Work::Inspections, 1),
-            _ => world.totals.did(Work::Reconnections, 1),
+            Role::Inspector => world.totals.add_work(Work::Inspections, 1),
+            _ => world.totals.add_work(Work::Reconnections, 1),
         }
         let client = self.client(id);
         client.connection = Connection::Open { id: connection, at };
         client.claim = claim.or(client.claim);
         let unanswered = Vec::from_iter(self.clients[&id].requests.keys().copied());
-        world.totals.did(Work::RequestsSentAgain, unanswered.len());
+        world.totals.add_work(Work::RequestsSentAgain, unanswered.len());
         unanswered.into_iter().for_each(|block| self.send(world, id, block));
     }
 
@@ -355,7 +355,7 @@ impl Vms {
             .insert(block, Request { tag, writes, sent: Some((sent_as, attempt)), began: world.now(), slot });
         match &mut self.client(id).undelivered {
             Some(undelivered) => undelivered.extend(writes.then_some((sent_as, io))),
-            None => world.hand(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
+            None => world.enqueue(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
         }
     }
 
@@ -387,8 +387,8 @@ impl Vms {
                 if writes {
                     continuity.fail(attempt, self.next_tag + 1);
                 }
-                let lacked_room = writes && slot.is_some_and(|slot| world.was_full(slot, began));
-                return self.failed(world, id, tag, block, lacked_room, error);
+                let lacked_space = writes && slot.is_some_and(|slot| world.was_full(slot, began));
+                return self.failed(world, id, tag, block, lacked_space, error);
             }
             (Ok(value), _) if value.is_some() == writes => return Err(Violation::WrongAnswer { tag }),
             (Ok(Some(value)), Role::Inspector) => continuity.inspect(attempt, value),
@@ -401,9 +401,9 @@ impl Vms {
         };
         if let (true, Role::Guest { guest, migration: Migrating::Arrived }) = (writes, role) {
             self.client(id).role = Role::Guest { guest, migration: Migrating::No };
-            world.totals.did(Work::GuestsMigrated, 1);
+            world.totals.add_work(Work::GuestsMigrated, 1);
         }
-        world.totals.did(Work::VmRequests, 1);
+        world.totals.add_work(Work::VmRequests, 1);
         verdict.map_err(|cause| Violation::Discontinuity {
             disk: self.disks[disk].name.clone(),
             block,
@@ -419,17 +419,17 @@ impl Vms {
         id: u64,
         tag: u64,
         block: u64,
-        lacked_room: bool,
+        lacked_space: bool,
         error: IoError,
     ) -> Result<(), Violation> {
         match error {
             IoError::Fenced if !self.has_claim(world, &self.clients[&id]) => {
-                world.totals.did(Work::GuestsKeptOut, 1);
-                if self.phase == Phase::LastGuests || self.dice.one_in(6) {
+                world.totals.add_work(Work::GuestsKeptOut, 1);
+                if self.phase == Phase::LastGuests || self.rng.one_in(6) {
                     self.stop(world, id);
                 }
             }
-            IoError::NoSpace if lacked_room => {}
+            IoError::NoSpace if lacked_space => {}
             IoError::Damaged if world.may_be_damaged(&self.disks[self.clients[&id].disk].name, block) => {}
             _ => return Err(Violation::NeedlessError { tag, error }),
         }

@@ -14,30 +14,30 @@ use paddock_gateway::{ClientId, Ending, Io};
 use paddock_types::{Position, Time};
 
 use self::client::{Client, Connection, Role};
-use self::operator::Move;
-use super::follower::Follower;
-use crate::agenda::Agenda;
+use self::operator::Intervention;
+use super::log_reader::LogReader;
 use crate::check::{Continuity, Violation};
-use crate::dice::Dice;
+use crate::event_queue::EventQueue;
 use crate::host::{HostId, Input, ToGateway};
+use crate::rng::Rng;
 use crate::totals::Work;
-use crate::world::{Sighting, VM_TAGS, World};
+use crate::world::{Observation, VM_TAGS, World};
 
 /// How many blocks of a disk are used. They lie in one object.
 const BLOCKS: u64 = 3;
 
 pub(super) struct Vms {
-    dice: Dice,
-    cues: Agenda<Cue>,
-    follower: Follower,
+    rng: Rng,
+    actions: EventQueue<Action>,
+    log_reader: LogReader,
     disks: Vec<NamedDisk>,
     clients: BTreeMap<u64, Client>,
     /// The operator's moves, with their weights in this run.
-    moves: Vec<(Move, u32)>,
+    interventions: Vec<(Intervention, u32)>,
     /// Numbers clients, connections, requests and snapshots.
     next_tag: u64,
     /// The longest wait between two of the operator's moves, between a client's steps, and before it reconnects.
-    move_gap: Duration,
+    intervention_gap: Duration,
     step_gap: Duration,
     reconnect_gap: Duration,
     /// Clients come over TCP, so that all those of one host have the same identity.
@@ -47,9 +47,9 @@ pub(super) struct Vms {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    Storm,
+    Faults,
     /// Clients reconnect and finish what they have begun, and begin nothing of their own accord.
-    Calm,
+    Healing,
     /// The storm's clients have stopped. A new guest, on any host, reads each disk through.
     LastGuests,
     /// A loss was accepted on one of these disks or entries were missed, after which anything may be read.
@@ -65,7 +65,7 @@ struct NamedDisk {
     /// The snapshots that were taken before that. The operator rolls back only to these.
     empty_snapshots: Vec<String>,
     /// The operator is removing the disk's snapshots, and then the disk.
-    is_doomed: bool,
+    is_being_removed: bool,
     /// The claims under which a client has sent a write, each by its host and the position at which it began.
     written_claims: BTreeSet<(HostId, Position)>,
     /// A last guest has read it through.
@@ -73,7 +73,7 @@ struct NamedDisk {
 }
 
 #[derive(Debug)]
-enum Cue {
+enum Action {
     /// Any move of the operator's, and the next one after it.
     Operate,
     /// One further move, aimed at a disk.
@@ -86,37 +86,37 @@ enum Cue {
 }
 
 impl Vms {
-    pub(super) fn draw(mut dice: Dice, world: &World, storm: Duration) -> Self {
+    pub(super) fn draw(mut rng: Rng, world: &World, fault_phase: Duration) -> Self {
         let disk = |number| NamedDisk {
             name: format!("v{number}"),
             continuity: Continuity::default(),
             is_written: false,
             empty_snapshots: Vec::new(),
-            is_doomed: false,
+            is_being_removed: false,
             written_claims: BTreeSet::new(),
             is_checked: false,
         };
-        let mut cues = Agenda::new();
-        cues.at(Time::ZERO, Cue::Operate);
-        let span = storm.min(world.lease() * 20);
+        let mut actions = EventQueue::new();
+        actions.at(Time::ZERO, Action::Operate);
+        let span = fault_phase.min(world.lease() * 20);
         Self {
-            cues,
-            follower: Follower::new(world.head()),
-            disks: (1..=dice.pick(&[1, 1, 1, 2])).map(disk).collect(),
+            actions,
+            log_reader: LogReader::new(world.head()),
+            disks: (1..=rng.pick(&[1, 1, 1, 2])).map(disk).collect(),
             clients: BTreeMap::new(),
-            moves: Move::draw_weights(&mut dice),
+            interventions: Intervention::draw_weights(&mut rng),
             next_tag: VM_TAGS,
-            move_gap: span / dice.pick(&[8, 20, 50]),
-            step_gap: span / dice.pick(&[20, 60]),
-            reconnect_gap: world.lease() * dice.pick(&[1, 4, 16]),
-            share_addresses: dice.one_in(3),
-            phase: Phase::Storm,
-            dice,
+            intervention_gap: span / rng.pick(&[8, 20, 50]),
+            step_gap: span / rng.pick(&[20, 60]),
+            reconnect_gap: world.lease() * rng.pick(&[1, 4, 16]),
+            share_addresses: rng.one_in(3),
+            phase: Phase::Faults,
+            rng,
         }
     }
 
     pub(super) fn due(&self) -> Time {
-        self.cues.due()
+        self.actions.due()
     }
 
     pub(super) fn has_given_up(&self) -> bool {
@@ -124,48 +124,48 @@ impl Vms {
     }
 
     pub(super) fn act(&mut self, world: &mut World) {
-        match self.cues.next(world.now()) {
-            Some(Cue::Operate) if self.phase == Phase::Storm => {
-                let disk = self.dice.below(self.disks.len());
+        match self.actions.next(world.now()) {
+            Some(Action::Operate) if self.phase == Phase::Faults => {
+                let disk = self.rng.below(self.disks.len());
                 self.operate(world, disk);
-                self.cues.at(world.now() + self.dice.up_to(self.move_gap), Cue::Operate);
+                self.actions.at(world.now() + self.rng.up_to(self.intervention_gap), Action::Operate);
             }
-            Some(Cue::Operate) if self.phase != Phase::GivenUp => {
+            Some(Action::Operate) if self.phase != Phase::GivenUp => {
                 if self.phase == Phase::LastGuests {
                     (0..self.disks.len()).for_each(|disk| self.start_last_guest(world, disk));
                 }
-                self.cues.at(world.now() + world.lease() / 2, Cue::Operate);
+                self.actions.at(world.now() + world.lease() / 2, Action::Operate);
             }
-            Some(Cue::LateWrites(host, connection, writes)) if world.has_connection(connection) => {
-                world.totals.did(Work::LateWrites, writes.len());
+            Some(Action::LateWrites(host, connection, writes)) if world.has_connection(connection) => {
+                world.totals.add_work(Work::LateWrites, writes.len());
                 for (tag, io) in writes {
-                    world.hand(host, Input::Gateway(ToGateway::Submit(connection, tag, io)));
+                    world.enqueue(host, Input::Gateway(ToGateway::Submit(connection, tag, io)));
                 }
-                self.cues.at(world.now() + self.dice.any_scale(world.lease()), Cue::Notice(connection));
+                self.actions.at(world.now() + self.rng.any_scale(world.lease()), Action::Notice(connection));
             }
-            Some(Cue::Notice(connection)) => world.end_connection(connection, Ending::Lost),
-            Some(Cue::FollowUp(disk)) if self.phase == Phase::Storm => self.operate(world, disk),
-            Some(Cue::Step(id)) if self.clients.contains_key(&id) => {
+            Some(Action::Notice(connection)) => world.end_connection(connection, Ending::Lost),
+            Some(Action::FollowUp(disk)) if self.phase == Phase::Faults => self.operate(world, disk),
+            Some(Action::Step(id)) if self.clients.contains_key(&id) => {
                 self.step(world, id);
-                let gap = Duration::from_micros(1) + self.dice.any_scale(self.step_gap);
-                let gap = if self.phase == Phase::Storm { gap } else { gap + world.lease() / 4 };
-                self.cues.at(world.now() + gap, Cue::Step(id));
+                let gap = Duration::from_micros(1) + self.rng.any_scale(self.step_gap);
+                let gap = if self.phase == Phase::Faults { gap } else { gap + world.lease() / 4 };
+                self.actions.at(world.now() + gap, Action::Step(id));
             }
             _ => {}
         }
     }
 
-    pub(super) fn see(&mut self, world: &mut World, sighting: &Sighting) -> Result<(), Violation> {
+    pub(super) fn observe(&mut self, world: &mut World, observation: &Observation) -> Result<(), Violation> {
         self.follow(world)?;
-        match *sighting {
-            Sighting::VmOpened(connection, ref result) => self.opened(world, connection, result),
-            Sighting::VmDone(tag, ref result) => self.answered(world, tag, result)?,
-            Sighting::Leaving(host) => {
+        match *observation {
+            Observation::VmOpened(connection, ref result) => self.opened(world, connection, result),
+            Observation::VmDone(tag, ref result) => self.answered(world, tag, result)?,
+            Observation::Leaving(host) => {
                 for id in self.clients_where(|client| client.host == host) {
                     self.hang_up(world, id);
                 }
             }
-            Sighting::Stopped(host) => self.lose_gateway(world, host),
+            Observation::Stopped(host) => self.lose_gateway(world, host),
             _ => {}
         }
         Ok(())
@@ -173,8 +173,8 @@ impl Vms {
 
     /// The storm is over. Every client that waits to reconnect does so now.
     pub(super) fn rest(&mut self) {
-        if self.phase == Phase::Storm {
-            self.phase = Phase::Calm;
+        if self.phase == Phase::Faults {
+            self.phase = Phase::Healing;
         }
         for client in self.clients.values_mut() {
             if let Connection::Lost { retry_at } = &mut client.connection {

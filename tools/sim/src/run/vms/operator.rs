@@ -7,14 +7,14 @@ use paddock_membership::{Access, Command, Disk};
 use paddock_types::OBJECT_BYTES;
 
 use super::client::{Client, Connection, Role};
-use super::{Cue, Vms};
-use crate::dice::Dice;
+use super::{Action, Vms};
 use crate::host::{HostId, Thread};
+use crate::rng::Rng;
 use crate::trace::trace;
 use crate::world::{Ending, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Move {
+pub(super) enum Intervention {
     StartGuest,
     Inspect,
     /// Stops or pauses the gateway of a client, and soon makes further moves.
@@ -36,9 +36,9 @@ pub(super) enum Move {
     FinishMigration,
 }
 
-impl Move {
+impl Intervention {
     /// Every run starts guests and restarts gateways. It has only some of the other moves, so that it goes deep.
-    pub(super) fn draw_weights(dice: &mut Dice) -> Vec<(Self, u32)> {
+    pub(super) fn draw_weights(rng: &mut Rng) -> Vec<(Self, u32)> {
         let optional = [
             (Self::Inspect, 6),
             (Self::BreakConnection, 4),
@@ -53,8 +53,8 @@ impl Move {
             (Self::CancelMigration, 2),
             (Self::FinishMigration, 1),
         ];
-        let always = [(Self::StartGuest, 4), (Self::Outage, dice.pick(&[1, 3]))];
-        optional.into_iter().filter(|_| dice.one_in(2)).chain(always).collect()
+        let always = [(Self::StartGuest, 4), (Self::Outage, rng.pick(&[1, 3]))];
+        optional.into_iter().filter(|_| rng.one_in(2)).chain(always).collect()
     }
 }
 
@@ -64,117 +64,123 @@ impl Vms {
         let command = match head.disk_named(&self.disks[at].name) {
             None if head.placement().zones() < 3 => None,
             None => Some(Command::CreateDisk { name: self.disks[at].name.clone(), size: OBJECT_BYTES }),
-            Some(disk) => self.draw_move(disk, at).and_then(|chosen| self.make(world, chosen, disk, at)),
+            Some(disk) => {
+                self.draw_intervention(disk, at).and_then(|chosen| self.make(world, chosen, disk, at))
+            }
         };
         if let Some(command) = command {
             world.command_anywhere(command);
         }
     }
 
-    fn draw_move(&mut self, disk: &Disk, at: usize) -> Option<Move> {
+    fn draw_intervention(&mut self, disk: &Disk, at: usize) -> Option<Intervention> {
         let named = &self.disks[at];
-        let rolls_back = self.moves.iter().any(|&(chosen, _)| chosen == Move::RollBack);
+        let rolls_back = self.interventions.iter().any(|&(chosen, _)| chosen == Intervention::RollBack);
         let has_guest =
             self.clients.values().any(|client| client.disk == at && client.role != Role::Inspector);
-        if named.is_doomed && self.dice.one_in(2) {
-            Some(Move::Remove)
-        } else if rolls_back && !named.is_written && !named.is_doomed && disk.history.snapshots.is_empty() {
-            Some(Move::Snapshot)
-        } else if !has_guest && !self.dice.one_in(4) {
-            Some(Move::StartGuest)
+        if named.is_being_removed && self.rng.one_in(2) {
+            Some(Intervention::Remove)
+        } else if rolls_back
+            && !named.is_written
+            && !named.is_being_removed
+            && disk.history.snapshots.is_empty()
+        {
+            Some(Intervention::Snapshot)
+        } else if !has_guest && !self.rng.one_in(4) {
+            Some(Intervention::StartGuest)
         } else {
-            self.dice.weighted(&self.moves)
+            self.rng.weighted(&self.interventions)
         }
     }
 
     /// Returns the command that the move needs, if any.
-    fn make(&mut self, world: &mut World, chosen: Move, disk: &Disk, at: usize) -> Option<Command> {
-        let snapshot = self.dice.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
+    fn make(&mut self, world: &mut World, chosen: Intervention, disk: &Disk, at: usize) -> Option<Command> {
+        let snapshot = self.rng.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
         let used = Vec::from_iter(self.clients.values().filter(|it| it.disk == at).map(|client| client.host));
         match chosen {
-            Move::StartGuest => {
+            Intervention::StartGuest => {
                 let host = self.free_host(world, disk, at)?;
                 self.start(world, at, host, Role::Starting);
                 None
             }
-            Move::Inspect => {
-                let hosts = if self.dice.one_in(2) { used } else { world.running().collect() };
-                let host = self.dice.any(hosts)?;
+            Intervention::Inspect => {
+                let hosts = if self.rng.one_in(2) { used } else { world.running().collect() };
+                let host = self.rng.any(hosts)?;
                 self.start(world, at, host, Role::Inspector);
                 None
             }
-            Move::Outage => {
-                let host = self.dice.any(used)?;
+            Intervention::Outage => {
+                let host = self.rng.any(used)?;
                 self.interrupt_gateway(world, host, at);
                 None
             }
-            Move::BreakConnection => {
+            Intervention::BreakConnection => {
                 let is_open = |client: &Client| {
                     client.disk == at && matches!(client.connection, Connection::Open { .. })
                 };
-                let id = self.dice.any(self.clients_where(is_open))?;
+                let id = self.rng.any(self.clients_where(is_open))?;
                 trace!(world, Events, "the connection of vm {id} breaks");
-                if !self.dice.one_in(4) {
+                if !self.rng.one_in(4) {
                     self.client(id).undelivered.get_or_insert_default();
                 } else {
                     self.hang_up(world, id);
                 }
                 None
             }
-            Move::Evict => Some(Command::Evict { host: world.host(self.dice.any(used)?).gateway() }),
-            Move::Readmit => {
+            Intervention::Evict => Some(Command::Evict { host: world.host(self.rng.any(used)?).gateway() }),
+            Intervention::Readmit => {
                 let gateways = world.hosts.iter().map(|host| host.gateway());
                 let host =
-                    self.dice.any(gateways.filter(|&host| world.head().bar(&disk.name, host).is_some()))?;
-                Some(Command::Readmit { host, disk: self.dice.pick(&[None, Some(disk.name.clone())]) })
+                    self.rng.any(gateways.filter(|&host| world.head().bar(&disk.name, host).is_some()))?;
+                Some(Command::Readmit { host, disk: self.rng.pick(&[None, Some(disk.name.clone())]) })
             }
-            Move::SetAccess => {
-                let only = Access::Only(world.host(self.dice.any(world.running())?).gateway());
+            Intervention::SetAccess => {
+                let only = Access::Only(world.host(self.rng.any(world.running())?).gateway());
                 let owner = disk.attached_to().map_or(only, Access::Only);
                 let access =
-                    self.dice.pick(&[only, owner, owner, Access::Anyone, Access::Anyone, Access::Nobody]);
+                    self.rng.pick(&[only, owner, owner, Access::Anyone, Access::Anyone, Access::Nobody]);
                 Some(Command::SetAccess { disk: disk.id, access })
             }
-            Move::FinishMigration => Some(Command::FinishMigration { disk: disk.id }),
-            Move::TakeOver => Some(Command::TakeOver { disk: disk.id }),
-            Move::RollBack => {
-                let snapshot = self.dice.any(&self.disks[at].empty_snapshots)?.clone();
+            Intervention::FinishMigration => Some(Command::FinishMigration { disk: disk.id }),
+            Intervention::TakeOver => Some(Command::TakeOver { disk: disk.id }),
+            Intervention::RollBack => {
+                let snapshot = self.rng.any(&self.disks[at].empty_snapshots)?.clone();
                 Some(Command::RollBack { disk: disk.id, snapshot })
             }
-            Move::Remove => {
-                self.disks[at].is_doomed = snapshot.is_some();
+            Intervention::Remove => {
+                self.disks[at].is_being_removed = snapshot.is_some();
                 Some(match snapshot {
                     Some(name) => Command::RemoveSnapshot { disk: disk.id, name },
-                    None => Command::RemoveDisk { disk: disk.id, force: self.dice.one_in(3) },
+                    None => Command::RemoveDisk { disk: disk.id, force: self.rng.one_in(3) },
                 })
             }
-            Move::Snapshot => {
+            Intervention::Snapshot => {
                 Some(match snapshot.filter(|name| !self.disks[at].empty_snapshots.contains(name)) {
                     Some(name) => Command::RemoveSnapshot { disk: disk.id, name },
                     None => Command::Snapshot { disk: disk.id, name: format!("s{}", self.draw_tag()) },
                 })
             }
-            Move::Migrate if disk.ownership.migration().is_some() && !self.dice.one_in(8) => None,
-            Move::Migrate => {
-                let to = world.host(self.dice.any(world.running())?).gateway();
+            Intervention::Migrate if disk.ownership.migration().is_some() && !self.rng.one_in(8) => None,
+            Intervention::Migrate => {
+                let to = world.host(self.rng.any(world.running())?).gateway();
                 Some(Command::Migrate { disk: disk.id, to: Some(to) })
             }
-            Move::CancelMigration => Some(Command::Migrate { disk: disk.id, to: None }),
+            Intervention::CancelMigration => Some(Command::Migrate { disk: disk.id, to: None }),
         }
     }
 
     fn interrupt_gateway(&mut self, world: &mut World, host: HostId, at: usize) {
         let endings = [Ending::Kill, Ending::Kill, Ending::Goodbye, Ending::PowerLoss].map(Some);
-        match self.dice.any(endings.into_iter().chain([None, None])).flatten() {
+        match self.rng.any(endings.into_iter().chain([None, None])).flatten() {
             Some(ending) => world.stop(host, ending),
             None => {
-                let span = self.dice.any_scale(world.lease() * 16);
+                let span = self.rng.any_scale(world.lease() * 16);
                 trace!(world, Events, "{} is paused for {span:?}", world.host(host).name);
-                world.hold(host, Thread::ALL, world.now() + span);
+                world.suspend(host, Thread::ALL, world.now() + span);
             }
         }
-        for _ in 0..self.dice.below(4) {
-            self.cues.at(world.now() + self.dice.up_to(world.lease() * 3), Cue::FollowUp(at));
+        for _ in 0..self.rng.below(4) {
+            self.actions.at(world.now() + self.rng.up_to(world.lease() * 3), Action::FollowUp(at));
         }
     }
 
@@ -210,6 +216,6 @@ impl Vms {
             disk.ownership.is_destination(gateway) || clients.any(|it| it.role != Role::Inspector)
         };
         let hosts = Vec::from_iter(world.running().filter(|&host| !is_taken(host)));
-        self.dice.any(hosts)
+        self.rng.any(hosts)
     }
 }

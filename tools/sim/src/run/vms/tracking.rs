@@ -7,7 +7,7 @@ use super::client::{Client, Connection, Migrating, Role};
 use super::{Phase, Vms};
 use crate::check::Violation;
 use crate::host::HostId;
-use crate::run::follower::Progress;
+use crate::run::log_reader::LogStep;
 use crate::trace::trace;
 use crate::world::{World, process_identity};
 
@@ -29,13 +29,11 @@ impl Change<'_> {
 impl Vms {
     pub(super) fn follow(&mut self, world: &mut World) -> Result<(), Violation> {
         while self.phase != Phase::GivenUp
-            && let Some(progress) = self.follower.advance(world.head())
+            && let Some(step) = self.log_reader.advance(world.head())
         {
-            let later = self.follower.state().clone();
-            match progress {
-                Progress::Entry { earlier, events }
-                    if !self.accepts_own_loss(&events, [&earlier, &later]) =>
-                {
+            let later = self.log_reader.state().clone();
+            match step {
+                LogStep::Entry { earlier, events } if !self.accepts_own_loss(&events, [&earlier, &later]) => {
                     for at in 0..self.disks.len() {
                         self.follow_readmissions(world, at, &earlier, &events);
                         if let Some(was) = earlier.disk_named(&self.disks[at].name) {
@@ -43,8 +41,8 @@ impl Vms {
                         }
                     }
                 }
-                Progress::Gap if self.disks.iter().all(|it| later.disk_named(&it.name).is_none()) => {}
-                Progress::Entry { .. } | Progress::Gap => {
+                LogStep::Gap if self.disks.iter().all(|it| later.disk_named(&it.name).is_none()) => {}
+                LogStep::Entry { .. } | LogStep::Gap => {
                     self.stop_where(world, |_| true);
                     self.phase = Phase::GivenUp;
                 }
@@ -96,7 +94,9 @@ impl Vms {
             named.continuity.reset(later.position());
         }
         match is {
-            None => (named.is_written, named.is_doomed, named.empty_snapshots) = (false, false, Vec::new()),
+            None => {
+                (named.is_written, named.is_being_removed, named.empty_snapshots) = (false, false, Vec::new())
+            }
             Some(is) if !named.is_written => {
                 named.empty_snapshots = is.history.snapshots.iter().map(|it| it.name.clone()).collect();
             }
@@ -212,7 +212,7 @@ impl Vms {
             }
             _ => None,
         });
-        if let Some(guest) = guest.filter(|_| self.phase == Phase::Storm) {
+        if let Some(guest) = guest.filter(|_| self.phase == Phase::Faults) {
             self.start(world, at, host, Role::Destination { guest, is_ready: false });
         }
     }

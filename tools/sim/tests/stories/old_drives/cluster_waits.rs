@@ -1,76 +1,14 @@
-//! A drive that has gone back in time gives no stale read, and an ordinary blackout needs no operator (the rejoin rule, promise 7).
+//! The cluster's waits. If no voter can check a rejoining drive's watermark, its copies are unverified: they count
+//! in no read quorum until they have resynced from their verifier, the replica that shares all their writes. These
+//! stories show when that wait is needed, and when it is not.
 
 use paddock_gateway::IoError;
 use paddock_membership::{Code, Command, Intent, MemberState};
-use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
+use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread, Traffic};
 use paddock_wire::Refusal;
 
-use crate::{MOMENT, minutes, monday, set_intent, seven_nodes, strand_tuesday};
-
-/// A write of "tuesday" that `old` and `partner` have just acknowledged, and that `behind` has missed.
-struct Scene {
-    cluster: Cluster,
-    guest: Guest,
-    block: Block,
-    old: HostId,
-    partner: HostId,
-    behind: HostId,
-    /// The drive of `old` just before the write.
-    backup: Backup,
-}
-
-impl Scene {
-    /// The cluster knows that `behind` is away.
-    fn during_a_reboot() -> Self {
-        let (mut cluster, guest, block) = monday(seven_nodes());
-        let [old, partner, behind] = cluster.replicas(block);
-        // Every watermark is logged before the reboot, so that nothing in the log hints at a later write.
-        cluster.run_for(cluster.lease() * 2);
-        cluster.stop(behind, Ending::Goodbye);
-        cluster.run_for(cluster.lease() * 2);
-        let backup = cluster.back_up(old);
-        cluster.write(guest, block, "tuesday");
-        Self { cluster, guest, block, old, partner, behind, backup }
-    }
-
-    /// Only the gateway knows that `behind` lacks the write.
-    fn with_a_lost_message() -> Self {
-        let (mut cluster, guest, block) = monday(seven_nodes());
-        let [old, partner, behind] = cluster.replicas(block);
-        cluster.run_for(cluster.lease() * 2);
-        let backup = cluster.back_up(old);
-        cluster.write_to(&[old, partner], guest, block, "tuesday");
-        Self { cluster, guest, block, old, partner, behind, backup }
-    }
-
-    /// These hosts lose power, the drive of `old` loses the write, and all but `partner` start again.
-    fn black_out(&mut self, hosts: &[HostId]) {
-        self.cluster.stop_all(hosts, Ending::PowerLoss);
-        self.cluster.restore(self.old, self.backup.clone());
-        start_all_but(&mut self.cluster, self.partner);
-    }
-
-    fn black_out_everything(&mut self) {
-        self.black_out(&self.cluster.everyone());
-        self.guest = self.cluster.open(self.cluster.gateway(1), self.block);
-    }
-
-    fn reports(&mut self, code: Code) -> Option<String> {
-        let exceptions = self.cluster.health(self.behind).exceptions;
-        exceptions.into_iter().find(|it| it.code == code).map(|it| it.message)
-    }
-}
-
-fn start_all_but(cluster: &mut Cluster, absent: HostId) {
-    cluster.everyone().into_iter().filter(|&host| host != absent).for_each(|host| cluster.launch(host));
-    let others = cluster.nodes_but(&[absent]);
-    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
-    cluster.wait_until(|cluster| !cluster.member(absent).state.is_present());
-}
-
-fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
-    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
-}
+use super::{Scene, catches_up_only_when_it_has_room, is_trusted, start_all_but, start_small};
+use crate::{MOMENT, minutes, monday, set_intent, seven_nodes};
 
 #[test]
 fn a_drive_that_cannot_be_checked_waits_for_the_replica_that_shares_its_writes() {
@@ -99,7 +37,7 @@ fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_no
     cluster.write(guest, block.plus(1), "later");
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
-    cluster.rot_block_unnoticed(partner, block);
+    cluster.corrupt_block_unnoticed(partner, block);
     cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
     cluster.wait_until(|cluster| [old, partner, behind].iter().all(|&node| cluster.takes_requests(node)));
 
@@ -117,14 +55,14 @@ fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     let [unverified, verifier, behind] = cluster.replicas(block);
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, block.plus(1), "tuesday");
-    cluster.hold(Traffic::Io, &[guest.gateway], &[unverified]);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[unverified]);
     // Rot in the very last commit may pass for a torn write.
     for block in [block, block.plus(2)] {
         cluster.begin_write(guest, block, "wednesday");
         cluster.wait_for_copy(verifier, block, "wednesday");
     }
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.rot_block_unnoticed(verifier, block);
+    cluster.corrupt_block_unnoticed(verifier, block);
     let others = cluster.nodes_but(&[unverified, behind]);
     others.iter().for_each(|&node| cluster.launch(node));
     cluster.launch(cluster.gateway(2));
@@ -147,7 +85,7 @@ fn lose_one_copy_and_damage_the_other(scene: &mut Scene) {
     cluster.write_to(&[*old, *partner], *guest, block.plus(1), "later");
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     cluster.restore(*old, backup.clone());
-    cluster.rot_block_unnoticed(*partner, *block);
+    cluster.corrupt_block_unnoticed(*partner, *block);
     cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     for node in [*old, *partner, *behind] {
@@ -163,13 +101,13 @@ fn a_read_that_fails_on_the_last_copy_of_a_write_keeps_later_reads_from_returnin
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
     assert_eq!([old, behind].map(|node| cluster.copy_on(node, block)), [Some("monday"); 2]);
 
-    let slow = cluster.hold(Traffic::Io, &[guest.gateway], &[behind]);
+    let slow = cluster.intercept(Traffic::Io, &[guest.gateway], &[behind]);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(slow);
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 
-    cluster.hold(Traffic::Io, &[guest.gateway], &[partner]);
+    cluster.intercept(Traffic::Io, &[guest.gateway], &[partner]);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     assert_eq!([old, behind].map(|node| cluster.copy_on(node, block)), [None; 2]);
@@ -195,7 +133,7 @@ fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
     let others = cluster.nodes_but(&[old, partner]);
     others.iter().for_each(|&node| cluster.launch(node));
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
-    let arrival = cluster.hold(Traffic::Events, &[old], &cluster.everyone());
+    let arrival = cluster.intercept(Traffic::Events, &[old], &cluster.everyone());
     cluster.launch(old);
     cluster.run_for(cluster.lease() / 2);
     assert!(!cluster.takes_requests(old));
@@ -231,7 +169,7 @@ fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_vote
     let earlier = cluster.member(old).rejoin_epoch;
     cluster.launch(old);
     cluster.wait_until(|cluster| cluster.member(old).rejoin_epoch > earlier);
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &cluster.everyone());
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &cluster.everyone());
     cluster.wait_until(|cluster| cluster.member(old).state == MemberState::Up);
     assert_eq!(cluster.member(old).watermark.commits, 0);
     cluster.stop_all(&[old, partner], Ending::Kill);
@@ -247,7 +185,7 @@ fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_vouch_for_
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     let survivor = cluster.nodes_but(&[old, partner, behind])[0];
     cluster.run_for(cluster.lease() * 2);
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[survivor]);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &[survivor]);
     cluster.pause(old, Thread::ALL);
     cluster.wait_until(|cluster| !cluster.member(old).state.is_present());
     let backup = cluster.back_up(old);
@@ -285,7 +223,7 @@ fn cut_off_a_voter_before_the_write(paused: &[Thread]) {
         cluster.voters().into_iter().find(|voter| ![old, partner, behind].contains(voter)).unwrap();
     cluster.pause(survivor, paused);
     cluster.run_for(cluster.lease() / 4);
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[survivor]);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &[survivor]);
     cluster.run_for(cluster.lease() * 5);
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "wednesday");
@@ -313,7 +251,7 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
     let voter = cluster.voters().into_iter().find(|voter| ![old, partner, behind].contains(voter)).unwrap();
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[voter]);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &[voter]);
     cluster.run_for(cluster.lease() / 2);
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "wednesday");
@@ -342,9 +280,9 @@ fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
     let old = voters.iter().copied().find(|it| replicas.contains(it) && *it != leader).unwrap();
     let restarted = voters.iter().copied().find(|it| ![old, leader].contains(it)).unwrap();
 
-    cluster.hold_all(Traffic::Resyncs);
-    let to_leader = cluster.hold(Traffic::Heartbeats, &[old], &[leader]);
-    let to_restarted = cluster.hold(Traffic::Heartbeats, &[old], &[restarted]);
+    cluster.intercept_all(Traffic::Resyncs);
+    let to_leader = cluster.intercept(Traffic::Heartbeats, &[old], &[leader]);
+    let to_restarted = cluster.intercept(Traffic::Heartbeats, &[old], &[restarted]);
     cluster.run_for(beat);
     if is_delayed_past_the_restart {
         cluster.pause(old, &[Thread::Liveness]);
@@ -384,10 +322,10 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
         let (mut cluster, _, block) = monday(Sim::new());
         let (leader, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
         let [node, behind] = cluster.nodes_but(&[leader])[..] else { unreachable!() };
-        let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &[behind]);
-        cluster.hold(Traffic::Notices, &[behind], &[]);
+        let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &[behind]);
+        cluster.intercept(Traffic::Notices, &[behind], &[]);
         cluster.stop(behind, Ending::Goodbye);
-        let events = lags.then(|| cluster.hold(Traffic::Events, &[leader, behind], &[node]));
+        let events = lags.then(|| cluster.intercept(Traffic::Events, &[leader, behind], &[node]));
         cluster.start(behind);
         cluster.run_for(cluster.lease() * 2);
         cluster.lose(heartbeats);
@@ -396,7 +334,7 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
         cluster.stop(node, Ending::PowerLoss);
         events.into_iter().for_each(|events| cluster.lose(events));
         cluster.run_for(beat * 5);
-        cluster.hold(Traffic::Notices, &[node], &[]);
+        cluster.intercept(Traffic::Notices, &[node], &[]);
         cluster.start(node);
 
         // The simulator's verdict comes first, so that a needless wait shows whether it would be excused.
@@ -419,15 +357,15 @@ fn a_node_that_restarts_just_after_it_had_its_own_watermark_logged_needs_no_veri
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, block, "tuesday");
     cluster.wipe(wiped);
-    let notice = cluster.hold(Traffic::Notices, &[node], &[]);
+    let notice = cluster.intercept(Traffic::Notices, &[node], &[]);
     cluster.start(wiped);
-    cluster.wait_until(|cluster| cluster.is_holding(notice));
+    cluster.wait_until(|cluster| cluster.has_intercepted(notice));
     cluster.lose(notice);
 
     // The watermark that the node proposes next is of a write that no heartbeat has reported.
-    let notice = cluster.hold(Traffic::Notices, &[node], &[]);
+    let notice = cluster.intercept(Traffic::Notices, &[node], &[]);
     cluster.run_for(MOMENT);
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[node], &cluster.everyone());
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[node], &cluster.everyone());
     cluster.write(guest, block, "wednesday");
     cluster.lose(notice);
     cluster.wait_until(|cluster| !cluster.state().needs_watermark_of(cluster.id(node)));
@@ -447,7 +385,7 @@ fn a_leader_that_had_long_stopped_hearing_a_node_does_not_log_its_last_watermark
     cluster.run_for(cluster.lease() * 2);
     let leader = cluster.leader().unwrap();
     let [old, partner] = if leader == old { [partner, old] } else { [old, partner] };
-    let heartbeats = cluster.hold(Traffic::Heartbeats, &[old], &[leader]);
+    let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &[leader]);
     cluster.run_for(cluster.lease() * 5);
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "wednesday");
@@ -540,7 +478,7 @@ fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_ve
 #[test]
 fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
-    cluster.hold(Traffic::Notices, &[old], &[]);
+    cluster.intercept(Traffic::Notices, &[old], &[]);
     cluster.wipe(partner);
     cluster.start(partner);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
@@ -675,354 +613,6 @@ fn a_drive_whose_watermark_the_voters_remember_serves_beside_a_replica_that_miss
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
-#[test]
-fn a_gateway_that_has_seen_a_later_watermark_reads_from_both_other_replicas() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let read = scene.cluster.begin_read(scene.guest, scene.block);
-    assert!(scene.cluster.stalls(read));
-    let status = scene.reports(Code::RollbackSeen).unwrap();
-    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
-    assert!(status.contains("g1") && status.contains(&cluster.member(old).name), "{status}");
-    // The cluster does not act on a gateway's word.
-    assert!(is_trusted(&cluster, old, block) && !cluster.state().is_stalled(cluster.slot_id(block)));
-
-    cluster.start(partner);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
-
-    // Once the replicas have resynced, any two of them are enough again.
-    cluster.settle();
-    cluster.stop(behind, Ending::PowerLoss);
-    assert_eq!(cluster.read(guest, block), "tuesday");
-}
-
-#[test]
-fn a_gateway_remembers_a_rollback_while_its_guest_has_the_disk_closed() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, .. } = scene;
-    cluster.run_for(cluster.lease());
-    cluster.close(guest);
-    cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
-    cluster.run_for(MOMENT);
-
-    let guest = cluster.open(guest.gateway, block);
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-}
-
-#[test]
-fn a_gateway_that_needs_a_destroyed_replica_waits_for_an_operator_before_the_slot_has_moved() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-    assert!(!cluster.is_stranded(guest.gateway), "the replica may still return");
-
-    cluster.destroy(partner);
-    assert!(cluster.stalls(read));
-    assert!(cluster.replicas(block).contains(&partner) && cluster.is_stranded(guest.gateway));
-}
-
-#[test]
-fn a_gateway_forgets_a_rollback_when_the_disk_is_removed() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let read = scene.cluster.begin_read(scene.guest, scene.block);
-    assert!(scene.cluster.stalls(read));
-    scene.cluster.run_for(minutes(1));
-    assert!(scene.reports(Code::RollbackSeen).is_some());
-
-    let epoch = scene.cluster.state().epoch();
-    scene.cluster.command(Command::RemoveDisk { disk: scene.block.disk, force: true });
-    scene.cluster.run_for(scene.cluster.lease() * 2);
-    assert_eq!(scene.cluster.state().epoch(), epoch);
-    assert_eq!(scene.reports(Code::RollbackSeen), None);
-}
-
-#[test]
-fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_replicas() {
-    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
-    let [old, silent, third] = cluster.replicas(block);
-    cluster.run_for(cluster.lease() * 2);
-    let backup = cluster.back_up(old);
-    cluster.write(guest, block, "tuesday");
-    cluster.run_for(cluster.lease() * 2);
-
-    let asleep = cluster.hold(Traffic::Everything, &cluster.everyone(), &[guest.gateway]);
-    cluster.restore(old, backup);
-    cluster.start(old);
-    cluster.wait_until(|cluster| {
-        cluster.member(old).state == MemberState::Up && is_trusted(cluster, old, block)
-    });
-    // The gateway must get the state as it is now, and not one epoch after another.
-    (0..20).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
-    cluster.pause(silent, &[Thread::Data]);
-    // A restart makes a replica forget which others it has resynced from.
-    for node in [old, third] {
-        cluster.stop(node, Ending::Goodbye);
-        cluster.start(node);
-        cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
-    }
-    cluster.lose(asleep);
-    cluster.run_for(cluster.lease());
-    assert_eq!(cluster.read(guest, block), "tuesday");
-}
-
-#[test]
-fn a_gateway_is_not_satisfied_by_a_incoming_replica_that_was_filled_from_the_old_drive() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    set_intent(&mut cluster, partner, Intent::Remove);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    let read = cluster.begin_read(guest, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
-}
-
-#[test]
-fn a_gateway_is_not_satisfied_by_a_replica_that_left_with_the_last_copy_and_was_filled_anew() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    let read = cluster.begin_read(guest, block);
-    cluster.start(partner);
-    set_intent(&mut cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
-}
-
-#[test]
-fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { cluster, guest, block, old, partner, behind, .. } = &mut scene;
-    let (guest, block, old, partner, behind) = (*guest, *block, *old, *partner, *behind);
-    set_intent(cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    cluster.start(partner);
-    set_intent(cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
-    cluster.run_for(minutes(1));
-
-    let backup = cluster.back_up(behind);
-    cluster.write_to(&[behind, old], guest, block.plus(1), "later");
-    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
-    cluster.restore(behind, backup);
-    cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
-    cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
-    assert!(is_trusted(cluster, behind, block), "only the gateway may know of the second rollback");
-
-    // Resyncs make up for the second rollback. The read still waits, and only because of the first.
-    let read = cluster.begin_read(guest, block);
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
-    let status = scene.reports(Code::RollbackSeen).unwrap();
-    assert!(status.contains(&scene.cluster.member(old).name), "{status}");
-    assert!(scene.cluster.is_stranded(guest.gateway));
-}
-
-/// The replica with the last copy leaves the slot, is filled anew, and leaves again after the others have resynced from it.
-fn refill_and_drain_again(is_gateway_cut_off: bool) {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-    let cut_off = if is_gateway_cut_off { vec![guest.gateway] } else { Vec::new() };
-    let cut = cluster.hold(Traffic::Everything, &cluster.everyone(), &cut_off);
-
-    cluster.start(partner);
-    set_intent(&mut cluster, partner, Intent::Serve);
-    cluster.wait_until(|cluster| cluster.replicas(block).contains(&partner));
-    cluster.run_for(minutes(1));
-    set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    cluster.lose(cut);
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.has_ended(read)));
-}
-
-#[test]
-fn a_gateway_is_not_satisfied_by_a_resync_from_a_refilled_replica_that_has_left_again() {
-    refill_and_drain_again(false);
-}
-
-#[test]
-fn a_gateway_need_not_see_a_replica_being_refilled_to_discount_a_resync_from_it() {
-    refill_and_drain_again(true);
-}
-
-#[test]
-fn a_gateway_reads_from_a_incoming_replica_that_took_over_the_last_copy_until_another_replica_has_it() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
-    cluster.wait_until(|cluster| {
-        [old, behind].iter().all(|&node| cluster.member(node).state == MemberState::Up)
-    });
-    let repairs = cluster.hold(Traffic::ResyncData, &cluster.nodes(), &[old, behind]);
-    cluster.hold(Traffic::Resyncs, &[behind], &cluster.nodes_but(&[old, partner]));
-    cluster.start(partner);
-    set_intent(&mut cluster, partner, Intent::Drain);
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    let incoming_replica =
-        cluster.replicas(block).into_iter().find(|node| ![old, behind].contains(node)).unwrap();
-    assert_eq!(cluster.copy_on(incoming_replica, block), Some("tuesday"));
-    cluster.run_for(cluster.lease());
-
-    cluster.hold(Traffic::Io, &[guest.gateway], &[incoming_replica]);
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-    cluster.release(repairs);
-    cluster.wait_for_copy(old, block, "tuesday");
-    cluster.wait_for_copy(behind, block, "tuesday");
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
-}
-
-#[test]
-fn accepting_a_loss_also_ends_the_wait_of_a_gateway_that_saw_the_rollback() {
-    let mut scene = Scene::during_a_reboot();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    let read = cluster.begin_read(guest, block);
-    set_intent(&mut cluster, partner, Intent::Remove);
-    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
-    assert_eq!(cluster.finish(read), Err(IoError::Fenced));
-    let guest = cluster.open(cluster.gateway(2), block);
-    assert_eq!(cluster.read(guest, block), "monday");
-    cluster.wait_until(|cluster| !cluster.replicas(block).contains(&partner));
-    assert!(cluster.health(scene.behind).exceptions.iter().all(|it| it.code != Code::RollbackSeen));
-}
-
-/// Nobody is left who knew of the write, or that a replica missed it. Waiting here would mean waiting after every blackout.
-#[test]
-#[should_panic(expected = "which is a stated limit")]
-fn what_remains_is_a_rollback_that_neither_the_cluster_nor_a_gateway_can_know_of() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out_everything();
-    scene.cluster.read(scene.guest, scene.block);
-}
-
-#[test]
-fn a_superseded_drive_is_emptied_even_while_another_replica_is_out() {
-    let (mut cluster, dead, block) = monday(Sim::new().grace(minutes(1)));
-    let [replica, absent, _] = cluster.replicas(block);
-    strand_tuesday(&mut cluster, dead, block, &[replica]);
-    let first_drive = cluster.back_up(replica);
-    cluster.wipe(replica);
-    cluster.start(replica);
-    cluster.settle();
-    let guest = cluster.take_over(cluster.gateway(2), block);
-    cluster.wait_until(|cluster| cluster.is_clean(block));
-    assert_eq!(cluster.read(guest, block), "monday");
-
-    cluster.stop(absent, Ending::Goodbye);
-    cluster.wait_until(|cluster| cluster.member(absent).state == MemberState::Out);
-    let only_store = cluster.back_up(replica).with_store_of(first_drive);
-    cluster.restore(replica, only_store);
-    cluster.start(replica);
-    cluster.start(absent);
-    cluster.settle();
-    assert_eq!(cluster.read(guest, block), "monday");
-}
-
-#[test]
-fn a_drive_that_is_put_back_before_its_replacement_was_rebuilt_keeps_the_last_copy() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [replica, dead, behind] = cluster.replicas(block);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
-    cluster.write_to(&[replica, dead], guest, block, "tuesday");
-    cluster.stop(dead, Ending::PowerLoss);
-    let first_drive = cluster.back_up(replica);
-    cluster.wipe(replica);
-    cluster.start(replica);
-    cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
-    set_intent(&mut cluster, dead, Intent::Remove);
-
-    cluster.restore(replica, first_drive);
-    cluster.start(replica);
-    cluster.lose(resyncs);
-    cluster.command(Command::AcceptLoss { slots: cluster.state().lost_slots() });
-    cluster.wait_for_copy(behind, block, "tuesday");
-}
-
-/// Reverts a replica, with its memory, to before a write that `behind` missed. `partner` then hangs.
-fn revert_a_replica(meanwhile: impl FnOnce(&mut Cluster, HostId)) -> (Cluster, Guest, Block, [HostId; 2]) {
-    let [(mut cluster, guest, block), (earlier, ..)] = [(); 2].map(|()| {
-        let (mut cluster, guest, block) = monday(seven_nodes());
-        cluster.run_for(cluster.lease() * 2);
-        (cluster, guest, block)
-    });
-    let [reverted, partner, behind] = cluster.replicas(block);
-    cluster.hold(Traffic::Resyncs, &[behind], &cluster.everyone());
-    cluster.write_to(&[reverted, partner], guest, block, "tuesday");
-    meanwhile(&mut cluster, reverted);
-    cluster.pause(partner, &[Thread::Data]);
-    cluster.revert(reverted, earlier);
-    (cluster, guest, block, [reverted, partner])
-}
-
-#[test]
-fn a_node_that_is_reverted_with_its_memory_stops_and_is_not_trusted_when_it_starts_again() {
-    let (mut cluster, guest, block, [reverted, _]) =
-        revert_a_replica(|cluster, _| cluster.run_for(cluster.lease() / 2));
-    // These carry its store past the watermark that it had before the revert.
-    cluster.pause(reverted, &[Thread::Liveness]);
-    for _ in 0..3 {
-        cluster.write(guest, block.plus(1), "later");
-    }
-    cluster.resume(reverted);
-    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
-    cluster.start(reverted);
-    assert!(!is_trusted(&cluster, reverted, block));
-}
-
-#[test]
-fn a_gateway_takes_no_answer_from_a_reverted_node_that_has_not_found_out_yet() {
-    let (mut cluster, guest, block, [reverted, partner]) = revert_a_replica(|_, _| {});
-    cluster.pause(reverted, &[Thread::Liveness]);
-    let read = cluster.begin_read(guest, block);
-    assert!(!cluster.comes_within(MOMENT, |cluster| cluster.has_ended(read)));
-    cluster.resume(partner);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
-}
-
-#[test]
-fn a_voter_that_is_reverted_to_before_a_restart_stops_rather_than_vote_with_what_it_has_forgotten() {
-    let (mut cluster, _, _, [reverted, _]) = revert_a_replica(|cluster, node| {
-        cluster.run_for(cluster.lease() / 2);
-        cluster.stop(node, Ending::Kill);
-        cluster.start(node);
-    });
-    assert!(cluster.voters().contains(&reverted));
-    assert!(cluster.comes_within(cluster.lease() / 8, |cluster| cluster.control(reverted).is_none()));
-}
-
-#[test]
-fn answers_from_before_the_old_drive_resynced_do_not_end_a_read_afterwards() {
-    let mut scene = Scene::with_a_lost_message();
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, guest, block, partner, .. } = scene;
-    cluster.hold(Traffic::Io, &[guest.gateway], &[partner]);
-    let resyncs = cluster.hold(Traffic::Resyncs, &[partner], &cluster.everyone());
-    cluster.hold_all(Traffic::Notices);
-    cluster.start(partner);
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-
-    cluster.release(resyncs);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
-}
-
-/// Starts the node with room for 64 blocks.
-fn start_small(cluster: &mut Cluster, node: HostId) {
-    cluster.set_capacity(node, 256 << 10);
-}
-
 /// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, while `behind` is away.
 fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     let (mut cluster, guest, block) = monday(seven_nodes());
@@ -1037,16 +627,6 @@ fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     let backup = cluster.back_up(old);
     cluster.write(guest, block, "tuesday");
     Scene { cluster, guest, block, old, partner, behind, backup }
-}
-
-/// The node was rebuilt without some of its data, and must not pass for a whole copy before it has fetched that.
-fn catches_up_only_when_it_has_room(cluster: &mut Cluster, node: HostId, block: Block) {
-    assert!(is_trusted(cluster, node, block));
-    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.member(node).state == MemberState::Up));
-
-    cluster.set_capacity(node, 64 << 20);
-    cluster.settle();
-    assert!((1..=100).all(|number| cluster.copy_on(node, block.plus(number)) == Some("sunday")));
 }
 
 #[test]
@@ -1082,7 +662,7 @@ fn a_verifier_refuses_every_read_until_it_is_rebuilt() {
     let mut scene = with_a_verifier_that_cannot_be_rebuilt();
     scene.black_out_everything();
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
-    let resyncs = cluster.hold(Traffic::Resyncs, &[partner], &[old, behind]);
+    let resyncs = cluster.intercept(Traffic::Resyncs, &[partner], &[old, behind]);
     start_small(&mut cluster, partner);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
@@ -1125,28 +705,6 @@ fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-#[test]
-fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt() {
-    let (mut cluster, guest, block) = monday(seven_nodes());
-    let [old, partner, behind] = cluster.replicas(block);
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
-    cluster.settle();
-    cluster.wipe(partner);
-    start_small(&mut cluster, partner);
-    cluster.run_for(cluster.lease() * 2);
-    let backup = cluster.back_up(old);
-    cluster.write_to(&[old, partner], guest, block, "tuesday");
-    let mut scene = Scene { cluster, guest, block, old, partner, behind, backup };
-    scene.black_out(&scene.cluster.nodes());
-    let Scene { mut cluster, .. } = scene;
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-
-    start_small(&mut cluster, partner);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
-    catches_up_only_when_it_has_room(&mut cluster, partner, block);
-}
-
 /// An unverified drive has lost "tuesday" in 100 blocks, and has no room to resync them. Nor has the replica that missed them.
 /// Returns the block before those, and the first of them in which "wednesday" was refused.
 fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
@@ -1162,9 +720,9 @@ fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2])
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
     if let Some(number) = rotten {
-        cluster.rot_block_unnoticed(partner, first.plus(number));
+        cluster.corrupt_block_unnoticed(partner, first.plus(number));
     }
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     for host in cluster.everyone() {
         if [old, behind].contains(&host) {
             cluster.launch_with_capacity(host, 256 << 10);
@@ -1209,7 +767,7 @@ fn a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnotic
     let ([old, partner, _], block) = (cluster.replicas(first), first.plus(1));
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
-    let resyncs = cluster.hold_all(Traffic::Resyncs);
+    let resyncs = cluster.intercept_all(Traffic::Resyncs);
     cluster.write_to(&[old, partner], guest, block, "tuesday");
     cluster.close(guest);
     cluster.wait_until(|cluster| cluster.disk(block).attachment.is_none());
@@ -1227,29 +785,4 @@ fn a_discard_is_not_undone_by_the_last_copy_of_a_write_that_a_drive_lost_unnotic
     cluster.start(partner);
     cluster.settle();
     assert_eq!(cluster.read(guest, block), "");
-}
-
-#[test]
-fn a_gateway_that_slept_through_more_returns_than_the_state_lists_still_reads_from_both_other_replicas() {
-    let (mut cluster, guest, block) = monday(seven_nodes().tune(|tuning| tuning.group.log_entries = 4));
-    let [old, partner, _] = cluster.replicas(block);
-    cluster.run_for(cluster.lease() * 2);
-    let backup = cluster.back_up(old);
-    cluster.write_to(&[old, partner], guest, block, "tuesday");
-    let asleep = cluster.hold(Traffic::Everything, &cluster.nodes(), &[guest.gateway]);
-    cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
-    cluster.restore(old, backup);
-    start_all_but(&mut cluster, partner);
-    for _ in 0..5 {
-        cluster.stop(old, Ending::Goodbye);
-        cluster.start(old);
-    }
-    // The gateway must get the state as it is now, and not one epoch after another.
-    (0..300).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
-    cluster.lose(asleep);
-
-    let read = cluster.begin_read(guest, block);
-    assert!(cluster.stalls(read));
-    cluster.start(partner);
-    assert_eq!(cluster.finish(read), Ok("tuesday"));
 }

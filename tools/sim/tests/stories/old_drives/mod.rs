@@ -1,0 +1,94 @@
+//! A drive that has gone back in time causes no stale read, and an ordinary blackout needs no operator (rejoin
+//! rule, promise 7).
+//!
+//! Most stories begin with a [`Scene`]: two replicas acknowledge a write, and one of them then loses it. Whoever
+//! has evidence of that must wait for the last copy.
+
+mod cluster_waits;
+mod gateway_waits;
+mod restored_drives;
+
+use paddock_membership::{Code, MemberState};
+use paddock_sim::story::{Backup, Block, Cluster, Ending, Guest, HostId};
+
+use crate::{minutes, monday, seven_nodes};
+
+/// A write of "tuesday" that `old` and `partner` have just acknowledged, and that `behind` has missed.
+struct Scene {
+    cluster: Cluster,
+    guest: Guest,
+    block: Block,
+    old: HostId,
+    partner: HostId,
+    behind: HostId,
+    /// The drive of `old` just before the write.
+    backup: Backup,
+}
+
+impl Scene {
+    /// The cluster knows that `behind` is away.
+    fn during_a_reboot() -> Self {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [old, partner, behind] = cluster.replicas(block);
+        // Every watermark is logged before the reboot, so that nothing in the log hints at a later write.
+        cluster.run_for(cluster.lease() * 2);
+        cluster.stop(behind, Ending::Goodbye);
+        cluster.run_for(cluster.lease() * 2);
+        let backup = cluster.back_up(old);
+        cluster.write(guest, block, "tuesday");
+        Self { cluster, guest, block, old, partner, behind, backup }
+    }
+
+    /// Only the gateway knows that `behind` lacks the write.
+    fn with_a_lost_message() -> Self {
+        let (mut cluster, guest, block) = monday(seven_nodes());
+        let [old, partner, behind] = cluster.replicas(block);
+        cluster.run_for(cluster.lease() * 2);
+        let backup = cluster.back_up(old);
+        cluster.write_to(&[old, partner], guest, block, "tuesday");
+        Self { cluster, guest, block, old, partner, behind, backup }
+    }
+
+    /// These hosts lose power, the drive of `old` loses the write, and all but `partner` start again.
+    fn black_out(&mut self, hosts: &[HostId]) {
+        self.cluster.stop_all(hosts, Ending::PowerLoss);
+        self.cluster.restore(self.old, self.backup.clone());
+        start_all_but(&mut self.cluster, self.partner);
+    }
+
+    fn black_out_everything(&mut self) {
+        self.black_out(&self.cluster.everyone());
+        self.guest = self.cluster.open(self.cluster.gateway(1), self.block);
+    }
+
+    fn reports(&mut self, code: Code) -> Option<String> {
+        let exceptions = self.cluster.health(self.behind).exceptions;
+        exceptions.into_iter().find(|it| it.code == code).map(|it| it.message)
+    }
+}
+
+fn start_all_but(cluster: &mut Cluster, absent: HostId) {
+    cluster.everyone().into_iter().filter(|&host| host != absent).for_each(|host| cluster.launch(host));
+    let others = cluster.nodes_but(&[absent]);
+    cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
+    cluster.wait_until(|cluster| !cluster.member(absent).state.is_present());
+}
+
+fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
+    cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
+}
+
+/// Starts the node with room for 64 blocks.
+fn start_small(cluster: &mut Cluster, node: HostId) {
+    cluster.set_capacity(node, 256 << 10);
+}
+
+/// The node was rebuilt without some of its data, and must not pass for a whole copy before it has fetched that.
+fn catches_up_only_when_it_has_room(cluster: &mut Cluster, node: HostId, block: Block) {
+    assert!(is_trusted(cluster, node, block));
+    assert!(!cluster.comes_within(minutes(1), |cluster| cluster.member(node).state == MemberState::Up));
+
+    cluster.set_capacity(node, 64 << 20);
+    cluster.settle();
+    assert!((1..=100).all(|number| cluster.copy_on(node, block.plus(number)) == Some("sunday")));
+}
