@@ -39,7 +39,7 @@ second. With 64 skewed disks at 15,000 and 30,000 operations a second, no reques
 ## One scheduler, in the core
 That left a throttle, the rule for busy disks, and a special case for huge reads, all in the daemon, where the simulator could
 not reach. And slices were sent one after another from outside the core, so a later write could pass the rest of an earlier one.
-Now one [scheduler](../core/gateway/src/scheduler/mod.rs) stands between cutting a request into pieces and starting them. A slice
+Now one [scheduler](../core/gateway/src/qos/mod.rs) stands between cutting a request into pieces and starting them. A slice
 is merely a smaller piece, and a disk's pieces start in order. The daemon keeps only its bounds on memory, and takes nothing
 more from a socket while that disk has a piece waiting, so a disk over its limit still holds one request at most.
 
@@ -116,7 +116,7 @@ window is worse the longer the way is. At 2 ms, eight reads in flight are 4,000 
 
 We thought of steering by the quiet disk's latency. But a quiet disk gives a few samples a second, and beside a neighbour that
 never rests nobody knows what it would be alone. The busy disk gives thousands, and waits in the same queues. So its
-[window](../core/gateway/src/scheduler/window.rs) widens until its own work takes some percentage of what it takes at the narrowest.
+[window](../core/gateway/src/qos/window.rs) widens until its own work takes some percentage of what it takes at the narrowest.
 Delay-based congestion control has a known trap: each newcomer takes the others' queues for the length of the way. So all
 disks of a gateway narrow together, by the clock. In the scheduler's test, with a way of 2 ms, one busy disk or eight now fill over
 90% of the server, and the quiet disk waits under 3.5 ms. It has not been measured over a real network.

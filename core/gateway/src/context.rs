@@ -4,7 +4,7 @@ use std::sync::Arc;
 use paddock_membership::{Attachment, Event, View};
 use paddock_types::{Generation, Stamp, Time};
 
-use crate::rollbacks::Rollbacks;
+use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
 const MOST_GIVEN_UP: usize = 1 << 16;

@@ -13,35 +13,18 @@
 //! This crate does not know how blocks are stored or resynced, nor which protocol the guest speaks.
 
 mod attachment;
-mod background_jobs;
 mod claimant;
-mod comparison;
-mod compose;
-mod consistency_check;
 mod context;
 mod gateway;
-mod guest;
 mod io;
-mod links;
-mod listing;
-mod locks;
+mod jobs;
 mod numbered;
 mod operation;
-mod operations;
-mod piece;
-mod proposals;
-mod reading;
-mod rollbacks;
-mod round;
-mod scheduler;
-mod spread;
-mod subject;
-mod tally;
-mod transfer;
+mod qos;
+mod quorum;
 mod tuning;
-mod writing;
 
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
-pub use scheduler::Fairness;
+pub use qos::Fairness;
 pub use tuning::Tuning;

@@ -4,6 +4,7 @@
 //! Every step is an ordered event, and takes effect only when the view shows it. So this module
 //! looks at the view, at the clients' demand and at the clock, and says what follows.
 
+pub(crate) mod proposals;
 mod stage;
 
 use std::mem;
@@ -13,13 +14,13 @@ use paddock_types::Time;
 use paddock_wire::FencingToken;
 
 use self::stage::{Role, Stage};
-use crate::background_jobs::BackgroundJobs;
+use crate::attachment::proposals::Proposals;
 use crate::claimant::Demand;
 use crate::context::Context;
-use crate::operations::Owner;
-use crate::piece::Piece;
-use crate::proposals::Proposals;
-use crate::subject::Subject;
+use crate::jobs::BackgroundJobs;
+use crate::operation::piece::Piece;
+use crate::operation::table::Owner;
+use crate::operation::target::Subject;
 
 /// How many leases a caretaker leaves a disk to the process that took it back.
 const BACKOFF_LEASES: u32 = 4;

@@ -12,7 +12,7 @@ use paddock_membership::{Attachment, Disk};
 use paddock_types::Generation;
 use paddock_wire::FencingToken;
 
-use crate::subject::Subject;
+use crate::operation::target::Subject;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {

@@ -15,8 +15,8 @@ use paddock_types::{DiskId, Position, Time};
 
 use self::admission::Opening;
 pub(crate) use self::admission::Target;
+use crate::attachment::proposals::Proposals;
 use crate::context::Context;
-use crate::proposals::Proposals;
 use crate::{ClientId, Ending};
 
 #[derive(Debug)]

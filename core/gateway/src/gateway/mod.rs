@@ -1,8 +1,9 @@
+mod disks;
+mod guest_request;
 mod opening;
 mod reconnection;
 mod requests;
 mod stalls;
-mod tending;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +19,13 @@ use self::requests::Ticket;
 use crate::attachment::Attached;
 use crate::claimant::Claimant;
 use crate::context::Context;
-use crate::guest::GuestRequest;
-use crate::links::Links;
+use crate::gateway::guest_request::GuestRequest;
+use crate::jobs::transfer::{Copier, ReconciliationPace};
 use crate::numbered::Numbered;
-use crate::operations::{News, Operations, Owner};
-use crate::rollbacks::Rollbacks;
-use crate::scheduler::Scheduler;
-use crate::transfer::{Copier, ReconciliationPace};
+use crate::operation::table::{News, Operations, Owner};
+use crate::qos::Scheduler;
+use crate::quorum::rollbacks::Rollbacks;
+use crate::quorum::tracker::Links;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and

@@ -5,11 +5,11 @@ use paddock_types::{BLOCK_BYTES, DiskId, Time};
 use paddock_wire::MAX_DATA_BLOCKS;
 
 use super::{Gateway, Output};
-use crate::guest::GuestRequest;
-use crate::operations::Owner;
-use crate::piece::{Piece, Yield};
-use crate::scheduler::{FlowId, Job, Scheduler};
-use crate::subject::Subject;
+use crate::gateway::guest_request::GuestRequest;
+use crate::operation::piece::{Piece, Yield};
+use crate::operation::table::Owner;
+use crate::operation::target::Subject;
+use crate::qos::{FlowId, Job, Scheduler};
 use crate::{ClientId, Io, IoError};
 
 /// A piece in the scheduler's hands.

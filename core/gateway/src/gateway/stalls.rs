@@ -12,8 +12,8 @@ use paddock_types::{DiskId, Time};
 
 use super::Gateway;
 use crate::attachment::Attached;
-use crate::operations::Owner;
-use crate::subject::Subject;
+use crate::operation::table::Owner;
+use crate::operation::target::Subject;
 
 impl Gateway {
     pub(super) fn watch_for_stalls(&mut self) {

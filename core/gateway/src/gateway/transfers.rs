@@ -5,10 +5,10 @@ use paddock_types::{DiskId, GatewayId};
 
 use super::Gateway;
 use crate::IoError;
-use crate::operations::Owner;
-use crate::piece::Yield;
-use crate::subject::Subject;
-use crate::transfer::{Copier, Step};
+use crate::jobs::transfer::{Copier, Step};
+use crate::operation::piece::Yield;
+use crate::operation::table::Owner;
+use crate::operation::target::Subject;
 
 impl Gateway {
     /// Begins the disk's transfer, if it falls to this node and has not begun.

@@ -7,8 +7,8 @@ use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
-use crate::piece::{Piece, Purpose, Yield};
-use crate::scheduler::FlowId;
+use crate::operation::piece::{Piece, Purpose, Yield};
+use crate::qos::FlowId;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;

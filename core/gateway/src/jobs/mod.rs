@@ -1,14 +1,17 @@
 //! The background work that falls to whoever has a disk: its consistency check.
 
+pub(crate) mod consistency_check;
+pub(crate) mod transfer;
+
 use paddock_membership::{Disk, Event};
 use paddock_types::Time;
 use paddock_wire::FencingToken;
 
-use crate::consistency_check::{ConsistencyCheck, ConsistencyCheckProgress};
 use crate::context::Context;
-use crate::links::Links;
-use crate::operations::{Operations, Owner};
-use crate::subject::Subject;
+use crate::jobs::consistency_check::{ConsistencyCheck, ConsistencyCheckProgress};
+use crate::operation::table::{Operations, Owner};
+use crate::operation::target::Subject;
+use crate::quorum::tracker::Links;
 
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs {

@@ -11,7 +11,7 @@ use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
-use crate::links::{Fate, Links};
+use crate::quorum::tracker::{Fate, Links};
 
 #[derive(Debug)]
 pub(crate) struct Round {

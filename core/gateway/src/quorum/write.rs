@@ -11,8 +11,8 @@ use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKi
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::links::Links;
-use crate::round::Round;
+use crate::quorum::call::Round;
+use crate::quorum::tracker::Links;
 
 #[derive(Debug)]
 pub(crate) struct Writing {

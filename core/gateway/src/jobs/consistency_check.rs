@@ -12,9 +12,9 @@ use paddock_types::{BlockRange, Blocks, Lineage, NodeId, ObjectIndex, SlotId, St
 use paddock_wire::{FencingToken, MAX_DATA_BLOCKS, ObjectPage, Reply, ReplyBody, RequestBody, Target};
 
 use crate::context::{Context, OperationId};
-use crate::links::Links;
-use crate::piece::{Piece, Purpose};
-use crate::round::Round;
+use crate::operation::piece::{Piece, Purpose};
+use crate::quorum::call::Round;
+use crate::quorum::tracker::Links;
 
 #[derive(Debug)]
 pub(crate) struct ConsistencyCheck {

@@ -7,8 +7,8 @@ use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, Stamp, Version,
 };
 
-use crate::tally::{Finding, Remedy};
-use crate::writing::Cause;
+use crate::quorum::resolver::{Finding, Remedy};
+use crate::quorum::write::Cause;
 
 /// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been damaged.
 fn shows_through(above: Version, below: Version) -> bool {

@@ -10,8 +10,8 @@ use super::Gateway;
 use crate::IoError;
 use crate::attachment::Attached;
 use crate::claimant::Demand;
-use crate::rollbacks::Rollbacks;
-use crate::subject::Subject;
+use crate::operation::target::Subject;
+use crate::quorum::rollbacks::Rollbacks;
 
 impl Gateway {
     /// Brings one disk's attachment, operations and background jobs into line with the view.

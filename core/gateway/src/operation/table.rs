@@ -7,13 +7,13 @@ use paddock_wire::{FencingToken, Reply};
 
 use crate::IoError;
 use crate::context::{Context, OperationId};
-use crate::links::Links;
-use crate::locks::Locks;
+use crate::jobs::transfer::Step;
 use crate::numbered::Numbered;
+use crate::operation::locks::Locks;
+use crate::operation::piece::{Piece, Yield};
+use crate::operation::target::Subject;
 use crate::operation::{Operation, Progress};
-use crate::piece::{Piece, Yield};
-use crate::subject::Subject;
-use crate::transfer::Step;
+use crate::quorum::tracker::Links;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {

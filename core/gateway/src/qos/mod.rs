@@ -10,7 +10,7 @@
 //!   When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 
-mod habit;
+mod classifier;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -24,7 +24,7 @@ use paddock_types::Time;
 use paddock_wire::MAX_DATA_BLOCKS;
 use slab::Slab;
 
-use self::habit::Habit;
+use self::classifier::Habit;
 use self::throttle::Throttle;
 use self::window::Window;
 use crate::ClientId;

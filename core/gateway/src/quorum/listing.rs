@@ -9,8 +9,8 @@ use paddock_types::{LayerId, NodeId, ObjectIndex};
 use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody};
 
 use crate::context::Context;
-use crate::links::Links;
-use crate::round::Round;
+use crate::quorum::call::Round;
+use crate::quorum::tracker::Links;
 
 #[derive(Debug)]
 pub(crate) struct Listing {

@@ -3,25 +3,31 @@
 //! A write is never abandoned within a generation (quorum-write rule). It goes on, with the same stamp, through
 //! any number of epochs. A full cluster fails it before it is sent, or else once the next generation has begun.
 
+pub(crate) mod compose;
+pub(crate) mod locks;
+pub(crate) mod piece;
+pub(crate) mod table;
+pub(crate) mod target;
+
 use paddock_membership::{Origin, Transfer};
 use paddock_placement::slot_of;
 use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
 use paddock_wire::{FencingToken, Reply, Target};
 
 use crate::IoError;
-use crate::comparison::Comparison;
-use crate::compose::{cause, discard, lone_damage, overlay, patch, remedy, sure_zeroes};
 use crate::context::{Context, OperationId};
-use crate::links::Links;
-use crate::listing::Listing;
-use crate::locks::{Access, Locks};
-use crate::piece::{Piece, Purpose, Yield};
-use crate::reading::{Caution, Question, Reading};
-use crate::round::Round;
-use crate::subject::Subject;
-use crate::tally::Finding;
-use crate::transfer;
-use crate::writing::{Cause, Write, Writing, Written};
+use crate::jobs::transfer;
+use crate::operation::compose::{cause, discard, lone_damage, overlay, patch, remedy, sure_zeroes};
+use crate::operation::locks::{Access, Locks};
+use crate::operation::piece::{Piece, Purpose, Yield};
+use crate::operation::target::Subject;
+use crate::quorum::call::Round;
+use crate::quorum::comparison::Comparison;
+use crate::quorum::listing::Listing;
+use crate::quorum::read::{Caution, Question, Reading};
+use crate::quorum::resolver::Finding;
+use crate::quorum::tracker::Links;
+use crate::quorum::write::{Cause, Write, Writing, Written};
 
 #[derive(Debug)]
 pub(crate) struct Operation {

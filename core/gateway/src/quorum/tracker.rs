@@ -13,7 +13,7 @@ use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 use crate::Output;
 use crate::context::{Context, OperationId};
 use crate::numbered::Numbered;
-use crate::rollbacks::{Inquiry, Rollbacks};
+use crate::quorum::rollbacks::{Inquiry, Rollbacks};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;

@@ -18,7 +18,7 @@ use paddock_types::{BlockRange, DiskId, Generation, LayerId, Lineage, ObjectInde
 
 use crate::IoError;
 use crate::context::Context;
-use crate::piece::{Piece, Purpose, Yield};
+use crate::operation::piece::{Piece, Purpose, Yield};
 
 /// Few and small, because guests' I/O shares the links.
 const AT_ONCE: usize = 4;

@@ -9,12 +9,12 @@ use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
 use crate::IoError;
-use crate::compose::shows_damage;
 use crate::context::Context;
-use crate::links::{Links, Promptness};
-use crate::round::Round;
-use crate::spread;
-use crate::tally::{Burial, Finding, Remedy, Standard, Tally, Verdict};
+use crate::operation::compose::shows_damage;
+use crate::quorum::call::Round;
+use crate::quorum::resolver::{Burial, Finding, Remedy, Standard, Tally, Verdict};
+use crate::quorum::spread;
+use crate::quorum::tracker::{Links, Promptness};
 
 /// Waking a node costs more than a read of this size, so one goes to replicas that are being asked anyway.
 const SMALL_BLOCKS: u16 = 4;

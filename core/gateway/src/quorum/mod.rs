@@ -1,0 +1,9 @@
+pub(crate) mod call;
+pub(crate) mod comparison;
+pub(crate) mod listing;
+pub(crate) mod read;
+pub(crate) mod resolver;
+pub(crate) mod rollbacks;
+pub(crate) mod spread;
+pub(crate) mod tracker;
+pub(crate) mod write;
