@@ -7,7 +7,7 @@ use paddock_types::{Generation, Stamp, Time};
 use crate::quorum::rollbacks::Rollbacks;
 use crate::{Output, Tuning};
 
-const MOST_GIVEN_UP: usize = 1 << 16;
+const MAX_ABANDONED: usize = 1 << 16;
 
 /// What every part of the gateway needs in order to act: the time, the view, and a way out.
 #[derive(Debug)]
@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     pub out: VecDeque<Output>,
     /// Writes that are known never to have been acknowledged, and for whose second copy there is no room.
-    pub given_up: BTreeSet<Stamp>,
+    pub abandoned: BTreeSet<Stamp>,
     pub rollbacks: Rollbacks,
     /// Shared by all disks and never reset, so that no path can lead to a stamp being drawn twice.
     sequence: u64,
@@ -40,7 +40,7 @@ impl Context {
             tuning,
             is_stopping: false,
             out: VecDeque::new(),
-            given_up: BTreeSet::new(),
+            abandoned: BTreeSet::new(),
             rollbacks: Rollbacks::default(),
             sequence: 0,
             serial: 0,
@@ -57,10 +57,10 @@ impl Context {
         self.serial
     }
 
-    pub(crate) fn give_up(&mut self, stamp: Stamp) {
-        self.given_up.insert(stamp);
-        if self.given_up.len() > MOST_GIVEN_UP {
-            self.given_up.pop_first();
+    pub(crate) fn abandon(&mut self, stamp: Stamp) {
+        self.abandoned.insert(stamp);
+        if self.abandoned.len() > MAX_ABANDONED {
+            self.abandoned.pop_first();
         }
     }
 

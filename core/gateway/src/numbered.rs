@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-const MOST_RECENT: usize = 1024;
+const MAX_RECENT: usize = 1024;
 
 #[derive(Debug)]
 pub(crate) struct Numbered<T> {
@@ -30,7 +30,7 @@ impl<T> Numbered<T> {
     /// The number must be higher than all before it.
     pub(crate) fn insert(&mut self, number: u64, value: T) {
         assert!(number >= self.start + self.recent.len() as u64, "a number was used twice");
-        while !self.recent.is_empty() && number - self.start >= MOST_RECENT as u64 {
+        while !self.recent.is_empty() && number - self.start >= MAX_RECENT as u64 {
             self.advance();
         }
         if self.recent.is_empty() {
@@ -115,7 +115,7 @@ mod tests {
                 assert!(numbered.iter_from(number).take(20).eq(expected.take(20)));
                 assert_eq!(numbered.remove(number), model.remove(&number));
             }
-            assert!(numbered.len() == model.len() && numbered.recent.len() <= MOST_RECENT);
+            assert!(numbered.len() == model.len() && numbered.recent.len() <= MAX_RECENT);
         }
         assert!(!numbered.lingering.is_empty());
     }

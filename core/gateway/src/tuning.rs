@@ -9,7 +9,7 @@ pub struct Tuning {
     pub hedge_min: Duration,
     pub hedge_max: Duration,
     /// A read waits this much longer for a late replica before it turns to one that is catching up.
-    pub spare: Duration,
+    pub catch_up_delay: Duration,
     /// A read of an unreconciled layer waits this long for the third replica (reconciliation rule).
     pub compare: Duration,
     /// A late replica is avoided for a few times as long as it was late, and at most this long.
@@ -24,13 +24,13 @@ pub struct Tuning {
     pub forget: Duration,
     /// The most unanswered bytes for one replica. Past it, the replica's share waits or is dropped.
     pub window_bytes: usize,
-    /// Hints gather this long. Each late answer of their replica puts them off by up to `hint_calm`,
+    /// Hints gather this long. Each late answer of their replica puts them off by up to `hint_delay`,
     /// and all together by at most `hint_max`.
     pub hint_min: Duration,
-    pub hint_calm: Duration,
+    pub hint_delay: Duration,
     pub hint_max: Duration,
     /// How long a refusal to open waits for what may be on its way: a disk's creation, a client's close.
-    pub patience: Duration,
+    pub open_timeout: Duration,
     /// An event that has had no effect after this long is proposed again.
     pub repropose: Duration,
     /// How much of their layers all reconciliations together compare in a second.
@@ -43,7 +43,7 @@ impl Default for Tuning {
         Self {
             hedge_min: Duration::from_millis(1),
             hedge_max: Duration::from_millis(40),
-            spare: Duration::from_millis(10),
+            catch_up_delay: Duration::from_millis(10),
             compare: Duration::from_millis(40),
             avoid_max: Duration::from_secs(5),
             silence: Duration::from_millis(250),
@@ -52,9 +52,9 @@ impl Default for Tuning {
             forget: Duration::from_secs(10),
             window_bytes: 32 << 20,
             hint_min: Duration::from_millis(250),
-            hint_calm: Duration::from_secs(1),
+            hint_delay: Duration::from_secs(1),
             hint_max: Duration::from_secs(10),
-            patience: Duration::from_millis(400),
+            open_timeout: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
             reconcile_bytes_per_second: 96 << 20,
             fairness: Fairness::default(),

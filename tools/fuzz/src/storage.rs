@@ -138,7 +138,9 @@ impl Cluster {
         self.gateways.iter_mut().flatten().for_each(|gateway| gateway.install(self.now, self.view.clone()));
         for (node, gateway) in self.nodes.iter().zip(self.gateways[FIRST_NODE_GATEWAY..].iter_mut().flatten())
         {
-            self.view.disks_to_attach_at(node.id).for_each(|disk| gateway.adopt(self.now, &disk.name));
+            self.view
+                .disks_to_attach_at(node.id)
+                .for_each(|disk| gateway.attach_in_background(self.now, &disk.name));
             self.view.transfers_of(node.id).for_each(|disk| gateway.transfer(self.now, disk.id));
         }
         applied.outcomes.remove(0).1

@@ -137,12 +137,12 @@ impl Tunings {
     pub(crate) fn shrink_scheduler(&mut self, rng: &mut Rng, lease: Duration) {
         self.gateway.fairness = paddock_gateway::Fairness {
             window: rng.pick(&[2, 2, 4, 12]),
-            spare: rng.pick(&[1, 8, 64]),
-            crowd: rng.pick(&[1, 4, 32]),
+            shared_window: rng.pick(&[1, 8, 64]),
+            backlog_threshold: rng.pick(&[1, 4, 32]),
             period: lease / 10,
-            first_savings: rng.pick(&[0, 16]),
-            most_savings: rng.pick(&[0, 0, 16]),
-            grace: 64,
+            initial_credit: rng.pick(&[0, 16]),
+            max_credit: rng.pick(&[0, 0, 16]),
+            quiet_allowance: 64,
             quiet_memory: lease,
             slice_blocks: rng.pick(&[1, 4, 16]),
             ..paddock_gateway::Fairness::default()
@@ -160,9 +160,9 @@ impl Tunings {
             forget: lease * 2,
             window_bytes: rng.pick(&[8 << 10, 64 << 10, 32 << 20]),
             hint_min: lease / rng.pick(&[1, 4, 20]),
-            hint_calm: lease / 5,
+            hint_delay: lease / 5,
             hint_max: lease * 2,
-            patience: lease / 10,
+            open_timeout: lease / 10,
             repropose: lease / 2,
             ..Default::default()
         };

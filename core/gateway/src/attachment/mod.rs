@@ -19,8 +19,8 @@ use crate::claimant::Demand;
 use crate::context::Context;
 use crate::jobs::BackgroundJobs;
 use crate::operation::piece::Piece;
-use crate::operation::table::Owner;
-use crate::operation::target::Subject;
+use crate::operation::table::Requester;
+use crate::operation::target::IoTarget;
 
 /// How many leases a caretaker leaves a disk to the process that took it back.
 const BACKOFF_LEASES: u32 = 4;
@@ -34,7 +34,7 @@ struct Backoff {
 }
 
 #[derive(Debug)]
-pub(crate) struct Attached {
+pub(crate) struct DiskAttachment {
     pub name: String,
     stage: Stage,
     pub demand: Demand,
@@ -44,9 +44,9 @@ pub(crate) struct Attached {
     is_background: bool,
     backoff: Option<Backoff>,
     /// A stalled operation keeps the drain from ending, so a snapshot holds back no I/O for now.
-    is_drain_postponed: bool,
+    is_quiesce_postponed: bool,
     /// I/O that waits for a drain to end, or for the disk to be attached.
-    pub deferred: Vec<(Piece, Owner)>,
+    pub deferred: Vec<(Piece, Requester)>,
     /// Requests up to this number came from clients that have been fenced, and must never start again.
     fenced_through: u64,
     pub background_jobs: BackgroundJobs,
@@ -55,7 +55,7 @@ pub(crate) struct Attached {
     probed: Option<(u64, Time)>,
 }
 
-impl Attached {
+impl DiskAttachment {
     pub(crate) fn new(name: String) -> Self {
         let (demand, deferred, background_jobs, proposals) = Default::default();
         let stage = Stage::Detached(Role::Outsider);
@@ -66,7 +66,7 @@ impl Attached {
             awaits_bar: false,
             is_background: false,
             backoff: None,
-            is_drain_postponed: false,
+            is_quiesce_postponed: false,
             deferred,
             fenced_through: 0,
             background_jobs,
@@ -75,8 +75,8 @@ impl Attached {
         }
     }
 
-    pub(crate) fn subject(&self) -> Option<Subject> {
-        self.stage.subject()
+    pub(crate) fn io_target(&self) -> Option<IoTarget> {
+        self.stage.io_target()
     }
 
     /// Whether nothing is to be done until the disk itself, or a client, brings news.
@@ -84,19 +84,19 @@ impl Attached {
         matches!(self.stage, Stage::Serving(_))
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
-        matches!(self.stage, Stage::Draining(_))
+    pub(crate) fn is_quiescing(&self) -> bool {
+        matches!(self.stage, Stage::Quiescing(_))
     }
 
     /// Hears whether one of the disk's operations is stalled. Says whether that changes which I/O may start.
-    pub(crate) fn postpone_drain(&mut self, has_stalled: bool) -> bool {
-        let is_postponed = has_stalled && self.is_draining();
-        mem::replace(&mut self.is_drain_postponed, is_postponed) != is_postponed
+    pub(crate) fn postpone_quiesce(&mut self, has_stalled: bool) -> bool {
+        let is_postponed = has_stalled && self.is_quiescing();
+        mem::replace(&mut self.is_quiesce_postponed, is_postponed) != is_postponed
     }
 
     pub(crate) fn is_detaching(&self, disk: &Disk) -> bool {
         let is_ordered = disk.attachment.is_none();
-        matches!(self.stage, Stage::Detaching(fence) if fence.generation == disk.generation && !is_ordered)
+        matches!(self.stage, Stage::Detaching(token) if token.generation == disk.generation && !is_ordered)
     }
 
     pub(crate) fn is_unused(&self) -> bool {
@@ -104,14 +104,14 @@ impl Attached {
     }
 
     /// Whether no write of the host's clients can start any more, unless they submit another.
-    pub(crate) fn has_drained_for_clients(&self) -> bool {
+    pub(crate) fn is_quiesced_for_clients(&self) -> bool {
         self.deferred.is_empty() && (self.is_background || !self.stage.may_write())
     }
 
     /// Asks for a new generation, unless this one is over.
-    pub(crate) fn renew(&mut self, fence: FencingToken) {
-        if self.stage.may_write() && self.subject() == Some(Subject::Disk(fence)) {
-            self.stage = Stage::Renewing(fence);
+    pub(crate) fn renew(&mut self, token: FencingToken) {
+        if self.stage.may_write() && self.io_target() == Some(IoTarget::Disk(token)) {
+            self.stage = Stage::Renewing(token);
         }
     }
 
@@ -120,12 +120,13 @@ impl Attached {
     }
 
     /// Takes out the deferred I/O that may never start: its client was fenced, or the host has lost the disk.
-    pub(crate) fn take_fenced(&mut self, me: Attachment, disk: Option<&Disk>) -> Vec<Owner> {
+    pub(crate) fn take_fenced(&mut self, me: Attachment, disk: Option<&Disk>) -> Vec<Requester> {
         let has_claim = disk.is_some_and(|disk| disk.ownership.claims().any(|claim| claim.by == me));
-        let is_fenced = |(_, owner): &mut (Piece, Owner)| {
-            !has_claim || matches!(*owner, Owner::Guest { request, .. } if request <= self.fenced_through)
+        let is_fenced = |(_, requester): &mut (Piece, Requester)| {
+            !has_claim
+                || matches!(*requester, Requester::Guest { request, .. } if request <= self.fenced_through)
         };
-        self.deferred.extract_if(.., is_fenced).map(|(_, owner)| owner).collect()
+        self.deferred.extract_if(.., is_fenced).map(|(_, requester)| requester).collect()
     }
 
     /// Whether the gateway can stop without a word: background jobs may be given up at any point, and an
@@ -139,7 +140,7 @@ impl Attached {
         if self.awaits_bar && piece.purpose.writes() {
             return false;
         }
-        let awaits_seal = may_seal(disk) && !self.is_drain_postponed;
+        let awaits_seal = may_seal(disk) && !self.is_quiesce_postponed;
         let is_writable = self.stage.may_write() && !cx.view.is_switching_over(disk) && !awaits_seal;
         if disk.ownership.is_owned_by(cx.me) {
             return is_writable;
@@ -149,7 +150,7 @@ impl Attached {
     }
 
     /// Whether background work may start now.
-    pub(crate) fn has_leisure(&self, cx: &Context, disk: &Disk) -> bool {
+    pub(crate) fn may_run_jobs(&self, cx: &Context, disk: &Disk) -> bool {
         self.stage.may_write()
             && !cx.view.is_switching_over(disk)
             && (self.is_background || self.demand != Demand::None)
@@ -158,7 +159,7 @@ impl Attached {
     /// Takes in what the view says of the disk. Says whether the subject has changed, which operations
     /// under way must be told.
     pub(crate) fn observe(&mut self, cx: &Context, disk: Option<&Disk>) -> bool {
-        let (me, earlier) = (cx.me, self.subject());
+        let (me, earlier) = (cx.me, self.io_target());
         self.stage = disk.map_or(Stage::Detached(Role::Outsider), |disk| self.stage.observe(me, disk));
         if disk.is_none() {
             self.demand = Demand::None;
@@ -177,7 +178,7 @@ impl Attached {
             }
             self.is_background = false;
         }
-        let has_changed = self.subject() != earlier;
+        let has_changed = self.io_target() != earlier;
         if has_changed {
             self.probed = None;
             // An attachment that was ordered before the host's claim was refused, and can now succeed.
@@ -187,10 +188,10 @@ impl Attached {
     }
 
     /// Proposes what comes next. Returns when to act again, short of any other news.
-    pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, drained: bool) -> Option<Time> {
+    pub(crate) fn act(&mut self, cx: &mut Context, disk: &Disk, is_quiesced: bool) -> Option<Time> {
         let event = match self.stage {
             Stage::Detached(role) | Stage::Attaching(role, _) => self.acquire(cx, disk, role),
-            Stage::Serving(fence) | Stage::Draining(fence) => self.serve(cx, disk, fence, drained),
+            Stage::Serving(token) | Stage::Quiescing(token) => self.serve(cx, disk, token, is_quiesced),
             Stage::Renewing(_) | Stage::Sealing(_) | Stage::Detaching(_) => None,
         };
         let event = match self.stage {
@@ -234,15 +235,21 @@ impl Attached {
         is_wanted.then_some(Event::SwitchOver { disk: disk.id, by: cx.me, since: claim.since })
     }
 
-    fn serve(&mut self, cx: &mut Context, disk: &Disk, fence: FencingToken, drained: bool) -> Option<Event> {
+    fn serve(
+        &mut self,
+        cx: &mut Context,
+        disk: &Disk,
+        token: FencingToken,
+        is_quiesced: bool,
+    ) -> Option<Event> {
         let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
         let is_needed = is_for_clients || (self.is_background && cx.view.needs_caretaker(disk));
         let must_go = !is_needed || cx.view.is_switching_over(disk);
-        self.stage = match (must_go, may_seal(disk), drained) {
-            (false, false, _) => Stage::Serving(fence),
-            (_, _, false) => Stage::Draining(fence),
-            (true, _, true) => Stage::Detaching(fence),
-            (false, true, true) => Stage::Sealing(fence),
+        self.stage = match (must_go, may_seal(disk), is_quiesced) {
+            (false, false, _) => Stage::Serving(token),
+            (_, _, false) => Stage::Quiescing(token),
+            (true, _, true) => Stage::Detaching(token),
+            (false, true, true) => Stage::Sealing(token),
         };
         if !self.stage.may_write() {
             return None;
@@ -257,7 +264,7 @@ impl Attached {
             self.probed = None;
         }
         if disk.probes > disk.probes_answered && has_clients {
-            self.probed.get_or_insert((disk.probes, cx.now + cx.tuning.patience));
+            self.probed.get_or_insert((disk.probes, cx.now + cx.tuning.open_timeout));
         }
         let (probes, _) = self.probed.filter(|&(_, at)| at <= cx.now)?;
         Some(Event::ConfirmOwner { disk: disk.id, generation: disk.generation, probes })

@@ -12,7 +12,7 @@ use paddock_membership::{Attachment, Disk};
 use paddock_types::Generation;
 use paddock_wire::FencingToken;
 
-use crate::operation::target::Subject;
+use crate::operation::target::IoTarget;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -23,7 +23,7 @@ pub(super) enum Stage {
     /// Proposed to attach anew: a write must fail (quorum-write rule).
     Renewing(FencingToken),
     /// Something is to be proposed as soon as the last operation has ended.
-    Draining(FencingToken),
+    Quiescing(FencingToken),
     /// Said that this generation has drained, and so must write nothing more in it.
     Sealing(FencingToken),
     Detaching(FencingToken),
@@ -41,17 +41,17 @@ pub(super) enum Role {
 
 impl Stage {
     /// What the clients' I/O is about. Without that, there are no clients.
-    pub(super) fn subject(self) -> Option<Subject> {
+    pub(super) fn io_target(self) -> Option<IoTarget> {
         match self {
             Self::Detached(role) | Self::Attaching(role, _) => match role {
                 Role::Outsider => None,
-                Role::Owner(fence) | Role::Destination(fence) => Some(Subject::Visit(fence)),
+                Role::Owner(token) | Role::Destination(token) => Some(IoTarget::Unattached(token)),
             },
-            Self::Serving(fence)
-            | Self::Renewing(fence)
-            | Self::Draining(fence)
-            | Self::Sealing(fence)
-            | Self::Detaching(fence) => Some(Subject::Disk(fence)),
+            Self::Serving(token)
+            | Self::Renewing(token)
+            | Self::Quiescing(token)
+            | Self::Sealing(token)
+            | Self::Detaching(token) => Some(IoTarget::Disk(token)),
         }
     }
 
@@ -63,17 +63,17 @@ impl Stage {
     }
 
     pub(super) fn may_write(self) -> bool {
-        matches!(self, Self::Serving(_) | Self::Renewing(_) | Self::Draining(_))
+        matches!(self, Self::Serving(_) | Self::Renewing(_) | Self::Quiescing(_))
     }
 
     /// The stage that follows from what the view says of the disk.
     pub(super) fn observe(self, me: Attachment, disk: &Disk) -> Self {
-        let fence = FencingToken { disk: disk.id, generation: disk.generation };
+        let token = FencingToken { disk: disk.id, generation: disk.generation };
         let is_mine = disk.attachment == Some(me);
         let role = if disk.ownership.is_owned_by(me) {
-            Role::Owner(fence)
+            Role::Owner(token)
         } else if disk.ownership.destination().is_some_and(|claim| claim.by == me) {
-            Role::Destination(fence)
+            Role::Destination(token)
         } else {
             Role::Outsider
         };
@@ -81,8 +81,8 @@ impl Stage {
             Self::Detached(_) => Self::Detached(role),
             Self::Attaching(_, replaces) if replaces == disk.generation => Self::Attaching(role, replaces),
             _ if !is_mine => Self::Detached(role),
-            _ if self.subject() == Some(Subject::Disk(fence)) => self,
-            _ => Self::Serving(fence),
+            _ if self.io_target() == Some(IoTarget::Disk(token)) => self,
+            _ => Self::Serving(token),
         }
     }
 }

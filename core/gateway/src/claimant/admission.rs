@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::{ClientId, OpenError};
 
 /// A disk, or a snapshot of it.
-pub(crate) type Target = (DiskId, Option<SnapshotId>);
+pub(crate) type ExportId = (DiskId, Option<SnapshotId>);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Opening {
@@ -20,14 +20,14 @@ pub(super) struct Opening {
 
 enum Decision {
     /// Under the claim that began at this position.
-    Admit(Target, Position),
+    Admit(ExportId, Position),
     Refuse(OpenError),
     /// Until the view changes, or else until this time.
     Wait(Option<Time>),
 }
 
 pub(crate) struct Answers {
-    pub opened: Vec<(ClientId, Result<Target, OpenError>)>,
+    pub opened: Vec<(ClientId, Result<ExportId, OpenError>)>,
     /// When to decide again on the connections that wait.
     pub deadline: Option<Time>,
 }
@@ -38,8 +38,8 @@ impl Opening {
     }
 
     /// A refusal waits a little, because a client may follow on the heels of the event that lets it in.
-    fn refuse_patiently(&self, cx: &Context, error: OpenError) -> Decision {
-        let due = self.arrived + cx.tuning.patience;
+    fn refuse_after_timeout(&self, cx: &Context, error: OpenError) -> Decision {
+        let due = self.arrived + cx.tuning.open_timeout;
         if cx.now >= due { Decision::Refuse(error) } else { Decision::Wait(Some(due)) }
     }
 }
@@ -93,7 +93,7 @@ impl Claimant {
     fn decide(&self, cx: &Context, identity: ClientIdentity, opening: &mut Opening) -> Decision {
         let name = self.name.clone();
         let Some(ExportStatus { disk, snapshot, claim, obstacle, .. }) = self.status(cx) else {
-            return opening.refuse_patiently(cx, OpenError::NotFound { name });
+            return opening.refuse_after_timeout(cx, OpenError::NotFound { name });
         };
         let host = || cx.view.host_name(cx.me.gateway);
         let is_barred = barred_clients(cx, &name).contains(&identity) && self.stays_barred(cx, identity);
@@ -113,7 +113,7 @@ impl Claimant {
         };
         opening.probed = None;
         if let Some(error) = error {
-            return opening.refuse_patiently(cx, error);
+            return opening.refuse_after_timeout(cx, error);
         }
         // A gateway that is behind may have lost the disk without knowing. The serial shows that it is not behind.
         let is_listed = |claim: &&Claim| {
@@ -152,12 +152,12 @@ fn decide_on_claimed(cx: &Context, disk: &Disk, claim: &Claim, opening: &mut Ope
     };
     opening.probed = Some((disk.generation, before));
     // An owner that is dead is reported gone within about a lease. One that sends only heartbeats is hung.
-    let give_up_at = opening.arrived + cx.view.settings().lease * 3 + cx.tuning.patience;
+    let give_up_at = opening.arrived + cx.view.settings().lease * 3 + cx.tuning.open_timeout;
     let can_answer = claim.hold == Hold::Unneeded && disk.ownership.is_owned_by(claim.by);
     if cx.now >= give_up_at || (can_answer && disk.probes_answered > before) {
         Decision::Refuse(error)
     } else if !can_answer && disk.probes > before {
-        opening.refuse_patiently(cx, error)
+        opening.refuse_after_timeout(cx, error)
     } else {
         Decision::Wait(Some(give_up_at))
     }

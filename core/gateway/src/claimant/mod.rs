@@ -13,8 +13,8 @@ use std::collections::BTreeSet;
 use paddock_membership::{Bar, Claim, ClientIdentity, ClientList, Event, ExportStatus, SnapshotId, View};
 use paddock_types::{DiskId, Position, Time};
 
+pub(crate) use self::admission::ExportId;
 use self::admission::Opening;
-pub(crate) use self::admission::Target;
 use crate::attachment::proposals::Proposals;
 use crate::context::Context;
 use crate::{ClientId, Ending};
@@ -149,7 +149,7 @@ impl Claimant {
     }
 
     /// For a claimant that is steady.
-    pub(crate) fn has_news(&self, cx: &Context, earlier: &View) -> bool {
+    pub(crate) fn has_changed_since(&self, cx: &Context, earlier: &View) -> bool {
         let (name, host) = (&self.name, cx.me.gateway);
         let version =
             |view: &View| view.export_status(name, host).map(|it| (it.disk.id, it.snapshot, it.version));
@@ -200,9 +200,9 @@ impl Claimant {
 
     /// Proposes whatever brings the state into line with the connections. Returns when to do so again.
     ///
-    /// The disk is released only once `has_drained`, or its next owner would have to consistency check it (unclean-disk rule).
-    pub(crate) fn propose(&mut self, cx: &mut Context, has_drained: bool) -> Option<Time> {
-        let list = self.client_list(cx).filter(|list| has_drained || !list.clients.is_empty());
+    /// The disk is released only once `is_quiesced`, or its next owner would have to consistency check it (unclean-disk rule).
+    pub(crate) fn propose(&mut self, cx: &mut Context, is_quiesced: bool) -> Option<Time> {
+        let list = self.client_list(cx).filter(|list| is_quiesced || !list.clients.is_empty());
         if let Some(list) = &list {
             self.listed_under = Some((list.disk, list.snapshot, list.replaces));
         }

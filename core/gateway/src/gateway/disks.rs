@@ -8,37 +8,37 @@ use paddock_wire::FencingToken;
 
 use super::Gateway;
 use crate::IoError;
-use crate::attachment::Attached;
+use crate::attachment::DiskAttachment;
 use crate::claimant::Demand;
-use crate::operation::target::Subject;
+use crate::operation::target::IoTarget;
 use crate::quorum::rollbacks::Rollbacks;
 
 impl Gateway {
     /// Brings one disk's attachment, operations and background jobs into line with the view.
-    pub(super) fn tend(&mut self, id: DiskId) {
-        let Some(mut attached) = self.disks.remove(&id) else { return };
+    pub(super) fn step_disk(&mut self, id: DiskId) {
+        let Some(mut attachment) = self.disks.remove(&id) else { return };
         let view = Arc::clone(&self.cx.view);
-        if attached.observe(&self.cx, view.disk(id)) {
-            attached.background_jobs.end_consistency_check(&mut self.links, &mut self.operations);
-            attached.deferred.splice(..0, self.operations.leave_generation(&mut self.links, id));
+        if attachment.observe(&self.cx, view.disk(id)) {
+            attachment.background_jobs.end_consistency_check(&mut self.tracker, &mut self.operations);
+            attachment.deferred.splice(..0, self.operations.leave_generation(&mut self.tracker, id));
         }
-        for owner in attached.take_fenced(self.cx.me, view.disk(id)) {
+        for requester in attachment.take_fenced(self.cx.me, view.disk(id)) {
             let never_attached = FencingToken { disk: id, generation: Generation::default() };
-            self.operations.fail(owner, Subject::Visit(never_attached), IoError::Fenced);
+            self.operations.fail(requester, IoTarget::Unattached(never_attached), IoError::Fenced);
         }
         if let Some(disk) = view.disk(id) {
-            self.start_deferred(&mut attached, disk);
-            self.advance(&mut attached, disk);
+            self.start_deferred(&mut attachment, disk);
+            self.advance(&mut attachment, disk);
         }
-        if attached.is_draining() {
+        if attachment.is_quiescing() {
             self.watch_for_stalls();
         }
-        let awaits_release = (attached.demand == Demand::None).then(|| attached.name.clone());
+        let awaits_release = (attachment.demand == Demand::None).then(|| attachment.name.clone());
         // A client that has closed may have left reads, which would be refused for ever once their generation is over.
-        if !attached.is_unused() || self.operations.has_any_under_a_generation(id) {
-            self.disks.insert(id, attached);
+        if !attachment.is_unused() || self.operations.has_any_under_a_generation(id) {
+            self.disks.insert(id, attachment);
         } else {
-            Rollbacks::forget_given_back(&mut self.cx, self.disks.keys().copied());
+            Rollbacks::forget_background_slots(&mut self.cx, self.disks.keys().copied());
         }
         if let Some(name) = awaits_release {
             self.propose_claim(&name);
@@ -46,21 +46,24 @@ impl Gateway {
     }
 
     /// Stops at the first piece that must still wait, so that none overtakes another.
-    fn start_deferred(&mut self, attached: &mut Attached, disk: &Disk) {
-        let admitted =
-            attached.deferred.iter().take_while(|(piece, _)| attached.admits(&self.cx, disk, piece)).count();
-        let Some(subject) = attached.subject() else { return };
-        for (piece, owner) in attached.deferred.drain(..admitted) {
-            self.operations.start(&self.cx, subject, piece, owner);
+    fn start_deferred(&mut self, attachment: &mut DiskAttachment, disk: &Disk) {
+        let admitted = attachment
+            .deferred
+            .iter()
+            .take_while(|(piece, _)| attachment.admits(&self.cx, disk, piece))
+            .count();
+        let Some(io_target) = attachment.io_target() else { return };
+        for (piece, requester) in attachment.deferred.drain(..admitted) {
+            self.operations.start(&self.cx, io_target, piece, requester);
         }
     }
 
     /// Lets the background jobs and the attachment each take a step, and notes when they want the next.
-    fn advance(&mut self, attached: &mut Attached, disk: &Disk) {
-        let background_jobs = attached.has_leisure(&self.cx, disk).then(|| {
-            attached.background_jobs.advance(&mut self.cx, &mut self.links, &mut self.operations, disk)
+    fn advance(&mut self, attachment: &mut DiskAttachment, disk: &Disk) {
+        let background_jobs = attachment.may_run_jobs(&self.cx, disk).then(|| {
+            attachment.background_jobs.advance(&mut self.cx, &mut self.tracker, &mut self.operations, disk)
         });
-        let act = attached.act(&mut self.cx, disk, self.operations.has_drained(disk.id));
+        let act = attachment.act(&mut self.cx, disk, self.operations.is_quiesced(disk.id));
         self.timers.extend(background_jobs.flatten().into_iter().chain(act).map(|at| (at, disk.id)));
     }
 }

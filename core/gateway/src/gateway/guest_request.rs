@@ -7,7 +7,7 @@ use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex};
 use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
-use crate::operation::piece::{Piece, Purpose, Yield};
+use crate::operation::piece::{Piece, PieceResult, Purpose};
 use crate::qos::FlowId;
 use crate::{ClientId, Extent, Io, IoError, Outcome};
 
@@ -36,7 +36,7 @@ struct Part {
     wanted: Range<usize>,
     /// What the piece counts for in its disk's window. It counts for nothing once it has stalled.
     weight: Option<u64>,
-    result: Option<Result<Yield, IoError>>,
+    result: Option<Result<PieceResult, IoError>>,
 }
 
 impl GuestRequest {
@@ -49,12 +49,12 @@ impl GuestRequest {
         Self { client, tag, flow, parts: SmallVec::new(), remaining: 0, outcome }
     }
 
-    /// No piece carries the data of more than `most_blocks`.
+    /// No piece carries the data of more than `max_blocks`.
     pub(crate) fn split(
         &mut self,
         io: &Io,
         disk_size: u64,
-        most_blocks: u16,
+        max_blocks: u16,
     ) -> Result<SmallVec<[Piece; 1]>, IoError> {
         let offset = io.offset();
         let mut end = offset
@@ -66,7 +66,7 @@ impl GuestRequest {
         }
         let (mut pieces, mut at) = (SmallVec::new(), offset);
         while at < end {
-            let bytes = at..piece_end(io, at..end, most_blocks);
+            let bytes = at..piece_end(io, at..end, max_blocks);
             let (piece, wanted) = piece(io, offset, bytes.clone());
             let weight = io.weight(wanted.len().try_into().expect("a piece lies within one object"));
             pieces.push(piece);
@@ -87,7 +87,7 @@ impl GuestRequest {
     }
 
     /// Returns the piece's weight, unless it has stalled.
-    pub(crate) fn record(&mut self, part: usize, result: Result<Yield, IoError>) -> Option<u64> {
+    pub(crate) fn record(&mut self, part: usize, result: Result<PieceResult, IoError>) -> Option<u64> {
         let earlier = self.parts[part].result.replace(result);
         assert!(earlier.is_none(), "a piece ended twice");
         self.remaining -= 1;
@@ -101,11 +101,11 @@ impl GuestRequest {
     pub(crate) fn finish(mut self) -> Result<Outcome, IoError> {
         for Part { wanted, result, .. } in self.parts {
             match (&mut self.outcome, result.expect("every piece has ended")?) {
-                (Outcome::Data(data), Yield::Blocks(blocks)) => append_data(data, &blocks, &wanted),
-                (Outcome::Extents(extents), Yield::Zeroes(zeroes)) => {
+                (Outcome::Data(data), PieceResult::Blocks(blocks)) => append_data(data, &blocks, &wanted),
+                (Outcome::Extents(extents), PieceResult::Zeroes(zeroes)) => {
                     append_extents(extents, &zeroes, &wanted)
                 }
-                (Outcome::Done, Yield::Done) => {}
+                (Outcome::Done, PieceResult::Done) => {}
                 (outcome, result) => unreachable!("{result:?} is no part of {outcome:?}"),
             }
         }
@@ -114,7 +114,7 @@ impl GuestRequest {
 }
 
 /// A block that is written in part is a piece of its own, so that only that block is read first.
-fn piece_end(io: &Io, Range { start, end }: Range<u64>, most_blocks: u16) -> u64 {
+fn piece_end(io: &Io, Range { start, end }: Range<u64>, max_blocks: u16) -> u64 {
     let (writes, carries_data) = match io {
         Io::Read { .. } => (false, true),
         Io::Write { .. } => (true, true),
@@ -124,7 +124,7 @@ fn piece_end(io: &Io, Range { start, end }: Range<u64>, most_blocks: u16) -> u64
     let block_start = start - start % BLOCK;
     let mut limit = ObjectIndex::containing(start).offset() + OBJECT_BYTES;
     if carries_data {
-        limit = limit.min(block_start + u64::from(most_blocks) * BLOCK);
+        limit = limit.min(block_start + u64::from(max_blocks) * BLOCK);
     }
     if writes && (start != block_start || end - start < BLOCK) {
         limit = block_start + BLOCK;

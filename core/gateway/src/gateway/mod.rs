@@ -15,17 +15,17 @@ use paddock_types::{DiskId, NodeId, Position, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request};
 
 use self::opening::Client;
-use self::requests::Ticket;
-use crate::attachment::Attached;
+use self::requests::QueuedPiece;
+use crate::attachment::DiskAttachment;
 use crate::claimant::Claimant;
 use crate::context::Context;
 use crate::gateway::guest_request::GuestRequest;
 use crate::jobs::transfer::{Copier, ReconciliationPace};
 use crate::numbered::Numbered;
-use crate::operation::table::{News, Operations, Owner};
+use crate::operation::table::{OperationEvent, Operations, Requester};
 use crate::qos::Scheduler;
 use crate::quorum::rollbacks::Rollbacks;
-use crate::quorum::tracker::Links;
+use crate::quorum::tracker::ReplicaTracker;
 use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 
 /// Serves some disks. Feed it inputs, then [`poll`](Self::poll) until it has no more to say, and
@@ -35,9 +35,9 @@ use crate::{ClientId, Export, IoError, OpenError, Outcome, Tuning};
 #[derive(Debug)]
 pub struct Gateway {
     cx: Context,
-    links: Links,
+    tracker: ReplicaTracker,
     operations: Operations,
-    disks: BTreeMap<DiskId, Attached>,
+    disks: BTreeMap<DiskId, DiskAttachment>,
     /// The transfers under way. Each is numbered, so that it never takes a predecessor's result for its own.
     copiers: BTreeMap<DiskId, (u64, Copier)>,
     copiers_begun: u64,
@@ -48,8 +48,8 @@ pub struct Gateway {
     /// When each claimant next needs [`Gateway::review_claim`].
     claim_timers: BTreeSet<(Time, String)>,
     requests: Numbered<GuestRequest>,
-    scheduler: Scheduler<Ticket>,
-    /// When each disk next needs [`Gateway::tend`], or its transfer can go on.
+    scheduler: Scheduler<QueuedPiece>,
+    /// When each disk next needs [`Gateway::step_disk`], or its transfer can go on.
     timers: BTreeSet<(Time, DiskId)>,
     /// When to look for stalled operations that hold others up.
     review_stalls_at: Time,
@@ -95,7 +95,7 @@ impl Gateway {
         Self {
             scheduler: Scheduler::new(tuning.fairness.clone()),
             cx: Context::new(me, view, tuning),
-            links: Links::default(),
+            tracker: ReplicaTracker::default(),
             operations: Operations::default(),
             disks: BTreeMap::new(),
             copiers: BTreeMap::new(),
@@ -115,11 +115,11 @@ impl Gateway {
 
     /// Takes a disk for its background jobs, if it still needs that and nobody else has it. Call this for each of
     /// the node's [`wards`](paddock_membership::State::disks_to_attach_at), after every install.
-    pub fn adopt(&mut self, now: Time, name: &str) {
+    pub fn attach_in_background(&mut self, now: Time, name: &str) {
         self.cx.now = now;
         if let Some(disk) = self.cx.view.disk_named(name).map(|disk| disk.id) {
-            self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
-            self.tend(disk);
+            self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
+            self.step_disk(disk);
         }
     }
 
@@ -141,28 +141,29 @@ impl Gateway {
             for rollback in Rollbacks::install(&mut self.cx) {
                 Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
             }
-            self.links.install(&self.cx);
+            self.tracker.install(&self.cx);
             self.disks
                 .values_mut()
                 .flat_map(|disk| &mut disk.background_jobs.consistency_check)
-                .for_each(|consistency_check| consistency_check.end_round(&mut self.links));
+                .for_each(|consistency_check| consistency_check.cancel_call(&mut self.tracker));
         }
         // Clients are fenced first, so that none of their requests starts again under a later claim.
-        let has_news = |claimant: &Claimant| !claimant.is_steady() || claimant.has_news(&self.cx, &earlier);
-        let claims = self.claimants.iter().filter(|(_, claimant)| has_news(claimant));
+        let has_changed_since =
+            |claimant: &Claimant| !claimant.is_steady() || claimant.has_changed_since(&self.cx, &earlier);
+        let claims = self.claimants.iter().filter(|(_, claimant)| has_changed_since(claimant));
         for name in Vec::from_iter(claims.map(|(name, _)| name.clone())) {
             self.review_claim(&name);
         }
-        let concerned = |(&id, attached): (&DiskId, &Attached)| {
-            let steady =
-                attached.is_steady() && !(new_epoch && attached.background_jobs.consistency_check.is_some());
+        let concerned = |(&id, attachment): (&DiskId, &DiskAttachment)| {
+            let steady = attachment.is_steady()
+                && !(new_epoch && attachment.background_jobs.consistency_check.is_some());
             (!steady || earlier.disk(id) != self.cx.view.disk(id)).then_some(id)
         };
         for disk in Vec::from_iter(self.disks.iter().filter_map(concerned)) {
-            self.tend(disk);
+            self.step_disk(disk);
         }
         if new_epoch {
-            self.operations.enter_epoch(&mut self.cx, &mut self.links);
+            self.operations.enter_epoch(&mut self.cx, &mut self.tracker);
         }
         self.review_transfers();
     }
@@ -178,13 +179,13 @@ impl Gateway {
                 self.cx.out.push_back(Output::Behind { position: reply.position, hint: from });
             }
         }
-        if let Some(rollback) = Rollbacks::hear(&mut self.cx, from, &reply, self.links.next_id()) {
+        if let Some(rollback) = Rollbacks::hear(&mut self.cx, from, &reply, self.tracker.next_id()) {
             Rollbacks::protect(&mut self.cx, rollback, self.disks.keys().copied());
         }
-        let operation = self.links.receive(&mut self.cx, from, &reply);
+        let operation = self.tracker.receive(&mut self.cx, from, &reply);
         if self.cx.rollbacks.take_lifted() {
             // Any quorum will do from now on, but not one made of answers from before that resync.
-            self.operations.enter_epoch(&mut self.cx, &mut self.links);
+            self.operations.enter_epoch(&mut self.cx, &mut self.tracker);
         }
         let Some(id) = operation else { return };
         match self.operations.checked_by(id) {
@@ -192,20 +193,20 @@ impl Gateway {
                 if let Some(consistency_check) = self
                     .disks
                     .get_mut(&disk)
-                    .and_then(|attached| attached.background_jobs.consistency_check.as_mut())
+                    .and_then(|attachment| attachment.background_jobs.consistency_check.as_mut())
                 {
                     consistency_check.accept(&self.cx, from, reply);
                 }
-                self.tend(disk);
+                self.step_disk(disk);
             }
-            None => self.operations.accept(&mut self.cx, &mut self.links, id, from, reply),
+            None => self.operations.accept(&mut self.cx, &mut self.tracker, id, from, reply),
         }
     }
 
     /// Whatever was sent to `node` and not answered is lost.
     pub fn disconnected(&mut self, now: Time, node: NodeId) {
         self.cx.now = now;
-        self.links.disconnect(&self.cx, node);
+        self.tracker.disconnect(&self.cx, node);
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Output> {
@@ -218,7 +219,7 @@ impl Gateway {
         let timers = (self.claim_timers.first().map(|&(at, _)| at).into_iter())
             .chain(self.timers.first().map(|&(at, _)| at))
             .chain([self.scheduler.deadline(), self.review_stalls_at]);
-        timers.fold(self.links.deadline(&self.cx).min(self.operations.deadline()), Time::min)
+        timers.fold(self.tracker.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
     /// Says that the gateway is about to stop, so that it need not report each connection that it hangs up on.
@@ -228,13 +229,13 @@ impl Gateway {
 
     /// Whether stopping now would leave no guest's disk attached, no closed client in a claim, and no replica uninformed that could be told.
     pub fn is_idle(&self) -> bool {
-        self.disks.values().all(Attached::is_dispensable)
+        self.disks.values().all(DiskAttachment::is_dispensable)
             && self.claimants.is_empty()
-            && self.links.is_quiet()
+            && self.tracker.is_quiet()
     }
 
     pub fn report(&self) -> GatewayReport {
-        let hints_owed = self.links.hints_owed(&self.cx).try_into().unwrap_or(u32::MAX);
+        let hints_owed = self.tracker.hints_owed(&self.cx).try_into().unwrap_or(u32::MAX);
         GatewayReport {
             hints_owed,
             operations: self.submitted - self.requests.len() as u64,
@@ -250,14 +251,14 @@ impl Gateway {
 
     /// Does one thing that is due. Says whether there was one.
     fn work(&mut self) -> bool {
-        if let Some(news) = self.operations.news.pop_front() {
-            self.hear(news);
-        } else if let Some(id) = self.links.woken.pop_front() {
+        if let Some(events) = self.operations.events.pop_front() {
+            self.hear(events);
+        } else if let Some(id) = self.tracker.woken.pop_front() {
             match self.operations.checked_by(id) {
-                Some(disk) => self.tend(disk),
-                None => self.operations.wake(&mut self.cx, &mut self.links, id),
+                Some(disk) => self.step_disk(disk),
+                None => self.operations.wake(&mut self.cx, &mut self.tracker, id),
             }
-        } else if !self.operations.run_one(&mut self.cx, &mut self.links) {
+        } else if !self.operations.run_one(&mut self.cx, &mut self.tracker) {
             if self.deadline() > self.cx.now {
                 return false;
             }
@@ -267,7 +268,7 @@ impl Gateway {
     }
 
     fn tick(&mut self) {
-        self.links.tick(&mut self.cx);
+        self.tracker.tick(&mut self.cx);
         while self.claim_timers.first().is_some_and(|&(at, _)| at <= self.cx.now)
             && let Some((_, name)) = self.claim_timers.pop_first()
         {
@@ -280,7 +281,7 @@ impl Gateway {
             && at <= self.cx.now
         {
             self.timers.pop_first();
-            self.tend(disk);
+            self.step_disk(disk);
             self.advance_transfer(disk);
         }
         if self.review_stalls_at <= self.cx.now {
@@ -288,28 +289,28 @@ impl Gateway {
         }
     }
 
-    fn hear(&mut self, news: News) {
-        match news {
-            News::Stranded(fence) => {
-                if let Some(attached) = self.disks.get_mut(&fence.disk) {
-                    attached.renew(fence);
-                    self.tend(fence.disk);
+    fn hear(&mut self, events: OperationEvent) {
+        match events {
+            OperationEvent::NeedsNewGeneration(token) => {
+                if let Some(attachment) = self.disks.get_mut(&token.disk) {
+                    attachment.renew(token);
+                    self.step_disk(token.disk);
                 }
             }
-            News::Ended { owner: Owner::Guest { request, part }, subject, result } => {
+            OperationEvent::Ended { requester: Requester::Guest { request, part }, io_target, result } => {
                 let flow = self.record(request, part, result);
                 self.start_scheduled(flow);
-                if self.disks.get(&subject.disk()).is_some_and(Attached::is_draining) {
-                    self.tend(subject.disk());
+                if self.disks.get(&io_target.disk()).is_some_and(DiskAttachment::is_quiescing) {
+                    self.step_disk(io_target.disk());
                 }
             }
-            News::Ended { owner: Owner::Copier { copier, step }, subject, result } => {
-                self.transfer_step_ended(subject.disk(), copier, step, result)
+            OperationEvent::Ended { requester: Requester::Copier { copier, step }, io_target, result } => {
+                self.transfer_step_ended(io_target.disk(), copier, step, result)
             }
-            News::Ended { owner: Owner::ConsistencyCheck, subject, result } => {
-                if let Some(attached) = self.disks.get_mut(&subject.disk()) {
-                    attached.background_jobs.rewrite_ended(&self.cx, subject, result.is_ok());
-                    self.tend(subject.disk());
+            OperationEvent::Ended { requester: Requester::ConsistencyCheck, io_target, result } => {
+                if let Some(attachment) = self.disks.get_mut(&io_target.disk()) {
+                    attachment.background_jobs.restamp_ended(&self.cx, io_target, result.is_ok());
+                    self.step_disk(io_target.disk());
                 }
             }
         }

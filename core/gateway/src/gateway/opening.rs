@@ -3,18 +3,18 @@
 use paddock_membership::ClientIdentity;
 use paddock_types::Time;
 
-use super::reconnection::Screening;
+use super::reconnection::ReconnectGuard;
 use super::{Gateway, Output, limits_of};
-use crate::attachment::Attached;
-use crate::claimant::{Claimant, Demand, Target};
+use crate::attachment::DiskAttachment;
+use crate::claimant::{Claimant, Demand, ExportId};
 use crate::{ClientId, Ending, Export, OpenError};
 
 #[derive(Debug)]
 pub(super) struct Client {
     pub(super) export: String,
     /// The disk, or snapshot of it, that the client's requests go to. `None` before it is admitted, and once it is fenced.
-    pub(super) target: Option<Target>,
-    pub(super) screening: Screening,
+    pub(super) target: Option<ExportId>,
+    pub(super) guard: ReconnectGuard,
 }
 
 impl Gateway {
@@ -25,7 +25,7 @@ impl Gateway {
         self.scheduler.join(now, client, export, limits_of(&self.cx.view, export));
         self.clients.insert(
             client,
-            Client { export: export.to_owned(), target: None, screening: Screening::default() },
+            Client { export: export.to_owned(), target: None, guard: ReconnectGuard::default() },
         );
         let serial = self.cx.draw_serial();
         self.claimant(export).connect(now, serial, client, identity);
@@ -35,7 +35,7 @@ impl Gateway {
     /// Also withdraws an open that has not been answered.
     pub fn close(&mut self, now: Time, client: ClientId, ending: Ending) {
         self.abandon_withheld(client);
-        self.start_leftovers(now, client);
+        self.start_waiting_before_close(now, client);
         self.scheduler.leave(client);
         if let Some(Client { export, .. }) = self.clients.remove(&client)
             && let Some(claimant) = self.claimants.get_mut(&export)
@@ -87,10 +87,10 @@ impl Gateway {
         for client in claimant.observe(&self.cx) {
             let target = self.clients.get_mut(&client).expect("a connection is a client").target.take();
             if let Some((disk, None)) = target
-                && let Some(attached) = self.disks.get_mut(&disk)
+                && let Some(attachment) = self.disks.get_mut(&disk)
             {
-                attached.fence_requests_through(self.submitted);
-                attached.demand = Demand::None;
+                attachment.fence_requests_through(self.submitted);
+                attachment.demand = Demand::None;
             }
         }
         let disk = self.cx.view.disk_named(name);
@@ -104,27 +104,28 @@ impl Gateway {
             self.answer_open(client, target);
         }
         if let Some(disk) = disk.filter(|disk| demand != Demand::None || self.disks.contains_key(disk)) {
-            let attached = self.disks.entry(disk).or_insert_with(|| Attached::new(name.to_owned()));
-            (attached.demand, attached.awaits_bar) = (demand, awaits_bar);
+            let attachment = self.disks.entry(disk).or_insert_with(|| DiskAttachment::new(name.to_owned()));
+            (attachment.demand, attachment.awaits_bar) = (demand, awaits_bar);
         }
         // The list of clients goes first, so that the attachment that depends on it can be ordered in the same entry.
         self.propose_claim(name);
         if let Some(disk) = disk {
-            self.tend(disk);
+            self.step_disk(disk);
         }
     }
 
     pub(super) fn propose_claim(&mut self, name: &str) {
         let Some(claimant) = self.claimants.get_mut(name) else { return };
-        let attached = self.cx.view.disk_named(name).and_then(|disk| self.disks.get(&disk.id));
-        let again_at = claimant.propose(&mut self.cx, attached.is_none_or(Attached::has_drained_for_clients));
+        let attachment = self.cx.view.disk_named(name).and_then(|disk| self.disks.get(&disk.id));
+        let again_at =
+            claimant.propose(&mut self.cx, attachment.is_none_or(DiskAttachment::is_quiesced_for_clients));
         self.claim_timers.extend(again_at.map(|at| (at, name.to_owned())));
         if claimant.is_unused(&self.cx) {
             self.claimants.remove(name);
         }
     }
 
-    fn answer_open(&mut self, client: ClientId, target: Result<Target, OpenError>) {
+    fn answer_open(&mut self, client: ClientId, target: Result<ExportId, OpenError>) {
         let record = self.clients.get_mut(&client).expect("only clients open");
         let result = target.map(|target| {
             record.target = Some(target);

@@ -17,7 +17,7 @@ use super::{Gateway, Output};
 use crate::{ClientId, Io, IoError};
 
 #[derive(Debug, Default)]
-pub(super) struct Screening {
+pub(super) struct ReconnectGuard {
     usage: Usage,
     doubt: Option<Doubt>,
 }
@@ -41,7 +41,7 @@ impl Gateway {
     /// Answers an [`Output::Doubt`]: the client has shown a sign of life since then. Its withheld writes start.
     pub fn confirm_alive(&mut self, now: Time, client: ClientId, raised_by: ClientId) {
         let Some(record) = self.clients.get_mut(&client) else { return };
-        if let Some(doubt) = record.screening.doubt.take_if(|doubt| doubt.raised_by == raised_by) {
+        if let Some(doubt) = record.guard.doubt.take_if(|doubt| doubt.raised_by == raised_by) {
             for (tag, io) in doubt.withheld {
                 self.submit(now, client, tag, io);
             }
@@ -50,13 +50,13 @@ impl Gateway {
 
     /// How many of the client's writes wait for [`Self::confirm_alive`].
     pub fn withheld(&self, client: ClientId) -> usize {
-        let doubt = self.clients.get(&client).and_then(|client| client.screening.doubt.as_ref());
+        let doubt = self.clients.get(&client).and_then(|client| client.guard.doubt.as_ref());
         doubt.map_or(0, |doubt| doubt.withheld.len())
     }
 
     /// Fails the withheld writes of a connection that is over. Closing it does so too.
     pub fn abandon_withheld(&mut self, client: ClientId) {
-        let Some(doubt) = self.clients.get_mut(&client).and_then(|it| it.screening.doubt.as_mut()) else {
+        let Some(doubt) = self.clients.get_mut(&client).and_then(|it| it.guard.doubt.as_mut()) else {
             return;
         };
         for (tag, _) in mem::take(&mut doubt.withheld) {
@@ -65,20 +65,20 @@ impl Gateway {
     }
 
     /// Returns the request, unless it is a write that must wait.
-    pub(super) fn screen(&mut self, client: ClientId, tag: u64, io: Io) -> Option<Io> {
+    pub(super) fn withhold_if_in_doubt(&mut self, client: ClientId, tag: u64, io: Io) -> Option<Io> {
         let Some(record) = self.clients.get_mut(&client).filter(|it| matches!(it.target, Some((_, None))))
         else {
             return Some(io);
         };
-        let (before, writes) = (record.screening.usage, io.writes());
+        let (before, writes) = (record.guard.usage, io.writes());
         let is_first_write = writes && before != Usage::HasWritten;
         if is_first_write {
-            record.screening.usage = Usage::HasWritten;
+            record.guard.usage = Usage::HasWritten;
             self.claimants.get_mut(&record.export).expect("an open disk is claimed").note_first_write(client);
         } else if before == Usage::Unused {
-            record.screening.usage = Usage::HasRead;
+            record.guard.usage = Usage::HasRead;
         }
-        let io = match &mut record.screening.doubt {
+        let io = match &mut record.guard.doubt {
             Some(doubt) if writes => {
                 doubt.withheld.push((tag, io));
                 None
@@ -98,7 +98,7 @@ impl Gateway {
     fn doubt_others(&mut self, raised_by: ClientId) {
         let claimant = &self.claimants[&self.clients[&raised_by].export];
         for client in claimant.open_connections().filter(|&other| other != raised_by) {
-            let doubt = &mut self.clients.get_mut(&client).expect("a connection is a client").screening.doubt;
+            let doubt = &mut self.clients.get_mut(&client).expect("a connection is a client").guard.doubt;
             let withheld = doubt.take().map_or_else(Vec::new, |earlier| earlier.withheld);
             *doubt = Some(Doubt { raised_by, withheld });
             self.cx.out.push_back(Output::Doubt { client, raised_by });

@@ -6,15 +6,15 @@ use paddock_wire::MAX_DATA_BLOCKS;
 
 use super::{Gateway, Output};
 use crate::gateway::guest_request::GuestRequest;
-use crate::operation::piece::{Piece, Yield};
-use crate::operation::table::Owner;
-use crate::operation::target::Subject;
+use crate::operation::piece::{Piece, PieceResult};
+use crate::operation::table::Requester;
+use crate::operation::target::IoTarget;
 use crate::qos::{FlowId, Job, Scheduler};
 use crate::{ClientId, Io, IoError};
 
 /// A piece in the scheduler's hands.
 #[derive(Debug)]
-pub(super) struct Ticket {
+pub(super) struct QueuedPiece {
     client: ClientId,
     request: u64,
     part: usize,
@@ -25,7 +25,7 @@ impl Gateway {
     /// Answers with [`Output::Done`], even if the client has closed by then.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
         self.cx.now = now;
-        if let Some(io) = self.screen(client, tag, io)
+        if let Some(io) = self.withhold_if_in_doubt(client, tag, io)
             && let Err(error) = self.schedule(client, tag, &io)
         {
             self.cx.out.push_back(Output::Done { client, tag, result: Err(error) });
@@ -73,9 +73,9 @@ impl Gateway {
 
     /// Starts what a client that is closing still has waiting. If it has nothing, nothing starts, or a
     /// disk could get past its limits by opening and closing further connections.
-    pub(super) fn start_leftovers(&mut self, now: Time, client: ClientId) {
+    pub(super) fn start_waiting_before_close(&mut self, now: Time, client: ClientId) {
         self.cx.now = now;
-        if self.scheduler.waiting(client).any(|ticket| ticket.client == client) {
+        if self.scheduler.waiting(client).any(|queued| queued.client == client) {
             self.hurry(now, client);
         }
     }
@@ -96,7 +96,12 @@ impl Gateway {
     }
 
     /// Takes a piece's result. Returns its flow, which may have room for another now.
-    pub(super) fn record(&mut self, number: u64, part: usize, result: Result<Yield, IoError>) -> FlowId {
+    pub(super) fn record(
+        &mut self,
+        number: u64,
+        part: usize,
+        result: Result<PieceResult, IoError>,
+    ) -> FlowId {
         let request = self.requests.get_mut(number).expect("a request outlives its pieces");
         let flow = request.flow;
         match request.record(part, result) {
@@ -112,11 +117,11 @@ impl Gateway {
     }
 
     fn schedule(&mut self, client: ClientId, tag: u64, io: &Io) -> Result<(), IoError> {
-        let (now, subject) = (self.cx.now, self.subject_of(client)?);
-        if matches!(subject, Subject::Snapshot { .. }) && io.writes() {
+        let (now, io_target) = (self.cx.now, self.io_target_of(client)?);
+        if matches!(io_target, IoTarget::Snapshot { .. }) && io.writes() {
             return Err(IoError::ReadOnly);
         }
-        let size = subject.size(&self.cx.view).ok_or(IoError::Fenced)?;
+        let size = io_target.size(&self.cx.view).ok_or(IoError::Fenced)?;
         let flow = self.scheduler.flow_of(client).expect("a client joins as it opens");
         let slice_blocks = self.scheduler.expect(now, flow, io.weight(io.length()));
         let mut request = GuestRequest::new(client, tag, flow, io);
@@ -128,9 +133,9 @@ impl Gateway {
             // A discard or a block status has no bytes to pay for, but makes the nodes work on every object.
             let pays = part == 0 || (io.data_bytes() == 0 && paid_object != Some(piece.index));
             paid_object = Some(piece.index);
-            let (weight, fare) = (request.weight(part), pays.then(|| io.data_bytes()));
-            let piece = Ticket { client, request: self.submitted, part, piece };
-            self.scheduler.push(now, flow, Job { weight, fare, piece });
+            let (weight, charged_bytes) = (request.weight(part), pays.then(|| io.data_bytes()));
+            let piece = QueuedPiece { client, request: self.submitted, part, piece };
+            self.scheduler.push(now, flow, Job { weight, charged_bytes, piece });
         }
         if request.is_complete() {
             self.finish(request);
@@ -141,40 +146,40 @@ impl Gateway {
         Ok(())
     }
 
-    fn start_each(&mut self, mut next: impl FnMut(&mut Scheduler<Ticket>) -> Option<Ticket>) {
+    fn start_each(&mut self, mut next: impl FnMut(&mut Scheduler<QueuedPiece>) -> Option<QueuedPiece>) {
         let mut deferring = None;
-        while let Some(ticket @ Ticket { request, part, .. }) = next(&mut self.scheduler) {
-            match self.start(ticket) {
+        while let Some(queued @ QueuedPiece { request, part, .. }) = next(&mut self.scheduler) {
+            match self.start(queued) {
                 Ok(disk) => deferring = deferring.or(disk),
                 Err(error) => _ = self.record(request, part, Err(error)),
             }
         }
-        deferring.into_iter().for_each(|disk| self.tend(disk));
+        deferring.into_iter().for_each(|disk| self.step_disk(disk));
         if self.scheduler.has_waiting() {
             self.watch_for_stalls();
         }
     }
 
     /// Returns the piece's disk if that cannot take it yet, and keeps it until it can.
-    fn start(&mut self, ticket: Ticket) -> Result<Option<DiskId>, IoError> {
-        let Ticket { client, request, part, piece } = ticket;
-        let (subject, owner) = (self.subject_of(client)?, Owner::Guest { request, part });
-        let disk @ &Disk { id, .. } = self.cx.view.disk(subject.disk()).ok_or(IoError::Fenced)?;
-        if let Some(attached) = self.disks.get_mut(&id).filter(|_| subject.fence().is_some())
-            && !(attached.deferred.is_empty() && attached.admits(&self.cx, disk, &piece))
+    fn start(&mut self, queued: QueuedPiece) -> Result<Option<DiskId>, IoError> {
+        let QueuedPiece { client, request, part, piece } = queued;
+        let (io_target, requester) = (self.io_target_of(client)?, Requester::Guest { request, part });
+        let disk @ &Disk { id, .. } = self.cx.view.disk(io_target.disk()).ok_or(IoError::Fenced)?;
+        if let Some(attachment) = self.disks.get_mut(&id).filter(|_| io_target.fencing_token().is_some())
+            && !(attachment.deferred.is_empty() && attachment.admits(&self.cx, disk, &piece))
         {
-            attached.deferred.push((piece, owner));
+            attachment.deferred.push((piece, requester));
             return Ok(Some(id));
         }
-        self.operations.start(&self.cx, subject, piece, owner);
+        self.operations.start(&self.cx, io_target, piece, requester);
         Ok(None)
     }
 
-    fn subject_of(&self, client: ClientId) -> Result<Subject, IoError> {
+    fn io_target_of(&self, client: ClientId) -> Result<IoTarget, IoError> {
         match self.clients.get(&client).and_then(|client| client.target).ok_or(IoError::Fenced)? {
-            (disk, Some(id)) => Ok(Subject::Snapshot { disk, id }),
+            (disk, Some(id)) => Ok(IoTarget::Snapshot { disk, id }),
             (disk, None) => {
-                self.disks.get(&disk).and_then(|attached| attached.subject()).ok_or(IoError::Fenced)
+                self.disks.get(&disk).and_then(|attachment| attachment.io_target()).ok_or(IoError::Fenced)
             }
         }
     }

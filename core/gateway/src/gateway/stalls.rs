@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use paddock_types::{DiskId, Time};
 
 use super::Gateway;
-use crate::attachment::Attached;
-use crate::operation::table::Owner;
-use crate::operation::target::Subject;
+use crate::attachment::DiskAttachment;
+use crate::operation::table::Requester;
+use crate::operation::target::IoTarget;
 
 impl Gateway {
     pub(super) fn watch_for_stalls(&mut self) {
@@ -25,11 +25,11 @@ impl Gateway {
     pub(super) fn review_stalls(&mut self) {
         self.review_stalls_at = Time::NEVER;
         let (mut flows, mut disks) = (BTreeSet::new(), BTreeSet::new());
-        for (subject, owner) in self.operations.stalled(&self.cx, &self.links) {
-            if let Subject::Disk(fence) = subject {
-                disks.insert(fence.disk);
+        for (io_target, requester) in self.operations.stalled(&self.cx, &self.tracker) {
+            if let IoTarget::Disk(token) = io_target {
+                disks.insert(token.disk);
             }
-            if let Owner::Guest { request, part } = owner
+            if let Requester::Guest { request, part } = requester
                 && let Some(request) = self.requests.get_mut(request)
                 && let Some(weight) = request.stall(part)
             {
@@ -37,7 +37,7 @@ impl Gateway {
                 flows.insert(request.flow);
             }
         }
-        self.postpone_drains(&disks);
+        self.postpone_quiesces(&disks);
         if !flows.is_empty() {
             // The pieces that start now may be for the same slot, and a long request has many windows of them.
             self.review_stalls_at = self.cx.now;
@@ -45,20 +45,20 @@ impl Gateway {
         for flow in flows {
             self.start_scheduled(flow);
         }
-        if self.scheduler.has_waiting() || self.disks.values().any(Attached::is_draining) {
+        if self.scheduler.has_waiting() || self.disks.values().any(DiskAttachment::is_quiescing) {
             self.watch_for_stalls();
         }
     }
 
-    fn postpone_drains(&mut self, stalled: &BTreeSet<DiskId>) {
+    fn postpone_quiesces(&mut self, stalled: &BTreeSet<DiskId>) {
         let mut changed = Vec::new();
-        for (&id, attached) in &mut self.disks {
-            if attached.postpone_drain(stalled.contains(&id)) {
+        for (&id, attachment) in &mut self.disks {
+            if attachment.postpone_quiesce(stalled.contains(&id)) {
                 changed.push(id);
             }
         }
         for disk in changed {
-            self.tend(disk);
+            self.step_disk(disk);
         }
     }
 }

@@ -6,9 +6,9 @@ use paddock_types::{DiskId, GatewayId};
 use super::Gateway;
 use crate::IoError;
 use crate::jobs::transfer::{Copier, Step};
-use crate::operation::piece::Yield;
-use crate::operation::table::Owner;
-use crate::operation::target::Subject;
+use crate::operation::piece::PieceResult;
+use crate::operation::table::Requester;
+use crate::operation::target::IoTarget;
 
 impl Gateway {
     /// Begins the disk's transfer, if it falls to this node and has not begun.
@@ -39,8 +39,8 @@ impl Gateway {
             return;
         }
         while let Some((step, piece)) = copier.next(&self.cx, &mut self.reconciliation_pace) {
-            let owner = Owner::Copier { copier: *number, step };
-            self.operations.start(&self.cx, Subject::Transfer(disk), piece, owner);
+            let requester = Requester::Copier { copier: *number, step };
+            self.operations.start(&self.cx, IoTarget::Transfer(disk), piece, requester);
         }
         copier.announce(&mut self.cx, disk);
         self.timers.extend(copier.wake_at(self.cx.now).map(|at| (at, disk)));
@@ -51,7 +51,7 @@ impl Gateway {
         disk: DiskId,
         number: u64,
         step: Step,
-        result: Result<Yield, IoError>,
+        result: Result<PieceResult, IoError>,
     ) {
         if let Some((current, copier)) = self.copiers.get_mut(&disk)
             && *current == number

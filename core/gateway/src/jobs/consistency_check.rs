@@ -13,48 +13,48 @@ use paddock_wire::{FencingToken, MAX_DATA_BLOCKS, ObjectPage, Reply, ReplyBody, 
 
 use crate::context::{Context, OperationId};
 use crate::operation::piece::{Piece, Purpose};
-use crate::quorum::call::Round;
-use crate::quorum::tracker::Links;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
 pub(crate) struct ConsistencyCheck {
     pub id: OperationId,
-    pub fence: FencingToken,
+    pub token: FencingToken,
     lineage: Lineage,
     /// What is left to do, the current step last.
     steps: Vec<Step>,
-    round: Option<Round>,
+    call: Option<QuorumCall>,
     answers: Vec<ReplyBody>,
-    rewriting: bool,
+    is_restamping: bool,
     resume_at: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
-    Survey { slot: SlotId, from: ObjectIndex },
-    Audit { index: ObjectIndex },
-    Rewrite { index: ObjectIndex, range: BlockRange },
+    CompareObjects { slot: SlotId, from: ObjectIndex },
+    CompareBlocks { index: ObjectIndex },
+    Restamp { index: ObjectIndex, range: BlockRange },
 }
 
 #[derive(Debug)]
-pub(crate) enum ConsistencyCheckProgress {
+pub(crate) enum CheckProgress {
     /// Nothing to do until a reply comes, the links wake it, or this time.
     Pending(Option<Time>),
-    /// Run this, and say how it went with [`ConsistencyCheck::rewritten`].
-    Rewrite(Piece),
+    /// Run this, and say how it went with [`ConsistencyCheck::restamp_ended`].
+    Restamp(Piece),
 }
 
 impl ConsistencyCheck {
     pub(crate) fn new(id: OperationId, disk: &Disk) -> Self {
-        let survey = |slot| Step::Survey { slot, from: ObjectIndex(0) };
+        let survey = |slot| Step::CompareObjects { slot, from: ObjectIndex(0) };
         Self {
             id,
-            fence: FencingToken { disk: disk.id, generation: disk.generation },
+            token: FencingToken { disk: disk.id, generation: disk.generation },
             lineage: disk.lineage,
             steps: slots_of(disk.lineage, disk.size).into_iter().map(survey).collect(),
-            round: None,
+            call: None,
             answers: Vec::new(),
-            rewriting: false,
+            is_restamping: false,
             resume_at: Time::ZERO,
         }
     }
@@ -64,73 +64,71 @@ impl ConsistencyCheck {
     }
 
     /// Forgets the answers so far. Steps that are done stay done: only one block's answers need share an epoch.
-    pub(crate) fn end_round(&mut self, links: &mut Links) {
-        self.round.take().inspect(|round| round.end(links));
+    pub(crate) fn cancel_call(&mut self, tracker: &mut ReplicaTracker) {
+        self.call.take().inspect(|call| call.end(tracker));
         self.answers.clear();
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        let (Some(round), Some(step)) = (&mut self.round, self.steps.last()) else { return };
+        let (Some(call), Some(step)) = (&mut self.call, self.steps.last()) else { return };
         let fits = |answer: ReplyBody| match (step, &answer) {
-            (Step::Survey { from, .. }, ReplyBody::Objects(page))
+            (Step::CompareObjects { from, .. }, ReplyBody::Objects(page))
                 if page.next.is_none_or(|next| next > *from) =>
             {
                 Some(answer)
             }
-            (Step::Audit { .. }, ReplyBody::Blocks(blocks) | ReplyBody::Uncompared(blocks))
+            (Step::CompareBlocks { .. }, ReplyBody::Blocks(blocks) | ReplyBody::Uncompared(blocks))
                 if blocks.range() == BlockRange::OBJECT =>
             {
                 Some(answer)
             }
             _ => None,
         };
-        self.answers.extend(round.accept(cx, node, reply, fits));
+        self.answers.extend(call.accept(cx, node, reply, fits));
     }
 
-    pub(crate) fn rewritten(&mut self, cx: &Context, succeeded: bool) {
-        self.rewriting = false;
-        if let (Some(Step::Rewrite { index, .. }), false) = (self.steps.pop(), succeeded) {
+    pub(crate) fn restamp_ended(&mut self, cx: &Context, succeeded: bool) {
+        self.is_restamping = false;
+        if let (Some(Step::Restamp { index, .. }), false) = (self.steps.pop(), succeeded) {
             // There may be no room, or no good copy for now. Nothing need be rewritten once the replicas agree.
-            self.steps.push(Step::Audit { index });
+            self.steps.push(Step::CompareBlocks { index });
             self.resume_at = cx.now + cx.tuning.repropose;
         }
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> ConsistencyCheckProgress {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> CheckProgress {
         while let Some(&step) = self.steps.last() {
             let (slot, ask) = match step {
-                Step::Rewrite { .. } if self.rewriting => return ConsistencyCheckProgress::Pending(None),
-                Step::Rewrite { .. } if cx.now < self.resume_at => {
-                    return ConsistencyCheckProgress::Pending(Some(self.resume_at));
+                Step::Restamp { .. } if self.is_restamping => return CheckProgress::Pending(None),
+                Step::Restamp { .. } if cx.now < self.resume_at => {
+                    return CheckProgress::Pending(Some(self.resume_at));
                 }
-                Step::Rewrite { index, range } => {
-                    self.rewriting = true;
-                    return ConsistencyCheckProgress::Rewrite(Piece {
-                        index,
-                        range,
-                        purpose: Purpose::Rewrite,
-                    });
+                Step::Restamp { index, range } => {
+                    self.is_restamping = true;
+                    return CheckProgress::Restamp(Piece { index, range, purpose: Purpose::Restamp });
                 }
-                Step::Survey { slot, from } => (slot, RequestBody::Survey { fence: self.fence, slot, from }),
-                Step::Audit { index } => {
-                    let (target, range) = (Target::Disk(self.fence), BlockRange::OBJECT);
+                Step::CompareObjects { slot, from } => {
+                    (slot, RequestBody::Survey { fence: self.token, slot, from })
+                }
+                Step::CompareBlocks { index } => {
+                    let (target, range) = (Target::Disk(self.token), BlockRange::OBJECT);
                     (
                         slot_of(self.lineage, index),
                         RequestBody::Read { target, index, range, with_data: false },
                     )
                 }
             };
-            self.round = self.round.take().or_else(|| Round::new(cx, self.id, slot));
-            let Some(round) = &mut self.round else { return ConsistencyCheckProgress::Pending(None) };
-            if !round.all_have_answered() {
-                round.ask_all(cx, links, |_| ask.clone());
-                return ConsistencyCheckProgress::Pending(round.wake_at(cx.now, links));
+            self.call = self.call.take().or_else(|| QuorumCall::new(cx, self.id, slot));
+            let Some(call) = &mut self.call else { return CheckProgress::Pending(None) };
+            if !call.all_have_answered() {
+                call.ask_all(cx, tracker, |_| ask.clone());
+                return CheckProgress::Pending(call.wake_at(cx.now, tracker));
             }
             self.steps.pop();
             self.narrow(step);
-            self.end_round(links);
+            self.cancel_call(tracker);
         }
-        ConsistencyCheckProgress::Pending(None)
+        CheckProgress::Pending(None)
     }
 
     /// Turns every replica's answer to `step` into the finer steps that are still needed.
@@ -144,22 +142,22 @@ impl ConsistencyCheck {
             }
         }
         match step {
-            Step::Survey { slot, .. } => {
+            Step::CompareObjects { slot, .. } => {
                 let next = pages.iter().filter_map(|page| page.next).min();
-                self.steps.extend(next.map(|from| Step::Survey { slot, from }));
+                self.steps.extend(next.map(|from| Step::CompareObjects { slot, from }));
                 let differing = differing_objects(&pages)
                     .into_iter()
                     .filter(|&index| next.is_none_or(|next| index < next));
-                self.steps.extend(differing.map(|index| Step::Audit { index }));
+                self.steps.extend(differing.map(|index| Step::CompareBlocks { index }));
             }
-            Step::Audit { index } => {
-                let doubtful = doubtful_blocks(&copies, self.fence);
+            Step::CompareBlocks { index } => {
+                let doubtful = doubtful_blocks(&copies, self.token);
                 self.steps.extend(
                     BlockRange::covering(doubtful, MAX_DATA_BLOCKS)
-                        .map(|range| Step::Rewrite { index, range }),
+                        .map(|range| Step::Restamp { index, range }),
                 );
             }
-            Step::Rewrite { .. } => {}
+            Step::Restamp { .. } => {}
         }
     }
 }
@@ -178,7 +176,7 @@ fn differing_objects(pages: &[&ObjectPage]) -> BTreeSet<ObjectIndex> {
 
 /// A stamp of this generation passes even if only one replica has it yet: its write is never abandoned,
 /// and until it is acknowledged its lock keeps reads away.
-fn doubtful_blocks<'a>(copies: &[&'a Blocks], fence: FencingToken) -> impl Iterator<Item = u16> + use<'a> {
+fn doubtful_blocks<'a>(copies: &[&'a Blocks], token: FencingToken) -> impl Iterator<Item = u16> + use<'a> {
     let mut copies: Vec<_> = copies.iter().map(|blocks| blocks.versions()).collect();
     let next_block = move || {
         let stamps =
@@ -186,7 +184,7 @@ fn doubtful_blocks<'a>(copies: &[&'a Blocks], fence: FencingToken) -> impl Itera
         stamps.reduce(|(low, high), (stamp, _)| (low.min(stamp), high.max(stamp)))
     };
     let doubtful = move |(block, (low, high)): (u16, (_, Stamp))| {
-        (low != high && high.generation < fence.generation).then_some(block)
+        (low != high && high.generation < token.generation).then_some(block)
     };
     (0..).zip(iter::from_fn(next_block)).filter_map(doubtful)
 }

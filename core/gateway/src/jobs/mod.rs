@@ -8,10 +8,10 @@ use paddock_types::Time;
 use paddock_wire::FencingToken;
 
 use crate::context::Context;
-use crate::jobs::consistency_check::{ConsistencyCheck, ConsistencyCheckProgress};
-use crate::operation::table::{Operations, Owner};
-use crate::operation::target::Subject;
-use crate::quorum::tracker::Links;
+use crate::jobs::consistency_check::{CheckProgress, ConsistencyCheck};
+use crate::operation::table::{Operations, Requester};
+use crate::operation::target::IoTarget;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug, Default)]
 pub(crate) struct BackgroundJobs {
@@ -23,32 +23,32 @@ impl BackgroundJobs {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         operations: &mut Operations,
         disk: &Disk,
     ) -> Option<Time> {
         if !disk.unclean {
-            self.end_consistency_check(links, operations);
+            self.end_consistency_check(tracker, operations);
             return None;
         }
         let consistency_check = self
             .consistency_check
             .get_or_insert_with(|| ConsistencyCheck::new(operations.new_consistency_check(disk.id), disk));
-        match consistency_check.advance(cx, links) {
-            ConsistencyCheckProgress::Pending(at) => at,
-            ConsistencyCheckProgress::Rewrite(piece) => {
-                let subject = Subject::Disk(FencingToken { disk: disk.id, generation: disk.generation });
-                operations.start(cx, subject, piece, Owner::ConsistencyCheck);
+        match consistency_check.advance(cx, tracker) {
+            CheckProgress::Pending(at) => at,
+            CheckProgress::Restamp(piece) => {
+                let io_target = IoTarget::Disk(FencingToken { disk: disk.id, generation: disk.generation });
+                operations.start(cx, io_target, piece, Requester::ConsistencyCheck);
                 None
             }
         }
     }
 
-    pub(crate) fn rewrite_ended(&mut self, cx: &Context, subject: Subject, succeeded: bool) {
+    pub(crate) fn restamp_ended(&mut self, cx: &Context, io_target: IoTarget, succeeded: bool) {
         if let Some(consistency_check) = &mut self.consistency_check
-            && subject.fence() == Some(consistency_check.fence)
+            && io_target.fencing_token() == Some(consistency_check.token)
         {
-            consistency_check.rewritten(cx, succeeded);
+            consistency_check.restamp_ended(cx, succeeded);
         }
     }
 
@@ -59,9 +59,13 @@ impl BackgroundJobs {
     }
 
     /// A consistency check is good for one generation.
-    pub(crate) fn end_consistency_check(&mut self, links: &mut Links, operations: &mut Operations) {
+    pub(crate) fn end_consistency_check(
+        &mut self,
+        tracker: &mut ReplicaTracker,
+        operations: &mut Operations,
+    ) {
         if let Some(mut consistency_check) = self.consistency_check.take() {
-            consistency_check.end_round(links);
+            consistency_check.cancel_call(tracker);
             operations.end_consistency_check(consistency_check.id);
         }
     }

@@ -18,7 +18,7 @@ use paddock_types::{BlockRange, DiskId, Generation, LayerId, Lineage, ObjectInde
 
 use crate::IoError;
 use crate::context::Context;
-use crate::operation::piece::{Piece, Purpose, Yield};
+use crate::operation::piece::{Piece, PieceResult, Purpose};
 
 /// Few and small, because guests' I/O shares the links.
 const AT_ONCE: usize = 4;
@@ -26,7 +26,7 @@ const PAGE_BLOCKS: u16 = 64;
 /// A listing moves no data, and most slots of a thin disk are empty.
 const LISTINGS_AT_ONCE: usize = 16;
 /// A step that reads less than this still costs a reconciliation this much of its rate.
-const LEAST_STEP_BYTES: u32 = 32 << 10;
+const MIN_STEP_BYTES: u32 = 32 << 10;
 /// Reconciliations may run this far ahead of their rate, so that a small one never waits for a timer.
 const BURST: Duration = Duration::from_millis(10);
 
@@ -43,8 +43,8 @@ impl ReconciliationPace {
     fn charge(&mut self, cx: &Context, step: Step) -> Time {
         let bytes = match step {
             Step::List { .. } => return cx.now,
-            Step::FindBlocks { .. } => LEAST_STEP_BYTES,
-            Step::Copy { range, .. } => range.bytes().try_into().unwrap_or(u32::MAX).max(LEAST_STEP_BYTES),
+            Step::FindBlocks { .. } => MIN_STEP_BYTES,
+            Step::Copy { range, .. } => range.bytes().try_into().unwrap_or(u32::MAX).max(MIN_STEP_BYTES),
         };
         self.paid_at = self.paid_at.max(cx.now)
             + Duration::from_secs(bytes.into()) / cx.tuning.reconcile_bytes_per_second;
@@ -119,10 +119,10 @@ impl Copier {
         Some((step, Piece { index, range, purpose }))
     }
 
-    pub(crate) fn ended(&mut self, cx: &Context, step: Step, result: Result<Yield, IoError>) {
+    pub(crate) fn ended(&mut self, cx: &Context, step: Step, result: Result<PieceResult, IoError>) {
         self.running -= 1;
         match (step, result) {
-            (Step::List { lineage, slot, .. }, Ok(Yield::Objects(page))) => {
+            (Step::List { lineage, slot, .. }, Ok(PieceResult::Objects(page))) => {
                 self.steps.extend(page.next.map(|from| Step::List { lineage, slot, from }));
                 let new = page.objects.iter().rev().filter(|index| !self.listed.contains(index));
                 self.steps.extend(new.map(|&index| Step::FindBlocks { index }));
@@ -130,7 +130,7 @@ impl Copier {
                     self.listed.extend(page.objects);
                 }
             }
-            (Step::FindBlocks { index }, Ok(Yield::Blocks(versions))) => {
+            (Step::FindBlocks { index }, Ok(PieceResult::Blocks(versions))) => {
                 let since = self.oldest_generation(&cx.view);
                 let written = versions.iter().filter(|&(_, version, _)| version != Version::UNWRITTEN);
                 let written = written.filter(|&(_, version, _)| version.stamp.generation >= since);

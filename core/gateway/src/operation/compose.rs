@@ -7,8 +7,8 @@ use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, Stamp, Version,
 };
 
-use crate::quorum::resolver::{Finding, Remedy};
-use crate::quorum::write::Cause;
+use crate::quorum::resolver::{ReadRepair, ReadResult};
+use crate::quorum::write::WriteCause;
 
 /// Whether a clone's base shows through: the block is unwritten, or is a flattening's copy that has been damaged.
 fn shows_through(above: Version, below: Version) -> bool {
@@ -35,25 +35,29 @@ pub(crate) fn shows_damage(above: Option<&Blocks>, below: &Blocks) -> bool {
 }
 
 /// Status never writes: a block that would need a remedy is reported as one that may hold data, or have changed.
-pub(crate) fn sure_zeroes(blocks: &Blocks, remedies: &[Remedy], since: Option<Generation>) -> Vec<bool> {
+pub(crate) fn sure_zeroes(blocks: &Blocks, repairs: &[ReadRepair], since: Option<Generation>) -> Vec<bool> {
     let zero = |version: Version| match since {
         Some(since) => version.stamp.generation < since,
         None => matches!(version.content, Content::Unwritten | Content::Zero),
     };
-    let remedies = remedies.iter().copied().chain(iter::repeat(Remedy::None));
-    blocks.versions().zip(remedies).map(|(version, remedy)| zero(version) && remedy == Remedy::None).collect()
+    let repairs = repairs.iter().copied().chain(iter::repeat(ReadRepair::None));
+    blocks
+        .versions()
+        .zip(repairs)
+        .map(|(version, repair)| zero(version) && repair == ReadRepair::None)
+        .collect()
 }
 
 /// The write that makes a finding's blocks read as zeroes, or `None` if they are sure to already.
 ///
 /// A stored zero takes a record and a page of stamps for good, so it is written only where it changes something.
 /// A whole object is the exception: one stamp for all of it takes no table at all.
-pub(crate) fn discard(finding: &Finding, stamp: Stamp) -> Option<Blocks> {
-    let (zero, range) = (Version { stamp, content: Content::Zero }, finding.blocks.range());
-    if finding.may_be_stale {
+pub(crate) fn discard(resolved: &ReadResult, stamp: Stamp) -> Option<Blocks> {
+    let (zero, range) = (Version { stamp, content: Content::Zero }, resolved.blocks.range());
+    if resolved.may_be_stale {
         return Some(Blocks::uniform(range, zero, Bytes::new()));
     }
-    let is_zero = sure_zeroes(&finding.blocks, &finding.remedies, None);
+    let is_zero = sure_zeroes(&resolved.blocks, &resolved.repairs, None);
     if !is_zero.contains(&false) {
         return None;
     }
@@ -73,30 +77,31 @@ pub(crate) fn patch(block: &Blocks, at: usize, data: &[u8], stamp: Stamp) -> Blo
 }
 
 /// Why a finding's remedies are written. Only a generation before `doubted_before` can have left a write unfinished.
-pub(crate) fn cause(finding: &Finding, doubted_before: Generation) -> Cause {
-    let is_unfinished = |(version, &remedy): (Version, &Remedy)| {
-        remedy == Remedy::Bury || remedy == Remedy::WriteBack && version.stamp.generation < doubted_before
+pub(crate) fn cause(resolved: &ReadResult, doubted_before: Generation) -> WriteCause {
+    let is_unfinished = |(version, &repair): (Version, &ReadRepair)| {
+        repair == ReadRepair::UndoOrphan
+            || repair == ReadRepair::WriteBack && version.stamp.generation < doubted_before
     };
-    if finding.remedies.contains(&Remedy::Rewrite) {
+    if resolved.repairs.contains(&ReadRepair::Restamp) {
         // While a replica is absent, every block that is read may need one.
-        Cause::Remedy(Allowance::HalfReserve)
-    } else if iter::zip(finding.blocks.versions(), &finding.remedies).any(is_unfinished) {
-        Cause::Remedy(Allowance::WholeReserve)
+        WriteCause::RequiredRepair(Allowance::HalfReserve)
+    } else if iter::zip(resolved.blocks.versions(), &resolved.repairs).any(is_unfinished) {
+        WriteCause::RequiredRepair(Allowance::WholeReserve)
     } else {
-        Cause::Repair
+        WriteCause::OptionalRepair
     }
 }
 
 /// The write-back of the damaged stamps that only one replica has, or `None` if there are none.
-pub(crate) fn lone_damage(finding: &Finding) -> Option<Blocks> {
-    if finding.remedies.is_empty() {
+pub(crate) fn damaged_orphans(resolved: &ReadResult) -> Option<Blocks> {
+    if resolved.repairs.is_empty() {
         return None;
     }
-    let mut write = BlocksBuilder::new(finding.blocks.start);
-    for (version, &remedy) in iter::zip(finding.blocks.versions(), &finding.remedies) {
-        let is_lone = remedy == Remedy::WriteBack && finding.lone.contains(&version.stamp);
+    let mut write = BlocksBuilder::new(resolved.blocks.start);
+    for (version, &repair) in iter::zip(resolved.blocks.versions(), &resolved.repairs) {
+        let is_orphan = repair == ReadRepair::WriteBack && resolved.orphans.contains(&version.stamp);
         write.push(
-            if is_lone && version.content == Content::Damaged { version } else { Version::UNWRITTEN },
+            if is_orphan && version.content == Content::Damaged { version } else { Version::UNWRITTEN },
             None,
         );
     }
@@ -104,14 +109,16 @@ pub(crate) fn lone_damage(finding: &Finding) -> Option<Blocks> {
 }
 
 /// The write that applies a finding's remedies. Replicas skip its unwritten blocks.
-pub(crate) fn remedy(finding: &Finding, fresh: Stamp) -> Blocks {
-    let mut write = BlocksBuilder::new(finding.blocks.start);
-    for ((_, version, data), remedy) in finding.blocks.iter().zip(&finding.remedies) {
+pub(crate) fn repair(resolved: &ReadResult, fresh: Stamp) -> Blocks {
+    let mut write = BlocksBuilder::new(resolved.blocks.start);
+    for ((_, version, data), repair) in resolved.blocks.iter().zip(&resolved.repairs) {
         let content = if version == Version::UNWRITTEN { Content::Zero } else { version.content };
-        match remedy {
-            Remedy::None => write.push(Version::UNWRITTEN, None),
-            Remedy::WriteBack => write.push(version, data),
-            Remedy::Rewrite | Remedy::Bury => write.push(Version { stamp: fresh, content }, data),
+        match repair {
+            ReadRepair::None => write.push(Version::UNWRITTEN, None),
+            ReadRepair::WriteBack => write.push(version, data),
+            ReadRepair::Restamp | ReadRepair::UndoOrphan => {
+                write.push(Version { stamp: fresh, content }, data)
+            }
         }
     }
     write.finish()

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 #[derive(Debug, Default)]
 pub(crate) struct Locks {
-    queues: BTreeMap<(DiskId, ObjectIndex), SmallVec<[Claim; 2]>>,
+    queues: BTreeMap<(DiskId, ObjectIndex), SmallVec<[LockRequest; 2]>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,16 +22,16 @@ pub(crate) enum Access {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Claim {
+struct LockRequest {
     operation: OperationId,
     range: BlockRange,
     access: Access,
     granted: bool,
 }
 
-impl Claim {
-    fn must_wait_for(&self, earlier: &[Claim]) -> bool {
-        let exclusive = |claim: &Claim| claim.access == Access::Exclusive;
+impl LockRequest {
+    fn must_wait_for(&self, earlier: &[LockRequest]) -> bool {
+        let exclusive = |lock: &LockRequest| lock.access == Access::Exclusive;
         // Newest first: on a hot block, the claim just ahead is the one in the way.
         earlier
             .iter()
@@ -42,7 +42,7 @@ impl Claim {
 
 impl Locks {
     /// Whether the lock is granted at once. If not, a later [`Locks::release`] grants it.
-    pub(crate) fn claim(
+    pub(crate) fn lock(
         &mut self,
         object: (DiskId, ObjectIndex),
         operation: OperationId,
@@ -50,9 +50,9 @@ impl Locks {
         access: Access,
     ) -> bool {
         let queue = self.queues.entry(object).or_default();
-        let claim = Claim { operation, range, access, granted: false };
-        let granted = !claim.must_wait_for(queue);
-        queue.push(Claim { granted, ..claim });
+        let lock = LockRequest { operation, range, access, granted: false };
+        let granted = !lock.must_wait_for(queue);
+        queue.push(LockRequest { granted, ..lock });
         granted
     }
 
@@ -65,13 +65,13 @@ impl Locks {
     ) {
         let Entry::Occupied(mut entry) = self.queues.entry(object) else { return };
         let queue = entry.get_mut();
-        let Some(at) = queue.iter().position(|claim| claim.operation == operation) else { return };
+        let Some(at) = queue.iter().position(|lock| lock.operation == operation) else { return };
         let freed = queue.remove(at).range;
         for next in at..queue.len() {
-            let claim = queue[next];
-            if !claim.granted && claim.range.overlaps(freed) && !claim.must_wait_for(&queue[..next]) {
+            let lock = queue[next];
+            if !lock.granted && lock.range.overlaps(freed) && !lock.must_wait_for(&queue[..next]) {
                 queue[next].granted = true;
-                granted.extend([claim.operation]);
+                granted.extend([lock.operation]);
             }
         }
         if queue.is_empty() {
@@ -98,14 +98,13 @@ mod tests {
     #[test]
     fn reads_share_a_block_but_never_overtake_a_waiting_write() {
         let mut locks = Locks::default();
-        let mut claim = |id, start, end, access| {
-            locks.claim(OBJECT, OperationId(id), BlockRange::new(start, end), access)
-        };
-        assert!(claim(1, 0, 4, Access::Shared));
-        assert!(claim(2, 2, 3, Access::Shared));
-        assert!(!claim(3, 2, 8, Access::Exclusive));
-        assert!(!claim(4, 7, 9, Access::Shared));
-        assert!(claim(5, 9, 10, Access::Exclusive));
+        let mut lock =
+            |id, start, end, access| locks.lock(OBJECT, OperationId(id), BlockRange::new(start, end), access);
+        assert!(lock(1, 0, 4, Access::Shared));
+        assert!(lock(2, 2, 3, Access::Shared));
+        assert!(!lock(3, 2, 8, Access::Exclusive));
+        assert!(!lock(4, 7, 9, Access::Shared));
+        assert!(lock(5, 9, 10, Access::Exclusive));
 
         let mut release = |id| {
             let mut granted = Vec::new();

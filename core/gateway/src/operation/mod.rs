@@ -17,25 +17,25 @@ use paddock_wire::{FencingToken, Reply, Target};
 use crate::IoError;
 use crate::context::{Context, OperationId};
 use crate::jobs::transfer;
-use crate::operation::compose::{cause, discard, lone_damage, overlay, patch, remedy, sure_zeroes};
+use crate::operation::compose::{cause, damaged_orphans, discard, overlay, patch, repair, sure_zeroes};
 use crate::operation::locks::{Access, Locks};
-use crate::operation::piece::{Piece, Purpose, Yield};
-use crate::operation::target::Subject;
-use crate::quorum::call::Round;
+use crate::operation::piece::{Piece, PieceResult, Purpose};
+use crate::operation::target::IoTarget;
+use crate::quorum::call::QuorumCall;
 use crate::quorum::comparison::Comparison;
 use crate::quorum::listing::Listing;
-use crate::quorum::read::{Caution, Question, Reading};
-use crate::quorum::resolver::Finding;
-use crate::quorum::tracker::Links;
-use crate::quorum::write::{Cause, Write, Writing, Written};
+use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec};
+use crate::quorum::resolver::ReadResult;
+use crate::quorum::tracker::ReplicaTracker;
+use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
 
 #[derive(Debug)]
 pub(crate) struct Operation {
     id: OperationId,
-    pub subject: Subject,
+    pub io_target: IoTarget,
     pub piece: Piece,
     /// Decided together with the kind of lock, and kept although the consistency check may end meanwhile.
-    caution: Caution,
+    read_level: ReadLevel,
     phase: Phase,
 }
 
@@ -48,75 +48,75 @@ enum Phase {
     Locking,
     /// Reading `layer`'s lineage. `above` is what the lineages above it hold, if this is a clone's base.
     Reading {
-        reading: Reading,
+        read: QuorumRead,
         layer: LayerId,
-        above: Option<Finding>,
+        above: Option<ReadResult>,
     },
     /// `found` is what a read returns once this write has made it safe to.
     Writing {
-        writing: Writing,
-        found: Option<Finding>,
+        write: QuorumWrite,
+        found: Option<ReadResult>,
     },
     Listing(Listing),
     Comparing(Comparison),
     /// A read has found no room for its remedy, and will try again.
-    Resting {
+    BackingOff {
         until: Time,
     },
     /// A write may be on a minority, and so the operation can end only with its generation.
-    Stranded,
+    NeedsNewGeneration,
 }
 
 #[derive(Debug)]
 pub(crate) enum Progress {
     Pending,
     /// The write cannot reach a quorum, and may be given up as soon as the disk has been attached anew.
-    Stranded,
+    NeedsNewGeneration,
     /// Whoever waits for the lock goes first, for that may be a discard or an overwrite of these very blocks.
     StartAgain,
-    Ended(Result<Yield, IoError>),
+    Ended(Result<PieceResult, IoError>),
 }
 
 impl Operation {
-    pub(crate) fn new(cx: &Context, id: OperationId, subject: Subject, piece: Piece) -> Self {
-        Self { id, subject, caution: caution(cx, subject, &piece), piece, phase: Phase::Locking }
+    pub(crate) fn new(cx: &Context, id: OperationId, io_target: IoTarget, piece: Piece) -> Self {
+        Self { id, io_target, read_level: read_level(cx, io_target, &piece), piece, phase: Phase::Locking }
     }
 
     /// Says whether the operation may begin at once. If not, the release of another lock will name it.
-    pub(crate) fn claim(&self, locks: &mut Locks) -> bool {
+    pub(crate) fn lock(&self, locks: &mut Locks) -> bool {
         let Piece { index, range, .. } = self.piece;
-        self.access().is_none_or(|access| locks.claim((self.subject.disk(), index), self.id, range, access))
+        self.access().is_none_or(|access| locks.lock((self.io_target.disk(), index), self.id, range, access))
     }
 
     /// The lock that the operation needs, if any.
     fn access(&self) -> Option<Access> {
-        match (self.subject, &self.piece.purpose, self.caution) {
-            (Subject::Visit(_) | Subject::Snapshot { .. } | Subject::Transfer(_), ..) => None,
-            (_, Purpose::Read | Purpose::Status { .. }, Caution::None) => Some(Access::Shared),
+        match (self.io_target, &self.piece.purpose, self.read_level) {
+            (IoTarget::Unattached(_) | IoTarget::Snapshot { .. } | IoTarget::Transfer(_), ..) => None,
+            (_, Purpose::Read | Purpose::Status { .. }, ReadLevel::Quorum) => Some(Access::Shared),
             _ => Some(Access::Exclusive),
         }
     }
 
     /// Whether the operation fails with its generation, instead of starting again in the next.
     pub(crate) fn is_out_of_space(&self) -> bool {
-        matches!(self.phase, Phase::Stranded) && self.piece.purpose.writes()
+        matches!(self.phase, Phase::NeedsNewGeneration) && self.piece.purpose.writes()
     }
 
-    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
+    pub(crate) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
         match self.phase {
-            Phase::Resting { until } => Some(until),
-            Phase::Reading { ref reading, .. } => reading.wake_at(now, links),
-            _ => self.round()?.wake_at(now, links),
+            Phase::BackingOff { until } => Some(until),
+            Phase::Reading { ref read, .. } => read.wake_at(now, tracker),
+            _ => self.call()?.wake_at(now, tracker),
         }
     }
 
-    pub(crate) fn round(&self) -> Option<&Round> {
+    pub(crate) fn call(&self) -> Option<&QuorumCall> {
         match &self.phase {
-            Phase::Reading { reading: Reading { round, .. }, .. }
-            | Phase::Writing { writing: Writing { round, .. }, .. }
-            | Phase::Listing(Listing { round, .. })
-            | Phase::Comparing(Comparison { round, .. }) => Some(round),
-            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => None,
+            Phase::Reading { read: QuorumRead { call, .. }, .. }
+            | Phase::Writing { write: QuorumWrite { call, .. }, .. }
+            | Phase::Listing(Listing { call, .. })
+            | Phase::Comparing(Comparison { call, .. }) => Some(call),
+            Phase::Locking | Phase::BackingOff { .. } | Phase::NeedsNewGeneration => None,
         }
     }
 
@@ -125,15 +125,15 @@ impl Operation {
     }
 
     /// Whether the operation waits for a fault in its slot to end, and not merely for its turn at a replica.
-    pub(crate) fn is_stalled(&self, cx: &Context, links: &Links) -> bool {
+    pub(crate) fn is_stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
         match &self.phase {
-            Phase::Reading { reading, .. } => reading.is_stalled(cx, links),
-            Phase::Writing { writing: Writing { round, .. }, .. } => {
-                let may_store = |node| !links.has_failed(cx, node) && !round.is_full(node);
-                !round.replicas().is_write_quorum(|node| round.has_answered(node) || may_store(node))
+            Phase::Reading { read, .. } => read.is_stalled(cx, tracker),
+            Phase::Writing { write: QuorumWrite { call, .. }, .. } => {
+                let may_store = |node| !tracker.has_failed(cx, node) && !call.is_full(node);
+                !call.replicas().is_write_quorum(|node| call.has_answered(node) || may_store(node))
             }
-            Phase::Resting { .. } => true,
-            Phase::Locking | Phase::Listing(_) | Phase::Comparing(_) | Phase::Stranded => false,
+            Phase::BackingOff { .. } => true,
+            Phase::Locking | Phase::Listing(_) | Phase::Comparing(_) | Phase::NeedsNewGeneration => false,
         }
     }
 
@@ -143,85 +143,89 @@ impl Operation {
             Purpose::Write(data) => data.clone(),
             &Purpose::List { transfer, lineage, slot } => {
                 let layer = transfer::source(&cx.view, transfer, lineage).ok_or(IoError::Fenced)?;
-                let round = Round::new(cx, self.id, slot).ok_or(IoError::Fenced)?;
-                self.phase = Phase::Listing(Listing::new(round, layer, transfer.from, self.piece.index));
+                let call = QuorumCall::new(cx, self.id, slot).ok_or(IoError::Fenced)?;
+                self.phase = Phase::Listing(Listing::new(call, layer, transfer.from, self.piece.index));
                 return Ok(());
             }
             &Purpose::Transfer { transfer: Transfer { from: Origin::Replicas(layer), .. }, copy } => {
-                let (round, Piece { index, range, .. }) = (self.new_round(cx, layer)?, &self.piece);
-                self.phase = Phase::Comparing(Comparison::new(round, layer, *index, *range, copy));
+                let (call, Piece { index, range, .. }) = (self.new_call(cx, layer)?, &self.piece);
+                self.phase = Phase::Comparing(Comparison::new(call, layer, *index, *range, copy));
                 return Ok(());
             }
             _ => {
-                let (target, layer) = self.subject.resolve(&cx.view)?;
+                let (target, layer) = self.io_target.resolve(&cx.view)?;
                 return self.read(cx, target, layer, None);
             }
         };
         let version = Version { stamp: self.draw_stamp(cx), content: Content::Data };
-        self.write(cx, Blocks::uniform(self.piece.range, version, data), Cause::Guest, None)
+        self.write(cx, Blocks::uniform(self.piece.range, version, data), WriteCause::Guest, None)
     }
 
     /// Starts counting again, because answers of different epochs do not add up. A read starts from the
     /// top, because the layers may have changed as well.
-    pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) -> Result<(), IoError> {
-        self.round().inspect(|round| round.end(links));
+    pub(crate) fn enter_epoch(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+    ) -> Result<(), IoError> {
+        self.call().inspect(|call| call.end(tracker));
         match &mut self.phase {
             Phase::Reading { .. } | Phase::Listing(_) | Phase::Comparing(_) => self.begin(cx),
             Phase::Writing { .. } => {
-                let round = self.writing_round(cx)?;
-                if let Phase::Writing { writing, .. } = &mut self.phase {
-                    writing.round = round;
+                let call = self.write_call(cx)?;
+                if let Phase::Writing { write, .. } = &mut self.phase {
+                    write.call = call;
                 }
                 Ok(())
             }
-            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => Ok(()),
+            Phase::Locking | Phase::BackingOff { .. } | Phase::NeedsNewGeneration => Ok(()),
         }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         match &mut self.phase {
-            Phase::Reading { reading, .. } => reading.accept(cx, node, reply),
-            Phase::Writing { writing, .. } => writing.accept(cx, node, reply),
+            Phase::Reading { read, .. } => read.accept(cx, node, reply),
+            Phase::Writing { write, .. } => write.accept(cx, node, reply),
             Phase::Listing(listing) => listing.accept(cx, node, reply),
             Phase::Comparing(comparison) => comparison.accept(cx, node, reply),
-            Phase::Locking | Phase::Resting { .. } | Phase::Stranded => {}
+            Phase::Locking | Phase::BackingOff { .. } | Phase::NeedsNewGeneration => {}
         }
     }
 
     /// Asks whoever must be asked now, and moves on as far as the answers allow.
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Progress {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Progress {
         // One transfer can replace another without an epoch, and replicas would refuse its writes for ever.
         if let Err(error) = self.check_transfer(cx) {
             return Progress::Ended(Err(error));
         }
-        while let Phase::Reading { reading, layer, above } = &mut self.phase {
+        while let Phase::Reading { read, layer, above } = &mut self.phase {
             let covered = above.as_ref().map(|above| &above.blocks);
-            let withheld = self.subject.is_withheld(cx).then_some(Err(IoError::Fenced));
-            let Some(finding) = withheld.or_else(|| reading.advance(cx, links, covered)) else {
+            let withheld = self.io_target.is_withheld(cx).then_some(Err(IoError::Fenced));
+            let Some(resolved) = withheld.or_else(|| read.advance(cx, tracker, covered)) else {
                 return Progress::Pending;
             };
-            reading.round.end(links);
+            read.call.end(tracker);
             let (layer, above) = (*layer, above.take());
             if let Some(result) =
-                finding.and_then(|finding| self.found(cx, layer, above, finding)).transpose()
+                resolved.and_then(|resolved| self.found(cx, layer, above, resolved)).transpose()
             {
                 return Progress::Ended(result);
             }
         }
-        if let Some(result) = self.compare(cx, links).transpose() {
+        if let Some(result) = self.compare(cx, tracker).transpose() {
             return Progress::Ended(result);
         }
         match &mut self.phase {
-            Phase::Writing { writing, .. } => match writing.advance(cx, links) {
-                Some(written) => self.written(cx, links, written),
+            Phase::Writing { write, .. } => match write.advance(cx, tracker) {
+                Some(written) => self.written(cx, tracker, written),
                 None => Progress::Pending,
             },
-            Phase::Listing(listing) => match listing.advance(cx, links) {
-                Some(page) => Progress::Ended(Ok(Yield::Objects(page))),
+            Phase::Listing(listing) => match listing.advance(cx, tracker) {
+                Some(page) => Progress::Ended(Ok(PieceResult::Objects(page))),
                 None => Progress::Pending,
             },
-            Phase::Resting { until } if *until <= cx.now => {
-                (self.phase, self.caution) = (Phase::Locking, caution(cx, self.subject, &self.piece));
+            Phase::BackingOff { until } if *until <= cx.now => {
+                (self.phase, self.read_level) = (Phase::Locking, read_level(cx, self.io_target, &self.piece));
                 Progress::StartAgain
             }
             _ => Progress::Pending,
@@ -229,51 +233,55 @@ impl Operation {
     }
 
     /// Advances a comparison, if one is under way, and goes on from its end: to a repair, or to the result.
-    fn compare(&mut self, cx: &mut Context, links: &mut Links) -> Result<Option<Yield>, IoError> {
+    fn compare(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+    ) -> Result<Option<PieceResult>, IoError> {
         let (Phase::Comparing(comparison), &Purpose::Transfer { transfer, copy }) =
             (&mut self.phase, &self.piece.purpose)
         else {
             return Ok(None);
         };
-        if !comparison.advance(cx, links) {
+        if !comparison.advance(cx, tracker) {
             return Ok(None);
         }
         if !copy {
-            return Ok(Some(Yield::Blocks(comparison.highest_versions())));
+            return Ok(Some(PieceResult::Blocks(comparison.highest_versions())));
         }
         match comparison.repair() {
-            Some(blocks) => self.write(cx, blocks, Cause::Transfer(transfer.into), None).map(|()| None),
-            None => Ok(Some(Yield::Done)),
+            Some(blocks) => self.write(cx, blocks, WriteCause::Transfer(transfer.into), None).map(|()| None),
+            None => Ok(Some(PieceResult::Done)),
         }
     }
 
     /// Goes on from the end of a write. Lack of space fails a write, but never a read.
-    fn written(&mut self, cx: &mut Context, links: &mut Links, written: Written) -> Progress {
-        let Phase::Writing { writing: Writing { round, write, .. }, found } = &mut self.phase else {
+    fn written(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, written: Written) -> Progress {
+        let Phase::Writing { write: QuorumWrite { call, write, .. }, found } = &mut self.phase else {
             unreachable!("nothing was being written")
         };
-        round.end(links);
+        call.end(tracker);
         match (written, write.cause) {
-            (_, Cause::Repair)
+            (_, WriteCause::OptionalRepair)
                 if matches!(self.piece.purpose, Purpose::Read) && write.blocks.has_damage() =>
             {
                 Progress::Ended(Err(IoError::Damaged))
             }
-            (Written::OnQuorum, _) | (_, Cause::Repair) => {
-                Progress::Ended(Ok(found.take().map_or(Yield::Done, |found| Yield::Blocks(found.blocks))))
-            }
+            (Written::OnQuorum, _) | (_, WriteCause::OptionalRepair) => Progress::Ended(Ok(found
+                .take()
+                .map_or(PieceResult::Done, |found| PieceResult::Blocks(found.blocks)))),
             (Written::Nowhere, _) if !self.piece.purpose.writes() => {
-                found.iter().flat_map(|found| &found.lone).for_each(|&stamp| cx.give_up(stamp));
-                self.phase = Phase::Resting { until: cx.now + cx.tuning.retry * 4 };
+                found.iter().flat_map(|found| &found.orphans).for_each(|&stamp| cx.abandon(stamp));
+                self.phase = Phase::BackingOff { until: cx.now + cx.tuning.retry * 4 };
                 Progress::Pending
             }
-            (Written::Nowhere, _) | (_, Cause::Transfer(_)) => Progress::Ended(Err(IoError::NoSpace)),
+            (Written::Nowhere, _) | (_, WriteCause::Transfer(_)) => Progress::Ended(Err(IoError::NoSpace)),
             (Written::PerhapsOnMinority, cause) => {
-                if cause == Cause::Guest {
-                    cx.give_up(write.blocks.highest_stamp());
+                if cause == WriteCause::Guest {
+                    cx.abandon(write.blocks.highest_stamp());
                 }
-                self.phase = Phase::Stranded;
-                Progress::Stranded
+                self.phase = Phase::NeedsNewGeneration;
+                Progress::NeedsNewGeneration
             }
         }
     }
@@ -283,81 +291,81 @@ impl Operation {
         &mut self,
         cx: &mut Context,
         layer: LayerId,
-        above: Option<Finding>,
-        finding: Finding,
-    ) -> Result<Option<Yield>, IoError> {
-        let finding = match above {
-            Some(above) => Finding {
-                blocks: overlay(&above.blocks, &finding.blocks),
-                may_be_stale: above.may_be_stale || finding.may_be_stale,
+        above: Option<ReadResult>,
+        resolved: ReadResult,
+    ) -> Result<Option<PieceResult>, IoError> {
+        let resolved = match above {
+            Some(above) => ReadResult {
+                blocks: overlay(&above.blocks, &resolved.blocks),
+                may_be_stale: above.may_be_stale || resolved.may_be_stale,
                 ..above
             },
-            None => finding,
+            None => resolved,
         };
-        if let Some(base) = self.base_showing_through(cx, layer, &finding.blocks) {
-            return self.read(cx, Target::Sealed(base), base, Some(finding)).map(|()| None);
+        if let Some(base) = self.base_showing_through(cx, layer, &resolved.blocks) {
+            return self.read(cx, Target::Sealed(base), base, Some(resolved)).map(|()| None);
         }
-        if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && finding.blocks.has_damage()
+        if matches!(self.piece.purpose, Purpose::Read | Purpose::Patch { .. }) && resolved.blocks.has_damage()
         {
             // On a clean disk a lone stamp was acknowledged, and a rollback took its second copy. Unless it is
             // written back, the next read may miss it and return the data before it (quorum-read rule).
-            let is_clean = cx.view.disk(self.subject.disk()).is_some_and(|disk| !disk.unclean);
+            let is_clean = cx.view.disk(self.io_target.disk()).is_some_and(|disk| !disk.unclean);
             let may_write_back =
-                matches!((self.subject, &self.piece.purpose), (Subject::Disk(_), Purpose::Read))
-                    && self.caution == Caution::None;
+                matches!((self.io_target, &self.piece.purpose), (IoTarget::Disk(_), Purpose::Read))
+                    && self.read_level == ReadLevel::Quorum;
             if is_clean
                 && may_write_back
-                && let Some(blocks) = lone_damage(&finding)
+                && let Some(blocks) = damaged_orphans(&resolved)
             {
-                return self.write(cx, blocks, Cause::Repair, Some(finding)).map(|()| None);
+                return self.write(cx, blocks, WriteCause::OptionalRepair, Some(resolved)).map(|()| None);
             }
             return Err(IoError::Damaged);
         }
         // All that a sealed layer holds was acknowledged, so any two replicas give the same winner.
         // A visitor may not write, and leaves it to the owner to make its reads stable.
-        let remedies = if let Subject::Disk(_) = self.subject { &finding.remedies[..] } else { &[] };
+        let repairs = if let IoTarget::Disk(_) = self.io_target { &resolved.repairs[..] } else { &[] };
         let (blocks, cause, found) = match self.piece.purpose {
             Purpose::Status { since } => {
                 // On a clean disk every write before ours was acknowledged, so a lagging replica changes nothing.
-                let remedies = if self.caution == Caution::None { &[] } else { remedies };
-                return Ok(Some(Yield::Zeroes(sure_zeroes(&finding.blocks, remedies, since))));
+                let repairs = if self.read_level == ReadLevel::Quorum { &[] } else { repairs };
+                return Ok(Some(PieceResult::Zeroes(sure_zeroes(&resolved.blocks, repairs, since))));
             }
-            Purpose::Zero => match discard(&finding, self.draw_stamp(cx)) {
-                Some(blocks) => (blocks, Cause::Guest, None),
-                None => return Ok(Some(Yield::Done)),
+            Purpose::Zero => match discard(&resolved, self.draw_stamp(cx)) {
+                Some(blocks) => (blocks, WriteCause::Guest, None),
+                None => return Ok(Some(PieceResult::Done)),
             },
             Purpose::Patch { .. }
                 if self.piece.purpose.zeroes()
-                    && !finding.may_be_stale
-                    && sure_zeroes(&finding.blocks, remedies, None) == [true] =>
+                    && !resolved.may_be_stale
+                    && sure_zeroes(&resolved.blocks, repairs, None) == [true] =>
             {
-                return Ok(Some(Yield::Done));
+                return Ok(Some(PieceResult::Done));
             }
             Purpose::Patch { at, ref data } => {
-                (patch(&finding.blocks, at, data, self.draw_stamp(cx)), Cause::Guest, None)
+                (patch(&resolved.blocks, at, data, self.draw_stamp(cx)), WriteCause::Guest, None)
             }
             Purpose::Transfer { copy: true, transfer } => {
-                (finding.blocks, Cause::Transfer(transfer.into), None)
+                (resolved.blocks, WriteCause::Transfer(transfer.into), None)
             }
-            Purpose::Transfer { .. } => return Ok(Some(Yield::Blocks(finding.blocks))),
-            _ if remedies.is_empty() => return Ok(Some(Yield::Blocks(finding.blocks))),
+            Purpose::Transfer { .. } => return Ok(Some(PieceResult::Blocks(resolved.blocks))),
+            _ if repairs.is_empty() => return Ok(Some(PieceResult::Blocks(resolved.blocks))),
             _ => {
                 let stamp = self.draw_stamp(cx);
                 let doubted_before =
-                    if self.caution == Caution::None { Generation(0) } else { stamp.generation };
-                (remedy(&finding, stamp), cause(&finding, doubted_before), Some(finding))
+                    if self.read_level == ReadLevel::Quorum { Generation(0) } else { stamp.generation };
+                (repair(&resolved, stamp), cause(&resolved, doubted_before), Some(resolved))
             }
         };
         self.write(cx, blocks, cause, found).map(|()| None)
     }
 
     fn base_showing_through(&self, cx: &Context, layer: LayerId, blocks: &Blocks) -> Option<LayerId> {
-        let alone = matches!(
+        let is_single_layer = matches!(
             self.piece.purpose,
             Purpose::Transfer { transfer: Transfer { from: Origin::Layer(_), .. }, .. }
         );
         let is_unwritten = blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
-        if alone || !(is_unwritten || blocks.has_damage()) {
+        if is_single_layer || !(is_unwritten || blocks.has_damage()) {
             return None;
         }
         // A clone that has grown reaches beyond every slot of its base.
@@ -373,37 +381,37 @@ impl Operation {
         cx: &Context,
         target: Target,
         layer: LayerId,
-        above: Option<Finding>,
+        above: Option<ReadResult>,
     ) -> Result<(), IoError> {
         let Piece { index, range, ref purpose } = self.piece;
-        let caution = if above.is_some() { Caution::None } else { self.caution };
+        let read_level = if above.is_some() { ReadLevel::Quorum } else { self.read_level };
         let with_data = !matches!(
             purpose,
             Purpose::Status { .. } | Purpose::Zero | Purpose::Transfer { copy: false, .. }
         );
         // A visitor can meet a write that is on its way. It writes nothing, and so needs no lock to look beneath one.
-        let is_visit = matches!(self.subject, Subject::Visit(_));
-        let may_bury = (is_visit || self.access() == Some(Access::Exclusive)) && above.is_none();
-        let carries_damage = matches!(purpose, Purpose::Rewrite | Purpose::Transfer { .. });
-        let disk = self.subject.disk();
+        let is_unattached = matches!(self.io_target, IoTarget::Unattached(_));
+        let may_undo_orphans = (is_unattached || self.access() == Some(Access::Exclusive)) && above.is_none();
+        let copies_damage = matches!(purpose, Purpose::Restamp | Purpose::Transfer { .. });
+        let disk = self.io_target.disk();
         let sealed_before = cx.view.oldest_writable_generation(cx.view.disk(disk).ok_or(IoError::Fenced)?);
-        let question = Question {
+        let spec = ReadSpec {
             disk,
             target,
             index,
             range,
             with_data,
-            caution,
-            may_bury,
+            read_level,
+            may_undo_orphans,
             is_for_discard: purpose.zeroes(),
             sealed_before,
-            carries_damage,
+            copies_damage,
         };
-        let mut reading = Reading::new(self.new_round(cx, layer)?, question);
+        let mut read = QuorumRead::new(self.new_call(cx, layer)?, spec);
         if !matches!(target, Target::Disk(_)) && cx.view.has_unreconciled_chain(layer) {
-            reading.compare_all_until(cx.now + cx.tuning.compare);
+            read.compare_all_until(cx.now + cx.tuning.compare);
         }
-        self.phase = Phase::Reading { reading, layer, above };
+        self.phase = Phase::Reading { read, layer, above };
         Ok(())
     }
 
@@ -411,16 +419,16 @@ impl Operation {
         &mut self,
         cx: &Context,
         blocks: Blocks,
-        cause: Cause,
-        found: Option<Finding>,
+        cause: WriteCause,
+        found: Option<ReadResult>,
     ) -> Result<(), IoError> {
-        let write = Write { fence: self.fence(), index: self.piece.index, blocks, cause };
-        self.phase = Phase::Writing { writing: Writing::new(cx, self.writing_round(cx)?, write), found };
+        let write = Write { token: self.fencing_token(), index: self.piece.index, blocks, cause };
+        self.phase = Phase::Writing { write: QuorumWrite::new(cx, self.write_call(cx)?, write), found };
         Ok(())
     }
 
-    fn writing_round(&self, cx: &Context) -> Result<Round, IoError> {
-        self.new_round(cx, cx.view.disk(self.subject.disk()).ok_or(IoError::Fenced)?.top)
+    fn write_call(&self, cx: &Context) -> Result<QuorumCall, IoError> {
+        self.new_call(cx, cx.view.disk(self.io_target.disk()).ok_or(IoError::Fenced)?.top)
     }
 
     /// An error if the operation is part of a transfer that is no longer wanted.
@@ -428,37 +436,37 @@ impl Operation {
         let (Purpose::Transfer { transfer, .. } | Purpose::List { transfer, .. }) = self.piece.purpose else {
             return Ok(());
         };
-        let wanted = cx.view.disk(self.subject.disk()).and_then(|disk| disk.history.transfer);
+        let wanted = cx.view.disk(self.io_target.disk()).and_then(|disk| disk.history.transfer);
         if wanted == Some(transfer) { Ok(()) } else { Err(IoError::Fenced) }
     }
 
-    fn new_round(&self, cx: &Context, layer: LayerId) -> Result<Round, IoError> {
+    fn new_call(&self, cx: &Context, layer: LayerId) -> Result<QuorumCall, IoError> {
         let slot = cx.view.layer(layer).map(|layer| slot_of(layer.lineage, self.piece.index));
-        slot.and_then(|slot| Round::new(cx, self.id, slot)).ok_or(IoError::Fenced)
+        slot.and_then(|slot| QuorumCall::new(cx, self.id, slot)).ok_or(IoError::Fenced)
     }
 
     fn draw_stamp(&self, cx: &mut Context) -> Stamp {
-        cx.draw_stamp(self.fence().generation)
+        cx.draw_stamp(self.fencing_token().generation)
     }
 
-    fn fence(&self) -> FencingToken {
-        match (self.subject, &self.piece.purpose) {
-            (Subject::Disk(fence), _) => fence,
-            (Subject::Transfer(disk), Purpose::Transfer { transfer, .. }) => {
+    fn fencing_token(&self) -> FencingToken {
+        match (self.io_target, &self.piece.purpose) {
+            (IoTarget::Disk(token), _) => token,
+            (IoTarget::Transfer(disk), Purpose::Transfer { transfer, .. }) => {
                 FencingToken { disk, generation: transfer.generation() }
             }
-            (subject, _) => unreachable!("wrote to {subject:?}"),
+            (io_target, _) => unreachable!("wrote to {io_target:?}"),
         }
     }
 }
 
-fn caution(cx: &Context, subject: Subject, piece: &Piece) -> Caution {
-    let unclean = |fence: FencingToken| cx.view.disk(fence.disk).is_none_or(|disk| disk.unclean);
-    match (&piece.purpose, subject) {
-        (Purpose::Rewrite, _) => Caution::Rewrite,
-        (Purpose::Read | Purpose::Status { .. }, Subject::Disk(fence)) if unclean(fence) => Caution::HearAll,
+fn read_level(cx: &Context, io_target: IoTarget, piece: &Piece) -> ReadLevel {
+    let unclean = |token: FencingToken| cx.view.disk(token.disk).is_none_or(|disk| disk.unclean);
+    match (&piece.purpose, io_target) {
+        (Purpose::Restamp, _) => ReadLevel::Restamp,
+        (Purpose::Read | Purpose::Status { .. }, IoTarget::Disk(token)) if unclean(token) => ReadLevel::All,
         // Zeroes are not written over zeroes, so a dead writer's write on a replica that was not heard would stay (unclean-disk rule).
-        (purpose, Subject::Disk(fence)) if purpose.zeroes() && unclean(fence) => Caution::HearAll,
-        _ => Caution::None,
+        (purpose, IoTarget::Disk(token)) if purpose.zeroes() && unclean(token) => ReadLevel::All,
+        _ => ReadLevel::Quorum,
     }
 }

@@ -28,7 +28,7 @@ pub(crate) enum Purpose {
         data: Bytes,
     },
     /// Gives a fresh stamp to each block that lacks one of this generation, for the consistency check.
-    Rewrite,
+    Restamp,
     /// Finds the versions of a transfer's blocks, or with `copy` copies them.
     Transfer {
         transfer: Transfer,
@@ -58,7 +58,7 @@ impl Purpose {
 }
 
 #[derive(Debug)]
-pub(crate) enum Yield {
+pub(crate) enum PieceResult {
     Done,
     Blocks(Blocks),
     /// For each block, whether it is sure to read as zeroes.

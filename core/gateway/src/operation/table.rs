@@ -10,14 +10,14 @@ use crate::context::{Context, OperationId};
 use crate::jobs::transfer::Step;
 use crate::numbered::Numbered;
 use crate::operation::locks::Locks;
-use crate::operation::piece::{Piece, Yield};
-use crate::operation::target::Subject;
+use crate::operation::piece::{Piece, PieceResult};
+use crate::operation::target::IoTarget;
 use crate::operation::{Operation, Progress};
-use crate::quorum::tracker::Links;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug, Default)]
 pub(crate) struct Operations {
-    running: Numbered<Box<(Operation, Owner)>>,
+    running: Numbered<Box<(Operation, Requester)>>,
     next_id: OperationId,
     locks: Locks,
     /// Operations that have their lock and have not begun.
@@ -25,31 +25,31 @@ pub(crate) struct Operations {
     timers: BTreeSet<(Time, OperationId)>,
     /// A consistency check uses the links as an operation does, and so has an id like one.
     consistency_checks: BTreeMap<OperationId, DiskId>,
-    pub news: VecDeque<News>,
+    pub events: VecDeque<OperationEvent>,
 }
 
 /// Who waits for an operation.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Owner {
+pub(crate) enum Requester {
     Guest { request: u64, part: usize },
     ConsistencyCheck,
     Copier { copier: u64, step: Step },
 }
 
 #[derive(Debug)]
-pub(crate) enum News {
-    Ended { owner: Owner, subject: Subject, result: Result<Yield, IoError> },
-    Stranded(FencingToken),
+pub(crate) enum OperationEvent {
+    Ended { requester: Requester, io_target: IoTarget, result: Result<PieceResult, IoError> },
+    NeedsNewGeneration(FencingToken),
 }
 
 impl Operations {
-    pub(crate) fn start(&mut self, cx: &Context, subject: Subject, piece: Piece, owner: Owner) {
+    pub(crate) fn start(&mut self, cx: &Context, io_target: IoTarget, piece: Piece, requester: Requester) {
         let id = self.new_id();
-        let operation = Operation::new(cx, id, subject, piece);
-        if operation.claim(&mut self.locks) {
+        let operation = Operation::new(cx, id, io_target, piece);
+        if operation.lock(&mut self.locks) {
             self.granted.push_back(id);
         }
-        self.running.insert(id.0, Box::new((operation, owner)));
+        self.running.insert(id.0, Box::new((operation, requester)));
     }
 
     pub(crate) fn new_consistency_check(&mut self, disk: DiskId) -> OperationId {
@@ -67,29 +67,32 @@ impl Operations {
     }
 
     /// Whether every write, write-back and rewrite of the disk has been acknowledged (unclean-disk rule).
-    pub(crate) fn has_drained(&self, disk: DiskId) -> bool {
+    pub(crate) fn is_quiesced(&self, disk: DiskId) -> bool {
         self.locks.is_idle(disk)
     }
 
     /// Whether [`leave_generation`](Self::leave_generation) would end any operation of the disk.
     pub(crate) fn has_any_under_a_generation(&self, disk: DiskId) -> bool {
-        self.running.iter().any(|(_, it)| it.0.subject.fence().is_some_and(|fence| fence.disk == disk))
+        self.running
+            .iter()
+            .any(|(_, it)| it.0.io_target.fencing_token().is_some_and(|token| token.disk == disk))
     }
 
     /// The operations that wait for a fault in their slot to end, and those that wait for the locks of such.
-    pub(crate) fn stalled(&self, cx: &Context, links: &Links) -> Vec<(Subject, Owner)> {
+    pub(crate) fn stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> Vec<(IoTarget, Requester)> {
         let mut stalled = Vec::new();
         let mut ranges: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         // Locks are granted in the order of arrival, which is this order.
         for (_, entry) in self.running.iter() {
-            let (operation, owner) = entry.as_ref();
-            let (object, range) = ((operation.subject.disk(), operation.piece.index), operation.piece.range);
+            let (operation, requester) = entry.as_ref();
+            let (object, range) =
+                ((operation.io_target.disk(), operation.piece.index), operation.piece.range);
             let overlaps = |&(start, end): &(u16, u16)| range.overlaps(BlockRange::new(start, end));
             let is_behind_one =
                 operation.awaits_lock() && ranges.get(&object).is_some_and(|it| it.iter().any(overlaps));
-            if is_behind_one || operation.is_stalled(cx, links) {
+            if is_behind_one || operation.is_stalled(cx, tracker) {
                 ranges.entry(object).or_default().insert((range.start, range.end));
-                stalled.push((operation.subject, *owner));
+                stalled.push((operation.io_target, *requester));
             }
         }
         stalled
@@ -98,61 +101,68 @@ impl Operations {
     pub(crate) fn accept(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         id: OperationId,
         node: NodeId,
         reply: Reply,
     ) {
-        self.step(cx, links, id, |operation, cx, _| {
+        self.step(cx, tracker, id, |operation, cx, _| {
             operation.accept(cx, node, reply);
             Ok(())
         });
     }
 
-    pub(crate) fn wake(&mut self, cx: &mut Context, links: &mut Links, id: OperationId) {
-        self.step(cx, links, id, |_, _, _| Ok(()));
+    pub(crate) fn wake(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, id: OperationId) {
+        self.step(cx, tracker, id, |_, _, _| Ok(()));
     }
 
-    pub(crate) fn enter_epoch(&mut self, cx: &mut Context, links: &mut Links) {
+    pub(crate) fn enter_epoch(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
         for id in Vec::from_iter(self.running.iter().map(|(id, _)| OperationId(id))) {
-            self.step(cx, links, id, |operation, cx, links| operation.enter_epoch(cx, links));
+            self.step(cx, tracker, id, |operation, cx, tracker| operation.enter_epoch(cx, tracker));
         }
     }
 
     /// Ends the generation of `disk`'s operations, and returns a guest's pieces, in their order, to be started
     /// again. That is safe for a write because a generation that replaces a busy one is unclean.
-    pub(crate) fn leave_generation(&mut self, links: &mut Links, disk: DiskId) -> Vec<(Piece, Owner)> {
-        let of_disk =
-            |operation: &Operation| operation.subject.fence().is_some_and(|fence| fence.disk == disk);
+    pub(crate) fn leave_generation(
+        &mut self,
+        tracker: &mut ReplicaTracker,
+        disk: DiskId,
+    ) -> Vec<(Piece, Requester)> {
+        let of_disk = |operation: &Operation| {
+            operation.io_target.fencing_token().is_some_and(|token| token.disk == disk)
+        };
         let ids = Vec::from_iter(self.running.iter().filter(|(_, it)| of_disk(&it.0)).map(|(id, _)| id));
         let ended = Vec::from_iter(ids.into_iter().filter_map(|id| self.running.remove(id)).map(|it| *it));
         self.locks.clear(disk);
         let mut unfinished = Vec::new();
-        for (operation, owner) in ended {
-            operation.round().inspect(|round| round.end(links));
-            match owner {
-                _ if operation.is_out_of_space() => self.fail(owner, operation.subject, IoError::NoSpace),
-                Owner::Guest { .. } => unfinished.push((operation.piece, owner)),
-                Owner::ConsistencyCheck | Owner::Copier { .. } => {
-                    self.fail(owner, operation.subject, IoError::Fenced)
+        for (operation, requester) in ended {
+            operation.call().inspect(|call| call.end(tracker));
+            match requester {
+                _ if operation.is_out_of_space() => {
+                    self.fail(requester, operation.io_target, IoError::NoSpace)
+                }
+                Requester::Guest { .. } => unfinished.push((operation.piece, requester)),
+                Requester::ConsistencyCheck | Requester::Copier { .. } => {
+                    self.fail(requester, operation.io_target, IoError::Fenced)
                 }
             }
         }
         unfinished
     }
 
-    pub(crate) fn fail(&mut self, owner: Owner, subject: Subject, error: IoError) {
-        self.news.push_back(News::Ended { owner, subject, result: Err(error) });
+    pub(crate) fn fail(&mut self, requester: Requester, io_target: IoTarget, error: IoError) {
+        self.events.push_back(OperationEvent::Ended { requester, io_target, result: Err(error) });
     }
 
     /// Begins one operation that has its lock, or wakes one whose time has come. Says whether there was one.
-    pub(crate) fn run_one(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+    pub(crate) fn run_one(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         if let Some(id) = self.granted.pop_front() {
-            self.step(cx, links, id, |operation, cx, _| operation.begin(cx));
+            self.step(cx, tracker, id, |operation, cx, _| operation.begin(cx));
         } else if self.deadline() <= cx.now
             && let Some((_, id)) = self.timers.pop_first()
         {
-            self.wake(cx, links, id);
+            self.wake(cx, tracker, id);
         } else {
             return false;
         }
@@ -172,28 +182,30 @@ impl Operations {
     fn step(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         id: OperationId,
-        input: impl FnOnce(&mut Operation, &mut Context, &mut Links) -> Result<(), IoError>,
+        input: impl FnOnce(&mut Operation, &mut Context, &mut ReplicaTracker) -> Result<(), IoError>,
     ) {
-        let Some((operation, owner)) = self.running.get_mut(id.0).map(AsMut::as_mut) else { return };
-        let progress = match input(operation, cx, links) {
-            Ok(()) => operation.advance(cx, links),
+        let Some((operation, requester)) = self.running.get_mut(id.0).map(AsMut::as_mut) else { return };
+        let progress = match input(operation, cx, tracker) {
+            Ok(()) => operation.advance(cx, tracker),
             Err(error) => Progress::Ended(Err(error)),
         };
-        match (progress, operation.subject) {
-            (Progress::Stranded, Subject::Disk(fence)) => self.news.push_back(News::Stranded(fence)),
-            (Progress::StartAgain, subject) => {
-                self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
-                self.granted.extend(operation.claim(&mut self.locks).then_some(id));
+        match (progress, operation.io_target) {
+            (Progress::NeedsNewGeneration, IoTarget::Disk(token)) => {
+                self.events.push_back(OperationEvent::NeedsNewGeneration(token))
             }
-            (Progress::Ended(result), subject) => {
-                operation.round().inspect(|round| round.end(links));
-                self.locks.release((subject.disk(), operation.piece.index), id, &mut self.granted);
-                self.news.push_back(News::Ended { owner: *owner, subject, result });
+            (Progress::StartAgain, io_target) => {
+                self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
+                self.granted.extend(operation.lock(&mut self.locks).then_some(id));
+            }
+            (Progress::Ended(result), io_target) => {
+                operation.call().inspect(|call| call.end(tracker));
+                self.locks.release((io_target.disk(), operation.piece.index), id, &mut self.granted);
+                self.events.push_back(OperationEvent::Ended { requester: *requester, io_target, result });
                 self.running.remove(id.0);
             }
-            _ => self.timers.extend(operation.wake_at(cx.now, links).map(|at| (at, id))),
+            _ => self.timers.extend(operation.wake_at(cx.now, tracker).map(|at| (at, id))),
         }
     }
 }

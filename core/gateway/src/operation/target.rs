@@ -7,11 +7,11 @@ use crate::context::Context;
 
 /// What an operation is about, and by what right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Subject {
+pub(crate) enum IoTarget {
     /// A disk that is attached here.
     Disk(FencingToken),
     /// A disk that is on its way here. Until it arrives it is read under its owner's generation, and not written.
-    Visit(FencingToken),
+    Unattached(FencingToken),
     Snapshot {
         disk: DiskId,
         id: SnapshotId,
@@ -20,10 +20,10 @@ pub(crate) enum Subject {
     Transfer(DiskId),
 }
 
-impl Subject {
-    pub(crate) fn fence(self) -> Option<FencingToken> {
+impl IoTarget {
+    pub(crate) fn fencing_token(self) -> Option<FencingToken> {
         match self {
-            Self::Disk(fence) | Self::Visit(fence) => Some(fence),
+            Self::Disk(token) | Self::Unattached(token) => Some(token),
             Self::Snapshot { .. } | Self::Transfer(_) => None,
         }
     }
@@ -31,7 +31,7 @@ impl Subject {
     pub(crate) fn disk(self) -> DiskId {
         match self {
             Self::Disk(FencingToken { disk, .. })
-            | Self::Visit(FencingToken { disk, .. })
+            | Self::Unattached(FencingToken { disk, .. })
             | Self::Snapshot { disk, .. }
             | Self::Transfer(disk) => disk,
         }
@@ -47,7 +47,7 @@ impl Subject {
     pub(crate) fn resolve(self, state: &State) -> Result<(Target, LayerId), IoError> {
         let disk = state.disk(self.disk()).ok_or(IoError::Fenced)?;
         match self {
-            Self::Disk(fence) | Self::Visit(fence) => Ok((Target::Disk(fence), disk.top)),
+            Self::Disk(token) | Self::Unattached(token) => Ok((Target::Disk(token), disk.top)),
             Self::Snapshot { id, .. } => {
                 let layer = disk.history.snapshot(id).ok_or(IoError::Fenced)?.layer;
                 Ok((Target::Sealed(layer), layer))
@@ -62,7 +62,7 @@ impl Subject {
     pub(crate) fn size(self, state: &State) -> Option<u64> {
         let disk = state.disk(self.disk())?;
         match self {
-            Self::Disk(_) | Self::Visit(_) | Self::Transfer(_) => Some(disk.size),
+            Self::Disk(_) | Self::Unattached(_) | Self::Transfer(_) => Some(disk.size),
             Self::Snapshot { id, .. } => disk.history.snapshot(id).map(|snapshot| snapshot.size),
         }
     }

@@ -14,10 +14,10 @@ use paddock_types::Time;
 use super::Fairness;
 
 #[derive(Debug)]
-pub(super) struct Habit {
-    savings: u64,
+pub(super) struct LoadClassifier {
+    credit: u64,
     /// How much more work it may do, other than lightly, and still be quiet.
-    grace: u64,
+    quiet_allowance: u64,
     period: Period,
 }
 
@@ -26,58 +26,66 @@ struct Period {
     began: Time,
     /// Up to here, time has been counted.
     counted: Time,
-    crowded_for: Duration,
+    backlogged_for: Duration,
     work: u64,
 }
 
-impl Habit {
+impl LoadClassifier {
     pub(super) fn new(now: Time, fairness: &Fairness) -> Self {
-        Self { savings: fairness.first_savings, grace: fairness.grace, period: Period::new(now) }
+        Self {
+            credit: fairness.initial_credit,
+            quiet_allowance: fairness.quiet_allowance,
+            period: Period::new(now),
+        }
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.savings == 0
+        self.credit == 0
     }
 
     pub(super) fn is_quiet(&self) -> bool {
-        self.grace > 0
+        self.quiet_allowance > 0
     }
 
     /// Says how the disk has been since the last call.
-    pub(super) fn count(&mut self, now: Time, was_crowded: bool) {
+    pub(super) fn count(&mut self, now: Time, was_backlogged: bool) {
         // All that happens in one turn has the same time, so this is rare under load.
-        if was_crowded && now != self.period.counted {
-            self.period.crowded_for += now - self.period.counted;
+        if was_backlogged && now != self.period.counted {
+            self.period.backlogged_for += now - self.period.counted;
         }
         self.period.counted = now;
     }
 
     pub(super) fn worked(&mut self, now: Time, weight: u64, fairness: &Fairness) {
         self.period.work += weight;
-        let Period { began, crowded_for, work, .. } = self.period;
+        let Period { began, backlogged_for, work, .. } = self.period;
         if now < began + fairness.period {
             return;
         }
         let eighth = (now - began) / 8;
         // A disk that gives way has gaps, in which the data of its next request arrives.
-        let keeps_up = crowded_for <= eighth * if self.is_busy() { 4 } else { 7 };
-        self.savings = match keeps_up {
-            true => (self.savings + work).min(fairness.most_savings),
-            false => self.savings.saturating_sub(work),
+        let keeps_up = backlogged_for <= eighth * if self.is_busy() { 4 } else { 7 };
+        self.credit = match keeps_up {
+            true => (self.credit + work).min(fairness.max_credit),
+            false => self.credit.saturating_sub(work),
         };
-        self.grace = if crowded_for <= eighth { fairness.grace } else { self.grace.saturating_sub(work) };
+        self.quiet_allowance = if backlogged_for <= eighth {
+            fairness.quiet_allowance
+        } else {
+            self.quiet_allowance.saturating_sub(work)
+        };
         self.period = Period::new(now);
     }
 
     /// It has asked for more at once than any hiccup explains.
-    pub(super) fn overreached(&mut self) {
-        (self.savings, self.grace) = (0, 0);
+    pub(super) fn note_oversized_load(&mut self) {
+        (self.credit, self.quiet_allowance) = (0, 0);
     }
 }
 
 impl Period {
     fn new(now: Time) -> Self {
-        Self { began: now, counted: now, crowded_for: Duration::ZERO, work: 0 }
+        Self { began: now, counted: now, backlogged_for: Duration::ZERO, work: 0 }
     }
 }
 
@@ -88,14 +96,14 @@ mod tests {
     #[test]
     fn a_busy_disk_needs_more_than_short_gaps_to_be_busy_no_longer() {
         let (fairness, mut millis) = (Fairness::default(), 0);
-        let mut habit = Habit::new(Time::ZERO, &fairness);
-        let mut is_busy_after_a_second = |crowded_tenths| {
+        let mut classifier = LoadClassifier::new(Time::ZERO, &fairness);
+        let mut is_busy_after_a_second = |backlogged_tenths| {
             for _ in 0..1000 {
                 millis += 1;
-                habit.count(Time::from_micros(millis * 1000), millis % 10 < crowded_tenths);
-                habit.worked(Time::from_micros(millis * 1000), 50, &fairness);
+                classifier.count(Time::from_micros(millis * 1000), millis % 10 < backlogged_tenths);
+                classifier.worked(Time::from_micros(millis * 1000), 50, &fairness);
             }
-            habit.is_busy()
+            classifier.is_busy()
         };
         assert_eq!([10, 7, 4, 7].map(&mut is_busy_after_a_second), [true, true, false, false]);
     }

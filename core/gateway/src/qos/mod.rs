@@ -7,7 +7,7 @@
 //! - The disks that want more, the *deep* ones, get equal parts of a *spare*.
 //! - A *busy* disk *gives way* while another is *quiet*: it keeps to its `window`, which widens as far as
 //!   that builds no queue, and its large requests are cut into slices.
-//!   When no disk is quiet, nobody would gain from that. A disk's `habit` says what it is.
+//!   When no disk is quiet, nobody would gain from that. A disk's `classifier` says what it is.
 //! - A piece that has *stalled* on a fault in its slot makes no work for the nodes, and leaves the window.
 
 mod classifier;
@@ -24,7 +24,7 @@ use paddock_types::Time;
 use paddock_wire::MAX_DATA_BLOCKS;
 use slab::Slab;
 
-use self::classifier::Habit;
+use self::classifier::LoadClassifier;
 use self::throttle::Throttle;
 use self::window::Window;
 use crate::ClientId;
@@ -57,15 +57,15 @@ pub(crate) struct Scheduler<T> {
 #[derive(Clone, Debug)]
 pub struct Fairness {
     pub window: u64,
-    pub spare: u64,
+    pub shared_window: u64,
     /// More work than this outstanding is a crowd. A disk that has none for an eighth of a period keeps up,
     /// and one that has none for seven eighths is in light use.
-    pub crowd: u64,
+    pub backlog_threshold: u64,
     pub period: Duration,
-    pub first_savings: u64,
-    pub most_savings: u64,
+    pub initial_credit: u64,
+    pub max_credit: u64,
     /// How much work a quiet disk may do, other than lightly, and remain one.
-    pub grace: u64,
+    pub quiet_allowance: u64,
     /// Busy disks give way for this long after each answer to a quiet one.
     pub quiet_memory: Duration,
     /// At the narrowest window. Slices grow with it.
@@ -84,7 +84,7 @@ pub(crate) struct FlowId(usize);
 pub(crate) struct Job<T> {
     pub weight: u64,
     /// If there is one, the piece counts as an operation of so many bytes towards the limits.
-    pub fare: Option<u32>,
+    pub charged_bytes: Option<u32>,
     pub piece: T,
 }
 
@@ -101,7 +101,7 @@ struct Flow<T> {
     stalled: usize,
     /// A large request is on its way from a client.
     is_receiving: bool,
-    habit: Habit,
+    classifier: LoadClassifier,
     /// While it gives way.
     window: Option<Window>,
 }
@@ -110,12 +110,12 @@ impl Default for Fairness {
     fn default() -> Self {
         Self {
             window: 8,
-            spare: 1024,
-            crowd: 32,
+            shared_window: 1024,
+            backlog_threshold: 32,
             period: Duration::from_millis(50),
-            first_savings: 16_000,
-            most_savings: 250_000,
-            grace: 8000,
+            initial_credit: 16_000,
+            max_credit: 250_000,
+            quiet_allowance: 8000,
             quiet_memory: Duration::from_millis(250),
             slice_blocks: 8,
             slowing_percent: 115,
@@ -146,7 +146,11 @@ impl<T> Scheduler<T> {
         let id = *self.by_export.entry(export.to_owned()).or_insert_with_key(|export| {
             let mut throttle = self.closed.remove(export).unwrap_or_default();
             throttle.set(limits);
-            FlowId(self.flows.insert(Flow::new(export.clone(), throttle, Habit::new(now, &self.fairness))))
+            FlowId(self.flows.insert(Flow::new(
+                export.clone(),
+                throttle,
+                LoadClassifier::new(now, &self.fairness),
+            )))
         });
         self.flows[id.0].clients += 1;
         self.by_client.insert(client, id);
@@ -181,8 +185,8 @@ impl<T> Scheduler<T> {
         let flow = &mut self.flows[id.0];
         flow.count_time(now, &self.fairness);
         flow.is_receiving = false;
-        if flow.load + weight > self.fairness.spare {
-            flow.habit.overreached();
+        if flow.load + weight > self.fairness.shared_window {
+            flow.classifier.note_oversized_load();
         }
         self.slice_blocks(now, id)
     }
@@ -203,15 +207,15 @@ impl<T> Scheduler<T> {
     /// or its being [`due`](Self::due) can change that.
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
         let flow = self.flows.get(id.0)?;
-        let fare = flow.waiting.front()?.fare;
+        let charged_bytes = flow.waiting.front()?.charged_bytes;
         // One piece may pass the bound, or a large one would never start.
         if let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window)
-            && (borrowed * self.deep_flows >= self.fairness.spare
+            && (borrowed * self.deep_flows >= self.fairness.shared_window
                 || self.width(now, id).is_some_and(|width| flow.under_way >= width))
         {
             return None;
         }
-        if let Some(Err(ready_at)) = fare.map(|bytes| self.flows[id.0].throttle.pass(now, bytes)) {
+        if let Some(Err(ready_at)) = charged_bytes.map(|bytes| self.flows[id.0].throttle.pass(now, bytes)) {
             self.timers.insert((ready_at, id));
             return None;
         }
@@ -243,8 +247,8 @@ impl<T> Scheduler<T> {
         } else {
             flow.window = None;
         }
-        flow.habit.worked(now, weight, fairness);
-        if flow.habit.is_quiet() {
+        flow.classifier.worked(now, weight, fairness);
+        if flow.classifier.is_quiet() {
             let until = now + self.fairness.quiet_memory;
             let other = self.quiet[usize::from(self.quiet[0].1 == Some(id))];
             self.quiet = [(until, Some(id)), other];
@@ -308,7 +312,8 @@ impl<T> Scheduler<T> {
     }
 
     fn gives_way(&self, now: Time, id: FlowId) -> bool {
-        self.flows[id.0].habit.is_busy() && (now < self.quiet_elsewhere || self.has_quiet_neighbour(now, id))
+        self.flows[id.0].classifier.is_busy()
+            && (now < self.quiet_elsewhere || self.has_quiet_neighbour(now, id))
     }
 
     fn has_quiet_neighbour(&self, now: Time, id: FlowId) -> bool {
@@ -340,7 +345,7 @@ impl<T> Scheduler<T> {
 }
 
 impl<T> Flow<T> {
-    fn new(export: String, throttle: Throttle, habit: Habit) -> Self {
+    fn new(export: String, throttle: Throttle, classifier: LoadClassifier) -> Self {
         Self {
             export,
             clients: 0,
@@ -350,14 +355,17 @@ impl<T> Flow<T> {
             load: 0,
             stalled: 0,
             is_receiving: false,
-            habit,
+            classifier,
             window: None,
         }
     }
 
     /// Comes before every change. What waits here may stand for much more in the client's socket.
     fn count_time(&mut self, now: Time, fairness: &Fairness) {
-        self.habit.count(now, self.load > fairness.crowd || self.is_receiving || !self.waiting.is_empty());
+        self.classifier.count(
+            now,
+            self.load > fairness.backlog_threshold || self.is_receiving || !self.waiting.is_empty(),
+        );
         self.window.iter_mut().for_each(|window| window.count(now, self.under_way));
     }
 }

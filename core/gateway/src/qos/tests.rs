@@ -43,7 +43,7 @@ fn run_at(travel_micros: u64, seconds: u64, guests: &[Guest]) -> Vec<Seen> {
             while seen[guest].outstanding < depth(micros) {
                 seen[guest].outstanding += 1;
                 scheduler.expect(now, FlowId(guest), weight);
-                scheduler.push(now, FlowId(guest), Job { weight, fare: Some(0), piece: micros });
+                scheduler.push(now, FlowId(guest), Job { weight, charged_bytes: Some(0), piece: micros });
             }
             while let Some(asked) = scheduler.pop(now, FlowId(guest)) {
                 free_at = micros.max(free_at) + weight * SERVICE_MICROS;
@@ -102,7 +102,7 @@ fn a_request_larger_than_the_spare_gives_way_at_once_but_not_to_its_own_disk() {
         scheduler.join(now, ClientId(it), &it.to_string(), Limits::default());
         scheduler.flow_of(ClientId(it)).unwrap()
     });
-    scheduler.push(now, first, Job { weight: 1, fare: None, piece: () });
+    scheduler.push(now, first, Job { weight: 1, charged_bytes: None, piece: () });
     scheduler.pop(now, first);
     scheduler.end(now, first, 1);
     assert_eq!(scheduler.expect(now, second, 1000), None);
@@ -116,8 +116,8 @@ fn a_quiet_disk_whose_requests_pile_up_behind_its_neighbours_is_still_given_way_
     let mut guests: Vec<Guest> = vec![(&|_| 200, 8); 50];
     guests.push((&piles_up, 1));
     // The spare would come on top of the neighbours' windows.
-    let Fairness { window, spare, .. } = Fairness::default();
-    assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + spare / 2));
+    let Fairness { window, shared_window, .. } = Fairness::default();
+    assert!(run(&guests)[50].work > 30 * SECOND / SERVICE_MICROS / (50 * window + shared_window / 2));
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn a_disk_whose_writes_are_slow_to_arrive_does_not_pass_for_one_that_keeps_up() 
         let [begins, arrives, ends] = [0, 2000, 4000].map(|it| Time::from_micros(number * 4000 + it));
         scheduler.begin_receiving(begins, FlowId(0));
         let gives_way = scheduler.expect(arrives, FlowId(0), 172).is_some();
-        scheduler.push(arrives, FlowId(0), Job { weight: 172, fare: None, piece: () });
+        scheduler.push(arrives, FlowId(0), Job { weight: 172, charged_bytes: None, piece: () });
         scheduler.pop(arrives, FlowId(0));
         scheduler.end(ends, FlowId(0), 172);
         gives_way

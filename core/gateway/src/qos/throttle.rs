@@ -7,7 +7,7 @@ use paddock_membership::Limits;
 use paddock_types::Time;
 
 /// A loop wakes late, by a millisecond or more. With less saved up than this, a disk would miss its rate.
-const LEAST_BURST: Duration = Duration::from_millis(20);
+const MIN_BURST: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Default)]
 pub(super) struct Throttle {
@@ -62,7 +62,7 @@ impl Throttle {
     }
 
     fn burst(&self) -> Duration {
-        self.limits.burst.max(LEAST_BURST)
+        self.limits.burst.max(MIN_BURST)
     }
 
     /// New limits start with a full bucket, so that raising a tiny limit frees the disk at once.

@@ -18,7 +18,7 @@ pub(super) struct Window {
     width: u64,
     /// The least that work has taken in any period of this cycle. `None` in its first, or in the window's,
     /// whose work began before it and so looks quicker than it is.
-    least_micros: Option<u64>,
+    min_micros: Option<u64>,
     period: Period,
 }
 
@@ -35,7 +35,7 @@ struct Period {
 
 impl Window {
     pub(super) fn new(now: Time, fairness: &Fairness) -> Self {
-        Self { width: fairness.window, least_micros: None, period: Period::new(now, fairness) }
+        Self { width: fairness.window, min_micros: None, period: Period::new(now, fairness) }
     }
 
     pub(super) fn width(&self, fairness: &Fairness) -> u64 {
@@ -59,13 +59,13 @@ impl Window {
         let Period { number, waited, work, leeway, .. } = std::mem::replace(&mut self.period, next);
         // Little's law.
         let micros = (waited / work).max(1);
-        let least = self.least_micros.map(|least| least.min(micros));
-        self.least_micros = (number / CYCLE == self.period.number / CYCLE).then(|| least.unwrap_or(u64::MAX));
+        let least = self.min_micros.map(|least| least.min(micros));
+        self.min_micros = (number / CYCLE == self.period.number / CYCLE).then(|| least.unwrap_or(u64::MAX));
         if let Some(least) = least.filter(|_| number % CYCLE >= PROBE) {
             let affordable = (self.width * least * (leeway / work) / 100 + micros / 2) / micros;
             // A width that was not used has not been tried.
             let used = waited / period_micros(fairness);
-            self.width = affordable.min(2 * used).min(fairness.spare).max(fairness.window);
+            self.width = affordable.min(2 * used).min(fairness.shared_window).max(fairness.window);
         }
     }
 }

@@ -11,20 +11,20 @@ use paddock_wire::{Refusal, Reply, ReplyBody, RequestBody, RequestId};
 use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
-use crate::quorum::tracker::{Fate, Links};
+use crate::quorum::tracker::{ReplicaTracker, RequestStatus};
 
 #[derive(Debug)]
-pub(crate) struct Round {
+pub(crate) struct QuorumCall {
     operation: OperationId,
     epoch: Epoch,
     slot_id: SlotId,
     pub slot: Slot,
-    calls: SmallVec<[Call; 4]>,
+    entries: SmallVec<[ReplicaCall; 4]>,
 }
 
 /// The round's dealings with one replica.
 #[derive(Debug)]
-struct Call {
+struct ReplicaCall {
     node: NodeId,
     /// Replies to earlier requests were for another round, or for less than is wanted now.
     first: Option<RequestId>,
@@ -38,7 +38,7 @@ enum CallState {
     /// The link is closed, and will wake the operation when it opens.
     Waiting,
     /// It is asked only if the others have not sufficed by then.
-    Spared {
+    Postponed {
         until: Time,
     },
     Asked {
@@ -52,7 +52,7 @@ enum CallState {
     Answered,
 }
 
-impl Round {
+impl QuorumCall {
     /// `None` if the slot is gone, because what used it was removed.
     pub(crate) fn new(cx: &Context, operation: OperationId, slot_id: SlotId) -> Option<Self> {
         let slot = cx.view.slot(slot_id)?;
@@ -62,7 +62,7 @@ impl Round {
             epoch: cx.view.epoch(),
             slot_id,
             slot,
-            calls: slot.all_replicas().map(Call::new).collect(),
+            entries: slot.all_replicas().map(ReplicaCall::new).collect(),
         })
     }
 
@@ -79,76 +79,80 @@ impl Round {
     pub(crate) fn ask(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         node: NodeId,
         ask: impl FnOnce() -> RequestBody,
     ) -> bool {
         let operation = self.operation;
-        let call = self.call_mut(node);
-        let due = match call.state {
+        let entry = self.entry_mut(node);
+        let due = match entry.state {
             CallState::Unasked | CallState::Waiting => true,
-            CallState::Asked { request, again_at } => again_at <= cx.now || links.fate(request) == Fate::Lost,
-            CallState::Refused { again_at, .. } | CallState::Spared { until: again_at } => again_at <= cx.now,
+            CallState::Asked { request, again_at } => {
+                again_at <= cx.now || tracker.status(request) == RequestStatus::Lost
+            }
+            CallState::Refused { again_at, .. } | CallState::Postponed { until: again_at } => {
+                again_at <= cx.now
+            }
             CallState::Answered => false,
         };
         if !due || !cx.view.is_present(node) {
             return false;
         }
-        if let CallState::Asked { request, again_at } = &mut call.state
-            && let Some(until) = links.queued_until(cx, *request)
+        if let CallState::Asked { request, again_at } = &mut entry.state
+            && let Some(until) = tracker.queued_until(cx, *request)
         {
             *again_at = until;
             return false;
         }
-        let Some(request) = links.send(cx, node, operation, ask()) else {
-            call.state = CallState::Waiting;
+        let Some(request) = tracker.send(cx, node, operation, ask()) else {
+            entry.state = CallState::Waiting;
             return false;
         };
-        call.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, call.tries) };
-        call.first.get_or_insert(request);
-        call.tries += 1;
+        entry.state = CallState::Asked { request, again_at: cx.now + backoff(cx.tuning.resend, entry.tries) };
+        entry.first.get_or_insert(request);
+        entry.tries += 1;
         true
     }
 
     pub(crate) fn ask_all(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         ask: impl Fn(NodeId) -> RequestBody,
     ) {
         for node in self.slot.all_replicas() {
-            self.ask(cx, links, node, || ask(node));
+            self.ask(cx, tracker, node, || ask(node));
         }
     }
 
     /// Forgets all answers, so that the same replicas can be asked something else.
-    pub(crate) fn restart(&mut self, links: &mut Links) {
-        self.end(links);
-        self.calls.iter_mut().for_each(|call| *call = Call::new(call.node));
+    pub(crate) fn restart(&mut self, tracker: &mut ReplicaTracker) {
+        self.end(tracker);
+        self.entries.iter_mut().for_each(|entry| *entry = ReplicaCall::new(entry.node));
     }
 
     /// Puts off the first question to `node`.
-    pub(crate) fn spare(&mut self, node: NodeId, until: Time) {
-        let call = self.call_mut(node);
-        if call.state == CallState::Unasked {
-            call.state = CallState::Spared { until };
+    pub(crate) fn postpone(&mut self, node: NodeId, until: Time) {
+        let entry = self.entry_mut(node);
+        if entry.state == CallState::Unasked {
+            entry.state = CallState::Postponed { until };
         }
     }
 
     /// Lets a replica that has answered be asked something more.
     pub(crate) fn reopen(&mut self, node: NodeId) {
-        let call = self.call_mut(node);
-        if call.state == CallState::Answered {
-            *call = Call::new(node);
+        let entry = self.entry_mut(node);
+        if entry.state == CallState::Answered {
+            *entry = ReplicaCall::new(node);
         }
     }
 
     /// The same, but not before a while has passed.
     pub(crate) fn reopen_later(&mut self, cx: &Context, node: NodeId) {
-        let call = self.call_mut(node);
-        if call.state == CallState::Answered {
+        let entry = self.entry_mut(node);
+        if entry.state == CallState::Answered {
             let state = CallState::Refused { full: false, again_at: cx.now + cx.tuning.resend };
-            *call = Call { state, ..Call::new(node) };
+            *entry = ReplicaCall { state, ..ReplicaCall::new(node) };
         }
     }
 
@@ -160,15 +164,15 @@ impl Round {
         reply: Reply,
         fits: impl FnOnce(ReplyBody) -> Option<T>,
     ) -> Option<T> {
-        let call = self.calls.iter_mut().find(|call| call.node == node)?;
-        if call.first.is_none_or(|first| reply.id < first) || call.state == CallState::Answered {
+        let entry = self.entries.iter_mut().find(|entry| entry.node == node)?;
+        if entry.first.is_none_or(|first| reply.id < first) || entry.state == CallState::Answered {
             return None;
         }
         let full = reply.answer == ReplyBody::Refused(Refusal::Full);
         let answer = (reply.epoch == self.epoch).then(|| fits(reply.answer)).flatten();
-        call.state = match answer {
+        entry.state = match answer {
             Some(_) => CallState::Answered,
-            None => CallState::Refused { full, again_at: cx.now + backoff(cx.tuning.retry, call.tries - 1) },
+            None => CallState::Refused { full, again_at: cx.now + backoff(cx.tuning.retry, entry.tries - 1) },
         };
         answer
     }
@@ -198,50 +202,52 @@ impl Round {
     }
 
     /// Whether an answer from `node` is on its way, and not yet late.
-    pub(crate) fn expects(&self, links: &Links, node: NodeId) -> bool {
-        matches!(self.state(node), CallState::Asked { request, .. } if links.fate(request) == Fate::Pending)
+    pub(crate) fn expects(&self, tracker: &ReplicaTracker, node: NodeId) -> bool {
+        matches!(self.state(node), CallState::Asked { request, .. } if tracker.status(request) == RequestStatus::Pending)
     }
 
     /// When a replica may next be asked again. Only an overdue request needs a timer: the links wake
     /// the operation when one becomes overdue, and most rounds are over before that.
-    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
-        let again_at = |call: &Call| match call.state {
-            CallState::Asked { request, again_at } if links.fate(request) != Fate::Pending => Some(again_at),
-            CallState::Refused { again_at, .. } | CallState::Spared { until: again_at } => Some(again_at),
+    pub(crate) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
+        let again_at = |entry: &ReplicaCall| match entry.state {
+            CallState::Asked { request, again_at } if tracker.status(request) != RequestStatus::Pending => {
+                Some(again_at)
+            }
+            CallState::Refused { again_at, .. } | CallState::Postponed { until: again_at } => Some(again_at),
             _ => None,
         };
-        self.calls.iter().filter_map(again_at).filter(|&at| at > now).min()
+        self.entries.iter().filter_map(again_at).filter(|&at| at > now).min()
     }
 
     /// Ends a round that wrote something: whoever has not stored it will get it late, or be told.
-    pub(crate) fn leave_stragglers(&self, cx: &Context, links: &mut Links) {
-        for call in &self.calls {
-            match call.state {
+    pub(crate) fn hand_off_unanswered(&self, cx: &Context, tracker: &mut ReplicaTracker) {
+        for entry in &self.entries {
+            match entry.state {
                 CallState::Answered => {}
                 CallState::Asked { request, .. } => {
-                    links.leave_behind(cx, call.node, self.slot_id, Some(request))
+                    tracker.hand_off(cx, entry.node, self.slot_id, Some(request))
                 }
-                _ => links.leave_behind(cx, call.node, self.slot_id, None),
+                _ => tracker.hand_off(cx, entry.node, self.slot_id, None),
             }
         }
     }
 
-    pub(crate) fn end(&self, links: &mut Links) {
-        for call in self.calls.iter().filter(|call| call.state == CallState::Waiting) {
-            links.stop_waiting(call.node, self.operation);
+    pub(crate) fn end(&self, tracker: &mut ReplicaTracker) {
+        for entry in self.entries.iter().filter(|entry| entry.state == CallState::Waiting) {
+            tracker.stop_waiting(entry.node, self.operation);
         }
     }
 
     fn state(&self, node: NodeId) -> CallState {
-        self.calls.iter().find(|call| call.node == node).expect("only replicas are asked").state
+        self.entries.iter().find(|entry| entry.node == node).expect("only replicas are asked").state
     }
 
-    fn call_mut(&mut self, node: NodeId) -> &mut Call {
-        self.calls.iter_mut().find(|call| call.node == node).expect("only replicas are asked")
+    fn entry_mut(&mut self, node: NodeId) -> &mut ReplicaCall {
+        self.entries.iter_mut().find(|entry| entry.node == node).expect("only replicas are asked")
     }
 }
 
-impl Call {
+impl ReplicaCall {
     fn new(node: NodeId) -> Self {
         Self { node, first: None, state: CallState::Unasked, tries: 0 }
     }

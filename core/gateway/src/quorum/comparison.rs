@@ -11,12 +11,12 @@ use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::quorum::call::Round;
-use crate::quorum::tracker::Links;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
 pub(crate) struct Comparison {
-    pub round: Round,
+    pub call: QuorumCall,
     layer: LayerId,
     index: ObjectIndex,
     range: BlockRange,
@@ -34,13 +34,13 @@ struct BlockCopy<'a> {
 
 impl Comparison {
     pub(crate) fn new(
-        round: Round,
+        call: QuorumCall,
         layer: LayerId,
         index: ObjectIndex,
         range: BlockRange,
         with_data: bool,
     ) -> Self {
-        Self { round, layer, index, range, with_data, answers: Vec::new() }
+        Self { call, layer, index, range, with_data, answers: Vec::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -52,22 +52,22 @@ impl Comparison {
             }
             _ => None,
         };
-        self.answers.extend(self.round.accept(cx, node, reply, fits));
+        self.answers.extend(self.call.accept(cx, node, reply, fits));
     }
 
     /// Asks whoever must be asked now. Says whether every replica has answered.
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> bool {
-        if !self.round.all_are_up(cx) {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
+        if !self.call.all_are_up(cx) {
             return false;
         }
         let Self { layer, index, range, with_data, .. } = *self;
-        self.round.ask_all(cx, links, |_| RequestBody::Read {
+        self.call.ask_all(cx, tracker, |_| RequestBody::Read {
             target: Target::Layer(layer),
             index,
             range,
             with_data,
         });
-        self.round.all_have_answered()
+        self.call.all_have_answered()
     }
 
     /// The highest version of each block on any replica.
@@ -94,7 +94,7 @@ impl Comparison {
                 // same generation, and so stays below every stamp in the layers above.
                 let stamp = Stamp { sequence: version.stamp.sequence + 1, ..version.stamp };
                 write.push(Version { stamp, ..version }, data);
-            } else if !self.round.replicas().has_enough_copies(|node| tied().any(|copy| copy.replica == node))
+            } else if !self.call.replicas().has_enough_copies(|node| tied().any(|copy| copy.replica == node))
             {
                 write.push(version, data);
             } else {

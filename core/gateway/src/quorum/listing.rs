@@ -9,12 +9,12 @@ use paddock_types::{LayerId, NodeId, ObjectIndex};
 use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody};
 
 use crate::context::Context;
-use crate::quorum::call::Round;
-use crate::quorum::tracker::Links;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
 pub(crate) struct Listing {
-    pub round: Round,
+    pub call: QuorumCall,
     layer: LayerId,
     /// What kind of transfer the list is for.
     origin: Origin,
@@ -30,8 +30,8 @@ struct ReplicaList {
 }
 
 impl Listing {
-    pub(crate) fn new(round: Round, layer: LayerId, origin: Origin, from: ObjectIndex) -> Self {
-        Self { round, layer, origin, from, answers: BTreeMap::new() }
+    pub(crate) fn new(call: QuorumCall, layer: LayerId, origin: Origin, from: ObjectIndex) -> Self {
+        Self { call, layer, origin, from, answers: BTreeMap::new() }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
@@ -41,26 +41,26 @@ impl Listing {
             }
             _ => None,
         };
-        if let Some(list) = self.round.accept(cx, node, reply, fits) {
+        if let Some(list) = self.call.accept(cx, node, reply, fits) {
             self.answers.insert(node, list);
         }
     }
 
     /// Asks whoever must be asked now. `None` until enough replicas have answered.
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<IndexPage> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<IndexPage> {
         if self.has_heard_enough(cx) {
             return Some(self.union());
         }
-        if matches!(self.origin, Origin::Replicas(_)) && !self.round.all_are_up(cx) {
+        if matches!(self.origin, Origin::Replicas(_)) && !self.call.all_are_up(cx) {
             return None;
         }
         // A replica that was still catching up may have finished by the time that it is asked again.
         for (&node, _) in self.answers.iter().filter(|(_, list)| !list.caught_up) {
-            self.round.reopen_later(cx, node);
+            self.call.reopen_later(cx, node);
         }
         let Self { layer, from, .. } = *self;
-        let (slot, with_chain) = (self.round.slot_id(), matches!(self.origin, Origin::Base(_)));
-        self.round.ask_all(cx, links, |_| RequestBody::List { layer, with_chain, slot, from });
+        let (slot, with_chain) = (self.call.slot_id(), matches!(self.origin, Origin::Base(_)));
+        self.call.ask_all(cx, tracker, |_| RequestBody::List { layer, with_chain, slot, from });
         None
     }
 
@@ -68,7 +68,7 @@ impl Listing {
     /// no replica is left to hear. It must count then: a full replica may need this very coalesce to catch up.
     /// An unverified copy counts only together with its verifiers (rejoin rule).
     fn has_heard_enough(&self, cx: &Context) -> bool {
-        let slot = self.round.slot;
+        let slot = self.call.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
         // A reconciliation looks for what only one replica has.
         if let Origin::Replicas(_) = self.origin {
@@ -76,11 +76,11 @@ impl Listing {
         }
         let is_gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || slot.is_old_replica(node) && !cx.view.trusts(node, self.round.slot_id())
+                || slot.is_old_replica(node) && !cx.view.trusts(node, self.call.slot_id())
         };
         let is_backed = |node| {
             self.answers.contains_key(&node)
-                && cx.view.is_backed(node, self.round.slot_id(), |it| self.answers.contains_key(&it))
+                && cx.view.is_backed(node, self.call.slot_id(), |it| self.answers.contains_key(&it))
         };
         slot.replica_set().is_read_quorum(has_caught_up)
             || slot.replica_set().is_read_quorum(is_backed)

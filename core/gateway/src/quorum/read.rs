@@ -11,19 +11,19 @@ use smallvec::SmallVec;
 use crate::IoError;
 use crate::context::Context;
 use crate::operation::compose::shows_damage;
-use crate::quorum::call::Round;
-use crate::quorum::resolver::{Burial, Finding, Remedy, Standard, Tally, Verdict};
+use crate::quorum::call::QuorumCall;
+use crate::quorum::resolver::{OrphanUndo, ReadPolicy, ReadRepair, ReadResolver, ReadResult, Resolution};
 use crate::quorum::spread;
-use crate::quorum::tracker::{Links, Promptness};
+use crate::quorum::tracker::{Promptness, ReplicaTracker};
 
 /// Waking a node costs more than a read of this size, so one goes to replicas that are being asked anyway.
 const SMALL_BLOCKS: u16 = 4;
 
 #[derive(Debug)]
-pub(crate) struct Reading {
-    pub round: Round,
-    question: Question,
-    tally: Tally,
+pub(crate) struct QuorumRead {
+    pub call: QuorumCall,
+    spec: ReadSpec,
+    resolver: ReadResolver,
     asked_for_data: SmallVec<[NodeId; 2]>,
     /// The replicas that have answered although they have had no room to catch up.
     unresynced: SmallVec<[NodeId; 2]>,
@@ -34,35 +34,35 @@ pub(crate) struct Reading {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Question {
+pub(crate) struct ReadSpec {
     /// The disk for whose sake it is asked.
     pub disk: DiskId,
     pub target: Target,
     pub index: ObjectIndex,
     pub range: BlockRange,
     pub with_data: bool,
-    pub caution: Caution,
-    pub may_bury: bool,
+    pub read_level: ReadLevel,
+    pub may_undo_orphans: bool,
     /// The read decides whether zeroes need to be written.
     pub is_for_discard: bool,
     /// Stamps of earlier generations than this are not written back.
     pub sealed_before: Generation,
     /// A block with no good copy is an answer like any other, to be stored as it is. That ends all hope for it,
     /// so every replica must be heard first, even one that is `Out`.
-    pub carries_damage: bool,
+    pub copies_damage: bool,
 }
 
 /// What to do about a winner of an earlier generation (unclean-disk rule).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Caution {
+pub(crate) enum ReadLevel {
     /// Nothing: the disk is clean, or the layer sealed.
-    None,
+    Quorum,
     /// Hear from every replica, or else rewrite it.
-    HearAll,
-    Rewrite,
+    All,
+    Restamp,
 }
 
-impl Question {
+impl ReadSpec {
     /// Who may read a clone's base can change between two tries of one read.
     fn target_now(self, cx: &Context) -> Target {
         match self.target {
@@ -76,12 +76,12 @@ impl Question {
 
 type Replicas = SmallVec<[(NodeId, Promptness); 4]>;
 
-impl Reading {
-    pub(crate) fn new(round: Round, question: Question) -> Self {
+impl QuorumRead {
+    pub(crate) fn new(call: QuorumCall, spec: ReadSpec) -> Self {
         Self {
-            round,
-            question,
-            tally: Tally::default(),
+            call,
+            spec,
+            resolver: ReadResolver::default(),
             asked_for_data: SmallVec::new(),
             unresynced: SmallVec::new(),
             has_heard_uncompared: false,
@@ -95,13 +95,13 @@ impl Reading {
         self.compare_until = until;
     }
 
-    pub(crate) fn wake_at(&self, now: Time, links: &Links) -> Option<Time> {
+    pub(crate) fn wake_at(&self, now: Time, tracker: &ReplicaTracker) -> Option<Time> {
         let gives_up_at = Some(self.compare_until).filter(|&at| at > now);
-        self.round.wake_at(now, links).into_iter().chain(gives_up_at).min()
+        self.call.wake_at(now, tracker).into_iter().chain(gives_up_at).min()
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
-        let range = self.question.range;
+        let range = self.spec.range;
         let is_not_resynced = matches!(reply.answer, ReplyBody::NotResynced(_));
         let is_uncompared = is_not_resynced || matches!(reply.answer, ReplyBody::Uncompared(_));
         let fits = |answer| match answer {
@@ -112,8 +112,8 @@ impl Reading {
             }
             _ => None,
         };
-        if let Some(blocks) = self.round.accept(cx, node, reply, fits) {
-            self.tally.record(node, blocks);
+        if let Some(blocks) = self.call.accept(cx, node, reply, fits) {
+            self.resolver.record(node, blocks);
             self.has_heard_uncompared |= is_uncompared;
             self.unresynced.retain(|earlier| *earlier != node);
             self.unresynced.extend(is_not_resynced.then_some(node));
@@ -125,45 +125,43 @@ impl Reading {
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        links: &mut Links,
+        tracker: &mut ReplicaTracker,
         above: Option<&Blocks>,
-    ) -> Option<Result<Finding, IoError>> {
-        let awaits_more = cx.now < self.compare_until && self.ask_every_replica_that_is_up(cx, links);
-        if !self.has_quorum(cx, links) {
-            self.ask_for_quorum(cx, links);
+    ) -> Option<Result<ReadResult, IoError>> {
+        let awaits_more = cx.now < self.compare_until && self.ask_every_replica_that_is_up(cx, tracker);
+        if !self.has_quorum(cx, tracker) {
+            self.ask_for_quorum(cx, tracker);
             // Asking is what shows that a replica has fallen silent.
-            if !self.has_quorum(cx, links) {
+            if !self.has_quorum(cx, tracker) {
                 return None;
             }
         }
         if awaits_more {
             return None;
         }
-        if self.question.is_for_discard && self.may_be_stale() {
-            self.ask_for_quorum(cx, links);
+        if self.spec.is_for_discard && self.may_be_stale() {
+            self.ask_for_quorum(cx, tracker);
         }
-        match self.tally.judge(self.standard(cx)) {
-            Verdict::Found(finding) if self.minds_damage() && shows_damage(above, &finding.blocks) => {
+        match self.resolver.resolve(self.policy(cx)) {
+            Resolution::Decided(resolved)
+                if self.needs_good_copy() && shows_damage(above, &resolved.blocks) =>
+            {
                 if self.has_heard_every_copy(cx) {
                     // A clone's base may yet have what a read needs.
-                    return Some(if self.question.carries_damage {
-                        Err(IoError::Damaged)
-                    } else {
-                        Ok(finding)
-                    });
+                    return Some(if self.spec.copies_damage { Err(IoError::Damaged) } else { Ok(resolved) });
                 }
-                self.seek_good_copy(cx, links);
+                self.seek_good_copy(cx, tracker);
             }
-            Verdict::Found(finding) if self.may_avoid_rewrite(cx, links, &finding) => {}
-            Verdict::Found(finding) => return Some(Ok(finding)),
-            Verdict::NeedsData(replicas) => {
-                self.ask_for_data(cx, links, |node| replicas.contains(&node));
+            Resolution::Decided(resolved) if self.may_avoid_restamp(cx, tracker, &resolved) => {}
+            Resolution::Decided(resolved) => return Some(Ok(resolved)),
+            Resolution::NeedsData(replicas) => {
+                self.ask_for_data(cx, tracker, |node| replicas.contains(&node));
                 // A dead writer's write may be on one replica alone, which falls silent after naming it.
-                let all_late = replicas.iter().all(|&node| !self.round.expects(links, node));
-                let other = |node| self.tally.has_heard(node) && !replicas.contains(&node);
-                if all_late && self.round.replicas().is_read_quorum(other) {
-                    replicas.into_iter().for_each(|node| self.tally.forget(node));
-                    return self.advance(cx, links, above);
+                let all_late = replicas.iter().all(|&node| !self.call.expects(tracker, node));
+                let other = |node| self.resolver.has_heard(node) && !replicas.contains(&node);
+                if all_late && self.call.replicas().is_read_quorum(other) {
+                    replicas.into_iter().for_each(|node| self.resolver.forget(node));
+                    return self.advance(cx, tracker, above);
                 }
             }
         }
@@ -173,72 +171,75 @@ impl Reading {
     /// A replica that could not catch up (catch-up rule) may lack a write that it once acknowledged, if its disk was rolled
     /// back too little to notice. So it counts only when there is nobody else left to hear, and if its
     /// copy is unverified, only together with its verifiers (rejoin rule).
-    fn has_quorum(&self, cx: &Context, links: &Links) -> bool {
-        let slot = self.round.slot;
-        let is_silent = |node| !links.may_answer(cx, node) || self.round.is_untrusted(cx, node);
+    fn has_quorum(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        let slot = self.call.slot;
+        let is_silent = |node| !tracker.may_answer(cx, node) || self.call.is_untrusted(cx, node);
         let is_backed = |node| {
-            self.has_vouched(node)
-                || self.tally.has_heard(node)
-                    && cx.view.is_backed(node, self.round.slot_id(), |it| self.tally.has_heard(it))
+            self.has_current_answer(node)
+                || self.resolver.has_heard(node)
+                    && cx.view.is_backed(node, self.call.slot_id(), |it| self.resolver.has_heard(it))
         };
-        let id = self.round.slot_id();
+        let id = self.call.slot_id();
         if cx.rollbacks.required(id).any(|node| cx.rollbacks.is_replaced(id, &slot, node)) {
             return false;
         }
-        if cx.rollbacks.required(self.round.slot_id()).any(|node| !self.tally.has_heard(node)) {
+        if cx.rollbacks.required(self.call.slot_id()).any(|node| !self.resolver.has_heard(node)) {
             return false;
         }
-        slot.replica_set().is_read_quorum(|node| self.has_vouched(node))
+        slot.replica_set().is_read_quorum(|node| self.has_current_answer(node))
             || slot.replica_set().is_read_quorum(is_backed)
-                && slot.replica_set().is_every_replica(|node| self.tally.has_heard(node) || is_silent(node))
+                && slot
+                    .replica_set()
+                    .is_every_replica(|node| self.resolver.has_heard(node) || is_silent(node))
     }
 
     /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.
-    pub(crate) fn is_stalled(&self, cx: &Context, links: &Links) -> bool {
-        let (round, id) = (&self.round, self.round.slot_id());
-        let is_missing = |node| !self.tally.has_heard(node) && links.has_failed(cx, node);
+    pub(crate) fn is_stalled(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        let (call, id) = (&self.call, self.call.slot_id());
+        let is_missing = |node| !self.resolver.has_heard(node) && tracker.has_failed(cx, node);
         let has_lost_its_copy = |node| {
-            round.replicas().is_every_replica(|replica| replica != node)
-                || cx.rollbacks.is_replaced(id, &round.slot, node)
+            call.replicas().is_every_replica(|replica| replica != node)
+                || cx.rollbacks.is_replaced(id, &call.slot, node)
         };
         let may_count =
-            |node| round.has_answered(node) || (!links.has_failed(cx, node) && !round.is_untrusted(cx, node));
+            |node| call.has_answered(node) || (!tracker.has_failed(cx, node) && !call.is_untrusted(cx, node));
         // This is a read that looks for a good copy of a damaged block.
         let has_nobody_left =
-            round.replicas().is_every_replica(|node| round.has_answered(node) || is_missing(node));
+            call.replicas().is_every_replica(|node| call.has_answered(node) || is_missing(node));
         has_nobody_left
-            || !round.replicas().is_read_quorum(may_count)
-            || round.slot.all_replicas().any(|node| is_missing(node) && self.must_hear(cx, node))
+            || !call.replicas().is_read_quorum(may_count)
+            || call.slot.all_replicas().any(|node| is_missing(node) && self.must_hear(cx, node))
             || cx.rollbacks.required(id).any(has_lost_its_copy)
     }
 
     /// Whether the replica may have the last copy of a write that another's drive has lost (rejoin rule).
     fn must_hear(&self, cx: &Context, node: NodeId) -> bool {
-        let slot = self.round.slot_id();
+        let slot = self.call.slot_id();
         cx.view.is_verifier(node, slot) || cx.rollbacks.required(slot).any(|required| required == node)
     }
 
-    fn has_vouched(&self, node: NodeId) -> bool {
-        self.tally.has_heard(node) && !self.unresynced.contains(&node)
+    fn has_current_answer(&self, node: NodeId) -> bool {
+        self.resolver.has_heard(node) && !self.unresynced.contains(&node)
     }
 
-    fn standard<'a>(&self, cx: &'a Context) -> Standard<'a> {
-        let rewrite_before = match (self.question.target, self.question.caution) {
-            (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, Caution::None) => None,
-            (_, Caution::HearAll) if self.has_heard_all() => None,
-            (Target::Disk(fence), _) => Some(fence.generation),
+    fn policy<'a>(&self, cx: &'a Context) -> ReadPolicy<'a> {
+        let restamp_before = match (self.spec.target, self.spec.read_level) {
+            (Target::Sealed(_) | Target::Layer(_) | Target::Base { .. }, _) | (_, ReadLevel::Quorum) => None,
+            (_, ReadLevel::All) if self.has_heard_all() => None,
+            (Target::Disk(token), _) => Some(token.generation),
         };
-        let may_bury = self.question.may_bury && self.has_heard_all() && !self.suspects_rollback(cx);
-        let burial = may_bury.then_some(Burial { given_up: &cx.given_up });
-        let all_vouch = self.has_heard_all() && self.unresynced.is_empty();
-        Standard {
-            replicas: self.round.replicas(),
-            with_data: self.question.with_data,
-            rewrite_before,
-            sealed_before: self.question.sealed_before,
-            all_vouch,
+        let may_undo_orphans =
+            self.spec.may_undo_orphans && self.has_heard_all() && !self.suspects_rollback(cx);
+        let undo = may_undo_orphans.then_some(OrphanUndo { abandoned: &cx.abandoned });
+        let all_are_current = self.has_heard_all() && self.unresynced.is_empty();
+        ReadPolicy {
+            replicas: self.call.replicas(),
+            with_data: self.spec.with_data,
+            restamp_before,
+            sealed_before: self.spec.sealed_before,
+            all_are_current,
             may_be_stale: self.may_be_stale(),
-            burial,
+            undo,
         }
     }
 
@@ -247,7 +248,7 @@ impl Reading {
     /// A stamp on just one replica may then be that write, or may have replaced it there. The value on the other two
     /// would be older than the write in both cases, so the stamp must not be buried under it.
     fn suspects_rollback(&self, cx: &Context) -> bool {
-        let slot = self.round.slot_id();
+        let slot = self.call.slot_id();
         self.unresynced.iter().any(|&node| !cx.view.is_verified(node, slot))
             || cx.rollbacks.required(slot).next().is_some()
     }
@@ -257,116 +258,125 @@ impl Reading {
     }
 
     /// Whether to ask every replica, although a quorum would do, because its answer may save a write.
-    fn is_for_all(&self) -> bool {
-        self.question.caution != Caution::None || self.question.is_for_discard && self.has_heard_uncompared
+    fn wants_every_replica(&self) -> bool {
+        self.spec.read_level != ReadLevel::Quorum || self.spec.is_for_discard && self.has_heard_uncompared
     }
 
     /// Whether every replica not yet heard is about to answer, which may spare a rewrite.
-    fn may_avoid_rewrite(&self, cx: &Context, links: &Links, finding: &Finding) -> bool {
-        let imminent =
-            |node| self.round.expects(links, node) && links.promptness(cx.now, node).0 == Promptness::Prompt;
-        let would_write = finding.remedies.contains(&Remedy::Rewrite)
-            || self.question.is_for_discard && finding.may_be_stale;
-        self.is_for_all()
+    fn may_avoid_restamp(&self, cx: &Context, tracker: &ReplicaTracker, resolved: &ReadResult) -> bool {
+        let imminent = |node| {
+            self.call.expects(tracker, node) && tracker.promptness(cx.now, node).0 == Promptness::Prompt
+        };
+        let would_write = resolved.repairs.contains(&ReadRepair::Restamp)
+            || self.spec.is_for_discard && resolved.may_be_stale;
+        self.wants_every_replica()
             && would_write
             && !self.has_heard_all()
-            && self.round.replicas().is_every_replica(|node| self.tally.has_heard(node) || imminent(node))
+            && self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node) || imminent(node))
     }
 
-    fn minds_damage(&self) -> bool {
-        self.question.with_data && !(self.question.carries_damage && self.has_heard_all())
+    fn needs_good_copy(&self) -> bool {
+        self.spec.with_data && !(self.spec.copies_damage && self.has_heard_all())
     }
 
     fn has_heard_all(&self) -> bool {
-        self.round.replicas().is_every_replica(|node| self.tally.has_heard(node))
+        self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node))
     }
 
     fn has_heard_every_copy(&self, cx: &Context) -> bool {
         let gone = |node| {
             cx.view.member(node).is_none_or(|member| member.state == MemberState::Out)
-                || !cx.view.trusts(node, self.round.slot_id()) && !self.may_have_last_data(cx, node)
+                || !cx.view.trusts(node, self.call.slot_id()) && !self.may_have_last_data(cx, node)
         };
-        self.round.replicas().is_every_replica(|node| self.tally.has_heard(node) || gone(node))
+        self.call.replicas().is_every_replica(|node| self.resolver.has_heard(node) || gone(node))
     }
 
     /// After an accepted loss, two replicas that had room only for the stamps may end their rebuilds before the
     /// untrusted one that has the data. To fail the read then would give up a block that still exists.
     fn may_have_last_data(&self, cx: &Context, node: NodeId) -> bool {
-        let slot = self.round.slot_id();
+        let slot = self.call.slot_id();
         !cx.view.trusts(node, slot) && cx.view.loss_accepted_at(slot).is_some()
     }
 
     /// Says whether any of them has yet to answer, and may.
-    fn ask_every_replica_that_is_up(&mut self, cx: &mut Context, links: &mut Links) -> bool {
+    fn ask_every_replica_that_is_up(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> bool {
         let mut awaits_any = false;
-        for node in self.round.slot.all_replicas() {
+        for node in self.call.slot.all_replicas() {
             let is_up = cx.view.member(node).is_some_and(|member| member.state == MemberState::Up);
-            if is_up && !self.tally.has_heard(node) {
-                self.ask(cx, links, node, self.question.with_data);
-                awaits_any |= links.may_answer(cx, node);
+            if is_up && !self.resolver.has_heard(node) {
+                self.ask(cx, tracker, node, self.spec.with_data);
+                awaits_any |= tracker.may_answer(cx, node);
             }
         }
         awaits_any
     }
 
-    fn ask_for_quorum(&mut self, cx: &mut Context, links: &mut Links) {
-        let hopeful = |reading: &Self, links: &Links, node| {
-            reading.has_vouched(node) || reading.round.expects(links, node)
+    fn ask_for_quorum(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
+        let is_expected = |read: &Self, tracker: &ReplicaTracker, node| {
+            read.has_current_answer(node) || read.call.expects(tracker, node)
         };
-        let asks_all = self.is_for_all() || cx.rollbacks.required(self.round.slot_id()).next().is_some();
-        let enough = |reading: &Self, links: &Links| {
-            !asks_all && reading.round.replicas().is_read_quorum(|node| hopeful(reading, links, node))
+        let asks_all =
+            self.wants_every_replica() || cx.rollbacks.required(self.call.slot_id()).next().is_some();
+        let enough = |read: &Self, tracker: &ReplicaTracker| {
+            !asks_all && read.call.replicas().is_read_quorum(|node| is_expected(read, tracker, node))
         };
-        if enough(self, links) {
+        if enough(self, tracker) {
             return;
         }
-        for (node, _) in self.best_first(cx, links) {
-            let data_is_coming = self.asked_for_data.iter().any(|&asked| hopeful(self, links, asked));
-            self.ask(cx, links, node, self.question.with_data && !data_is_coming);
-            if enough(self, links) {
+        for (node, _) in self.best_first(cx, tracker) {
+            let data_is_coming = self.asked_for_data.iter().any(|&asked| is_expected(self, tracker, asked));
+            self.ask(cx, tracker, node, self.spec.with_data && !data_is_coming);
+            if enough(self, tracker) {
                 break;
             }
         }
     }
 
     /// Asks the replicas that have not answered, and now and then the others, whose copies may have been mended.
-    fn seek_good_copy(&mut self, cx: &mut Context, links: &mut Links) {
-        self.ask_for_data(cx, links, |_| false);
-        for node in self.round.slot.all_replicas() {
-            if self.tally.has_heard(node) {
-                self.round.reopen_later(cx, node);
-                self.ask(cx, links, node, true);
+    fn seek_good_copy(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) {
+        self.ask_for_data(cx, tracker, |_| false);
+        for node in self.call.slot.all_replicas() {
+            if self.resolver.has_heard(node) {
+                self.call.reopen_later(cx, node);
+                self.ask(cx, tracker, node, true);
             } else if cx.view.is_present(node) && self.may_have_last_data(cx, node) {
                 // It refuses, but then ends its rebuild without waiting for room.
-                self.ask(cx, links, node, true);
+                self.ask(cx, tracker, node, true);
             }
         }
     }
 
     /// Gets data on its way from a replica that `has_it`, or else from one that has not answered and may.
-    fn ask_for_data(&mut self, cx: &mut Context, links: &mut Links, has_it: impl Fn(NodeId) -> bool) {
-        let mut replicas = self.best_first(cx, links);
-        replicas.retain(|&mut (node, _)| has_it(node) || !self.tally.has_heard(node));
+    fn ask_for_data(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+        has_it: impl Fn(NodeId) -> bool,
+    ) {
+        let mut replicas = self.best_first(cx, tracker);
+        replicas.retain(|&mut (node, _)| has_it(node) || !self.resolver.has_heard(node));
         replicas.sort_by_key(|&(node, promptness)| (promptness, !has_it(node)));
-        let coming =
-            |&(node, _): &(NodeId, _)| self.asked_for_data.contains(&node) && self.round.expects(links, node);
+        let coming = |&(node, _): &(NodeId, _)| {
+            self.asked_for_data.contains(&node) && self.call.expects(tracker, node)
+        };
         if replicas.iter().any(coming) {
             return;
         }
         for (node, _) in replicas {
-            self.round.reopen(node);
-            if self.ask(cx, links, node, true) {
+            self.call.reopen(node);
+            if self.ask(cx, tracker, node, true) {
                 break;
             }
         }
     }
 
-    fn ask(&mut self, cx: &mut Context, links: &mut Links, node: NodeId, with_data: bool) -> bool {
-        if self.can_spare(cx, links, node) {
-            self.round.spare(node, cx.now + cx.tuning.spare);
+    fn ask(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, node: NodeId, with_data: bool) -> bool {
+        if self.can_postpone(cx, tracker, node) {
+            self.call.postpone(node, cx.now + cx.tuning.catch_up_delay);
         }
-        let (Question { index, range, .. }, target) = (self.question, self.question.target_now(cx));
-        let asked = self.round.ask(cx, links, node, || RequestBody::Read { target, index, range, with_data });
+        let (ReadSpec { index, range, .. }, target) = (self.spec, self.spec.target_now(cx));
+        let asked =
+            self.call.ask(cx, tracker, node, || RequestBody::Read { target, index, range, with_data });
         if asked {
             self.asked_for_data.retain(|earlier| *earlier != node);
             self.asked_for_data.extend(with_data.then_some(node));
@@ -376,42 +386,43 @@ impl Reading {
 
     /// A replica that is catching up must resync the whole object before it answers, ahead of its pace (catch-up rule). That
     /// work would make the others later still, so it is spared while they may yet suffice.
-    fn can_spare(&self, cx: &Context, links: &Links, node: NodeId) -> bool {
+    fn can_postpone(&self, cx: &Context, tracker: &ReplicaTracker, node: NodeId) -> bool {
         let is = |node, state| cx.view.member(node).is_some_and(|member| member.state == state);
-        let may_answer = |other| is(other, MemberState::Up) && links.may_answer(cx, other);
+        let may_answer = |other| is(other, MemberState::Up) && tracker.may_answer(cx, other);
         is(node, MemberState::CatchingUp)
-            && !self.is_for_all()
+            && !self.wants_every_replica()
             && !self.must_hear(cx, node)
-            && self.round.replicas().is_read_quorum(may_answer)
+            && self.call.replicas().is_read_quorum(may_answer)
     }
 
     /// The replicas that can answer a read, those likely to answer soonest first.
-    fn best_first(&self, cx: &Context, links: &Links) -> Replicas {
-        let (slot, question) = (self.round.slot, self.question);
+    fn best_first(&self, cx: &Context, tracker: &ReplicaTracker) -> Replicas {
+        let (slot, spec) = (self.call.slot, self.spec);
         let mut ranked: SmallVec<[_; 4]> = SmallVec::new();
-        let left_out = match question.target {
-            Target::Sealed(layer) => spread::left_out(&cx.view, layer, question.index, question.range),
+        let left_out = match spec.target {
+            Target::Sealed(layer) => spread::left_out(&cx.view, layer, spec.index, spec.range),
             _ => None,
         };
         // Among equals, the choice rotates from object to object, which spreads the load and keeps caches warm.
-        for (turn, node) in (question.index.0..).zip(slot.all_replicas()) {
+        for (turn, node) in (spec.index.0..).zip(slot.all_replicas()) {
             let Some(member) = cx.view.member(node).filter(|member| member.state.is_present()) else {
                 continue;
             };
             // An untrusted replica refuses the read, but learns from it that reads wait for its rebuild.
-            if self.round.is_untrusted(cx, node) && !self.must_hear(cx, node) {
+            if self.call.is_untrusted(cx, node) && !self.must_hear(cx, node) {
                 continue;
             }
-            let (mut promptness, load) = links.promptness(cx.now, node);
+            let (mut promptness, load) = tracker.promptness(cx.now, node);
             let is_left_out = left_out == Some(node);
             // In a boot storm every replica is late now and then, and turning from one to the next undoes the plan.
-            if member.state == MemberState::CatchingUp || is_left_out && links.was_late_lately(cx.now, node) {
+            if member.state == MemberState::CatchingUp || is_left_out && tracker.was_late_lately(cx.now, node)
+            {
                 promptness = promptness.max(Promptness::Avoided);
             }
             // In a move, the two replicas that stay are a write quorum by themselves.
             let role =
                 slot.moving.map(|moving| (node == moving.incoming_replica, node == moving.outgoing_replica));
-            let joins = question.range.count() <= SMALL_BLOCKS && links.has_batch(cx.now, node);
+            let joins = spec.range.count() <= SMALL_BLOCKS && tracker.has_batch(cx.now, node);
             ranked.push((promptness, role, is_left_out, !joins, load, turn % 3, node));
         }
         ranked.sort_unstable();

@@ -9,20 +9,20 @@ use smallvec::SmallVec;
 
 /// What each replica has said of one range of blocks, all under one epoch.
 #[derive(Debug, Default)]
-pub(crate) struct Tally {
+pub(crate) struct ReadResolver {
     answers: SmallVec<[(NodeId, Blocks); 3]>,
 }
 
 /// What a read found.
 #[derive(Debug)]
-pub(crate) struct Finding {
+pub(crate) struct ReadResult {
     /// The winning version of each block, with its data if that was wanted. It is damaged if no replica
     /// that has answered has a good copy.
     pub blocks: Blocks,
     /// One for each block, or none at all if every block is settled.
-    pub remedies: Vec<Remedy>,
+    pub repairs: Vec<ReadRepair>,
     /// The winners that were never acknowledged: every replica has caught up and answered, and only one has them.
-    pub lone: Vec<Stamp>,
+    pub orphans: Vec<Stamp>,
     /// A replica that was not heard may have the last copy of a later write, if a drive lost the other unnoticed.
     /// A read accepts that risk (promise 7). A discard does not, because that write would come back and undo it.
     pub may_be_stale: bool,
@@ -30,52 +30,52 @@ pub(crate) struct Finding {
 
 /// What makes sure that no later read contradicts this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Remedy {
+pub(crate) enum ReadRepair {
     None,
     /// Less than a write quorum has reported the winner (quorum-read rule).
     WriteBack,
     /// A replica that was not heard may have a higher stamp from a dead writer. A fresh one buries it (unclean-disk rule).
-    Rewrite,
+    Restamp,
     /// The same for a lone write that was heard of, and is worthless.
-    Bury,
+    UndoOrphan,
 }
 
 /// What the answers are held against.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Standard<'a> {
+pub(crate) struct ReadPolicy<'a> {
     pub replicas: ReplicaSet,
     pub with_data: bool,
     /// A winner of an earlier generation than this must be rewritten.
-    pub rewrite_before: Option<Generation>,
+    pub restamp_before: Option<Generation>,
     /// A winner of an earlier generation than this was sealed, and so is on a write quorum already. Replicas
     /// refuse such a stamp from a gateway, and one that lacks it gets it by a resync.
     pub sealed_before: Generation,
     /// Every replica has caught up and answered.
-    pub all_vouch: bool,
-    /// See [`Finding::may_be_stale`].
+    pub all_are_current: bool,
+    /// See [`ReadResult::may_be_stale`].
     pub may_be_stale: bool,
     /// Only once every replica has answered, only for a read that may draw a stamp or settles nothing, and only if
     /// no replica is suspected of a rollback.
-    pub burial: Option<Burial<'a>>,
+    pub undo: Option<OrphanUndo<'a>>,
 }
 
 /// A winner that only one of all the replicas has can be buried under the value that it would have replaced.
 ///
 /// Keeping it is the safer choice, for its second copy may be on a disk that was rolled back too little to
-/// notice. So it is buried only if it is damaged, or is one of the writes that this gateway has `given_up`.
+/// notice. So it is buried only if it is damaged, or is one of the writes that this gateway has `abandoned`.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Burial<'a> {
-    pub given_up: &'a BTreeSet<Stamp>,
+pub(crate) struct OrphanUndo<'a> {
+    pub abandoned: &'a BTreeSet<Stamp>,
 }
 
 #[derive(Debug)]
-pub(crate) enum Verdict {
-    Found(Finding),
+pub(crate) enum Resolution {
+    Decided(ReadResult),
     /// These replicas have a winning version whose data nobody has sent.
     NeedsData(SmallVec<[NodeId; 4]>),
 }
 
-impl Tally {
+impl ReadResolver {
     pub(crate) fn record(&mut self, node: NodeId, blocks: Blocks) {
         self.forget(node);
         self.answers.push((node, blocks));
@@ -90,28 +90,27 @@ impl Tally {
     }
 
     /// Must not be called before a read quorum has answered.
-    pub(crate) fn judge(&self, standard: Standard) -> Verdict {
+    pub(crate) fn resolve(&self, policy: ReadPolicy) -> Resolution {
         assert!(
-            standard.replicas.is_read_quorum(|node| self.has_heard(node)),
+            policy.replicas.is_read_quorum(|node| self.has_heard(node)),
             "judged a read without a quorum"
         );
-        match self.unanimous(standard) {
-            Some(blocks) => Verdict::Found(Finding {
+        match self.unanimous(policy) {
+            Some(blocks) => Resolution::Decided(ReadResult {
                 blocks: blocks.clone(),
-                remedies: Vec::new(),
-                lone: Vec::new(),
-                may_be_stale: standard.may_be_stale,
+                repairs: Vec::new(),
+                orphans: Vec::new(),
+                may_be_stale: policy.may_be_stale,
             }),
-            None => self.judge_each_block(standard),
+            None => self.resolve_each_block(policy),
         }
     }
 
     /// The common case, which copies nothing.
-    fn unanimous(&self, standard: Standard) -> Option<&Blocks> {
+    fn unanimous(&self, policy: ReadPolicy) -> Option<&Blocks> {
         let mut answers = self.answers.iter().map(|(_, blocks)| blocks);
-        let chosen = answers.clone().find(|blocks| !standard.with_data || blocks.is_complete())?;
-        let settled =
-            |version: Version| version.content != Content::Damaged && !standard.must_rewrite(version);
+        let chosen = answers.clone().find(|blocks| !policy.with_data || blocks.is_complete())?;
+        let settled = |version: Version| version.content != Content::Damaged && !policy.must_restamp(version);
         let has_other_data = |blocks: &Blocks| {
             !ptr::eq(blocks, chosen) && !blocks.data.is_empty() && blocks.data != chosen.data
         };
@@ -119,10 +118,10 @@ impl Tally {
         (agreed && chosen.spans.iter().all(|span| settled(span.version))).then_some(chosen)
     }
 
-    fn judge_each_block(&self, standard: Standard) -> Verdict {
+    fn resolve_each_block(&self, policy: ReadPolicy) -> Resolution {
         let range = self.answers[0].1.range();
         let mut copies: Vec<_> = self.answers.iter().map(|(node, blocks)| (*node, blocks.iter())).collect();
-        let (mut found, mut remedies, mut lone) = (BlocksBuilder::new(range.start), Vec::new(), Vec::new());
+        let (mut found, mut repairs, mut orphans) = (BlocksBuilder::new(range.start), Vec::new(), Vec::new());
         for _ in range.iter() {
             let said: SmallVec<[_; 4]> = copies
                 .iter_mut()
@@ -130,64 +129,64 @@ impl Tally {
                 .collect();
             let versions = || said.iter().map(|&(_, version, _)| version);
             let highest = versions().max().expect("answers cover the range");
-            let buried_under =
-                standard.burial.and_then(|burial| burial.grave(standard.replicas, highest, versions()));
-            let (buried, winner) = (buried_under.is_some(), buried_under.unwrap_or(highest));
+            let restored =
+                policy.undo.and_then(|undo| undo.version_to_restore(policy.replicas, highest, versions()));
+            let (is_undone, winner) = (restored.is_some(), restored.unwrap_or(highest));
             let agreeing = || said.iter().filter(|&&(_, version, _)| version == winner);
             // Only a gateway that lies gives one stamp to different data. A reconciliation picks the same copy (reconciliation rule).
-            let data = agreeing().filter_map(|&(_, _, data)| data).max().filter(|_| standard.with_data);
-            if standard.with_data && winner.has_data() && data.is_none() {
-                return Verdict::NeedsData(agreeing().map(|&(node, ..)| node).collect());
+            let data = agreeing().filter_map(|&(_, _, data)| data).max().filter(|_| policy.with_data);
+            if policy.with_data && winner.has_data() && data.is_none() {
+                return Resolution::NeedsData(agreeing().map(|&(node, ..)| node).collect());
             }
             found.push(winner, data);
-            lone.extend(
-                (standard.all_vouch && standard.replicas.was_never_acknowledged(agreeing().count()))
+            orphans.extend(
+                (policy.all_are_current && policy.replicas.was_never_acknowledged(agreeing().count()))
                     .then_some(winner.stamp),
             );
-            remedies.push(if standard.must_rewrite(winner) {
-                Remedy::Rewrite
-            } else if buried {
-                Remedy::Bury
-            } else if winner.stamp.generation < standard.sealed_before
-                || !standard.replicas.needs_read_repair(|node| agreeing().any(|&(agrees, ..)| agrees == node))
+            repairs.push(if policy.must_restamp(winner) {
+                ReadRepair::Restamp
+            } else if is_undone {
+                ReadRepair::UndoOrphan
+            } else if winner.stamp.generation < policy.sealed_before
+                || !policy.replicas.needs_read_repair(|node| agreeing().any(|&(agrees, ..)| agrees == node))
             {
-                Remedy::None
+                ReadRepair::None
             } else {
-                Remedy::WriteBack
+                ReadRepair::WriteBack
             });
         }
-        if remedies.iter().all(|&remedy| remedy == Remedy::None) {
-            remedies.clear();
+        if repairs.iter().all(|&repair| repair == ReadRepair::None) {
+            repairs.clear();
         }
-        Verdict::Found(Finding {
+        Resolution::Decided(ReadResult {
             blocks: found.finish(),
-            remedies,
-            lone,
-            may_be_stale: standard.may_be_stale,
+            repairs,
+            orphans,
+            may_be_stale: policy.may_be_stale,
         })
     }
 }
 
-impl Burial<'_> {
+impl OrphanUndo<'_> {
     /// The version under which to bury `highest`, if any. Good data is never given up for a damaged copy,
     /// which may even be the second copy of the same write.
-    fn grave(
+    fn version_to_restore(
         self,
         replicas: ReplicaSet,
         highest: Version,
         versions: impl Iterator<Item = Version> + Clone,
     ) -> Option<Version> {
-        let alone =
+        let is_orphan =
             replicas.was_never_acknowledged(versions.clone().filter(|&version| version == highest).count());
         let below = versions.filter(|&version| version != highest).max();
-        let is_worthless = highest.content == Content::Damaged || self.given_up.contains(&highest.stamp);
-        below.filter(|below| alone && is_worthless && below.content != Content::Damaged)
+        let is_worthless = highest.content == Content::Damaged || self.abandoned.contains(&highest.stamp);
+        below.filter(|below| is_orphan && is_worthless && below.content != Content::Damaged)
     }
 }
 
-impl Standard<'_> {
-    fn must_rewrite(self, winner: Version) -> bool {
-        self.rewrite_before.is_some_and(|generation| winner.stamp.generation < generation)
+impl ReadPolicy<'_> {
+    fn must_restamp(self, winner: Version) -> bool {
+        self.restamp_before.is_some_and(|generation| winner.stamp.generation < generation)
     }
 }
 
@@ -196,17 +195,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_good_copy_is_never_buried_under_a_damaged_one() {
+    fn an_orphan_write_is_never_undone_to_a_damaged_copy() {
         let version =
             |sequence, content| Version { stamp: Stamp { generation: Generation(1), sequence }, content };
-        let lone = version(2, Content::Data);
-        let given_up = &BTreeSet::from([lone.stamp]);
+        let orphans = version(2, Content::Data);
+        let abandoned = &BTreeSet::from([orphans.stamp]);
         let replicas = ReplicaSet::new([1, 2, 3].map(NodeId));
-        let grave =
-            |below| Burial { given_up }.grave(replicas, lone, [lone, below, Version::UNWRITTEN].into_iter());
+        let version_to_restore = |below| {
+            OrphanUndo { abandoned }.version_to_restore(
+                replicas,
+                orphans,
+                [orphans, below, Version::UNWRITTEN].into_iter(),
+            )
+        };
 
-        assert_eq!(grave(version(1, Content::Data)), Some(version(1, Content::Data)));
-        assert_eq!(grave(version(1, Content::Damaged)), None);
-        assert_eq!(grave(version(2, Content::Damaged)), None);
+        assert_eq!(version_to_restore(version(1, Content::Data)), Some(version(1, Content::Data)));
+        assert_eq!(version_to_restore(version(1, Content::Damaged)), None);
+        assert_eq!(version_to_restore(version(2, Content::Damaged)), None);
     }
 }

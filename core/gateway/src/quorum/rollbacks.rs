@@ -16,7 +16,7 @@ use paddock_wire::{Reply, RequestBody, RequestId};
 
 use crate::context::Context;
 
-const SLOTS_PER_QUESTION: usize = 4096;
+const MAX_SLOTS_PER_QUERY: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(crate) struct Rollbacks {
@@ -48,7 +48,7 @@ pub(crate) struct Rollback {
 
 /// Asks a replica whether it has resynced some slots from `source`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Inquiry {
+pub(crate) struct ResyncQuery {
     source: NodeId,
     since: Epoch,
     held_at: Epoch,
@@ -110,7 +110,7 @@ impl Rollbacks {
 
     /// Drops the slots that this gateway protected only as a caretaker, unless one of these disks still uses them.
     /// No guest of this host wrote there, and after a move the gateway could report the rollback for ever.
-    pub(crate) fn forget_given_back(cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
+    pub(crate) fn forget_background_slots(cx: &mut Context, disks: impl Iterator<Item = DiskId>) {
         if cx.rollbacks.required.is_empty() {
             return;
         }
@@ -172,33 +172,33 @@ impl Rollbacks {
     }
 
     /// The questions that are due, each with the replica to put it to.
-    pub(crate) fn inquire(cx: &mut Context) -> Vec<(NodeId, Inquiry, RequestBody)> {
+    pub(crate) fn due_queries(cx: &mut Context) -> Vec<(NodeId, ResyncQuery, RequestBody)> {
         if cx.now < cx.rollbacks.deadline() {
             return Vec::new();
         }
         cx.rollbacks.ask_at = cx.now + cx.tuning.resend;
         let mut wanted: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for (&(slot, source), &Rollback { since, .. }) in &cx.rollbacks.required {
-            let inquiry = Inquiry { source, since, held_at: cx.rollbacks.held_at[&(slot, source)] };
+            let query = ResyncQuery { source, since, held_at: cx.rollbacks.held_at[&(slot, source)] };
             for node in cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_replicas()) {
                 if node != source && cx.view.is_source(node, slot) {
-                    wanted.entry((node, inquiry)).or_default().insert(slot);
+                    wanted.entry((node, query)).or_default().insert(slot);
                 }
             }
         }
-        let question = |((node, inquiry), slots): ((NodeId, Inquiry), BTreeSet<SlotId>)| {
-            let slots = slots.into_iter().take(SLOTS_PER_QUESTION).collect();
-            let Inquiry { source, since, held_at } = inquiry;
-            (node, inquiry, RequestBody::ResyncedFrom { source, since, slots, held_at })
+        let request = |((node, query), slots): ((NodeId, ResyncQuery), BTreeSet<SlotId>)| {
+            let slots = slots.into_iter().take(MAX_SLOTS_PER_QUERY).collect();
+            let ResyncQuery { source, since, held_at } = query;
+            (node, query, RequestBody::ResyncedFrom { source, since, slots, held_at })
         };
-        wanted.into_iter().map(question).collect()
+        wanted.into_iter().map(request).collect()
     }
 
     /// `node` has all that the source had of these slots. Any quorum finds that, if both remain replicas.
     pub(crate) fn resynced(
         cx: &mut Context,
         node: NodeId,
-        Inquiry { source, since, .. }: Inquiry,
+        ResyncQuery { source, since, .. }: ResyncQuery,
         slots: &[SlotId],
     ) {
         let (view, rollbacks) = (&cx.view, &mut cx.rollbacks);

@@ -13,21 +13,21 @@ use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 use crate::Output;
 use crate::context::{Context, OperationId};
 use crate::numbered::Numbered;
-use crate::quorum::rollbacks::{Inquiry, Rollbacks};
+use crate::quorum::rollbacks::{ResyncQuery, Rollbacks};
 
 /// What a request costs beyond its data, so that small ones fill a window too.
 const REQUEST_BYTES: usize = 512;
 /// A node that was late once is likely to be late again, for a few times as long.
 const AVOID_FACTOR: u32 = 4;
 /// For so many times as long, it is not given reads that were planned for another.
-const DOUBT_FACTOR: u32 = 64;
+const RECENTLY_LATE_FACTOR: u32 = 64;
 const HINTS_PER_REQUEST: usize = 4096;
 /// How many lost requests are remembered, in case they were only late.
-const LOST_REQUESTS: usize = 16_384;
+const MAX_LOST_REQUESTS: usize = 16_384;
 
 #[derive(Debug, Default)]
-pub(crate) struct Links {
-    links: BTreeMap<NodeId, Link>,
+pub(crate) struct ReplicaTracker {
+    tracker: BTreeMap<NodeId, TrackedReplica>,
     /// Unanswered requests. Ids rise with time, so the oldest comes first.
     sent: Numbered<Sent>,
     /// Requests that no longer count against a window. Their answers still count, or a replica whose queue is
@@ -38,15 +38,15 @@ pub(crate) struct Links {
     prompt_from: RequestId,
     latency: Latency,
     /// Links that need a ping or have hints to deliver.
-    chores: BTreeSet<NodeId>,
-    chores_at: Option<Time>,
+    needs_service: BTreeSet<NodeId>,
+    service_at: Option<Time>,
     /// Operations that have a reason to look at their round again. They are taken in order: otherwise
     /// new requests would keep passing an old one that waits for room in a window.
     pub woken: VecDeque<OperationId>,
 }
 
 #[derive(Debug, Default)]
-struct Link {
+struct TrackedReplica {
     rejoin_epoch: Epoch,
     unanswered_bytes: usize,
     /// When it last answered, or was asked something after owing nothing.
@@ -61,11 +61,11 @@ struct Link {
     /// A request is overdue and nothing was answered since.
     stuck: bool,
     avoid_until: Time,
-    doubt_until: Time,
+    recently_late_until: Time,
     /// Its last word was that it has plenty of room, and this is the epoch under which it said so.
-    plenty_under: Option<Epoch>,
+    ample_space_under: Option<Epoch>,
     /// Hints wait until then, in case it is limping.
-    calm_at: Time,
+    hints_after: Time,
     /// Operations that found the link closed to them.
     waiting: BTreeSet<OperationId>,
     hints: BTreeSet<SlotId>,
@@ -81,7 +81,7 @@ struct Sent {
     at: Time,
     epoch: Epoch,
     bytes: usize,
-    errand: Errand,
+    purpose: RequestPurpose,
 }
 
 #[derive(Debug)]
@@ -100,7 +100,7 @@ struct Backlog {
     until: Time,
 }
 
-impl Link {
+impl TrackedReplica {
     /// Notes an answer to a request that was sent at `sent_at`.
     fn hear(&mut self, cx: &Context, sent_at: Time, reply: &Reply) {
         self.heard_at = cx.now;
@@ -119,13 +119,13 @@ impl Link {
 
 /// Why a request was sent, which decides what its failure means.
 #[derive(Debug)]
-enum Errand {
+enum RequestPurpose {
     Operation(OperationId),
     /// A write that was acknowledged without this replica.
     Straggler(SlotId),
     Hints(Vec<SlotId>),
     Ping,
-    Inquiry(Inquiry),
+    ResyncQuery(ResyncQuery),
 }
 
 /// How soon a replica is likely to answer, best first.
@@ -139,13 +139,13 @@ pub(crate) enum Promptness {
 
 /// What became of a request, short of an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Fate {
+pub(crate) enum RequestStatus {
     Pending,
     Overdue,
     Lost,
 }
 
-impl Links {
+impl ReplicaTracker {
     /// Sends a request for `operation`, unless the link is closed: then `operation` is woken when it opens.
     pub(crate) fn send(
         &mut self,
@@ -154,34 +154,40 @@ impl Links {
         operation: OperationId,
         ask: RequestBody,
     ) -> Option<RequestId> {
-        let link = self.links.entry(node).or_default();
-        if link.unanswered_bytes > 0 && cx.now - link.heard_at > cx.tuning.silence {
-            link.down = true;
+        let replica = self.tracker.entry(node).or_default();
+        if replica.unanswered_bytes > 0 && cx.now - replica.heard_at > cx.tuning.silence {
+            replica.down = true;
         }
-        if link.down || link.unanswered_bytes >= cx.tuning.window_bytes {
-            link.waiting.insert(operation);
-            self.add_chore(cx, node);
+        if replica.down || replica.unanswered_bytes >= cx.tuning.window_bytes {
+            replica.waiting.insert(operation);
+            self.schedule_service(cx, node);
             return None;
         }
-        Some(self.dispatch(cx, node, ask, Errand::Operation(operation)))
+        Some(self.dispatch(cx, node, ask, RequestPurpose::Operation(operation)))
     }
 
-    fn dispatch(&mut self, cx: &mut Context, node: NodeId, ask: RequestBody, errand: Errand) -> RequestId {
+    fn dispatch(
+        &mut self,
+        cx: &mut Context,
+        node: NodeId,
+        ask: RequestBody,
+        purpose: RequestPurpose,
+    ) -> RequestId {
         let bytes = REQUEST_BYTES
             + match &ask {
                 RequestBody::Write { blocks, .. } => blocks.data.len(),
                 RequestBody::Read { range, with_data: true, .. } => range.bytes(),
                 _ => 0,
             };
-        let link = self.links.entry(node).or_default();
-        if link.unanswered_bytes == 0 {
-            link.heard_at = cx.now;
+        let replica = self.tracker.entry(node).or_default();
+        if replica.unanswered_bytes == 0 {
+            replica.heard_at = cx.now;
         }
-        link.unanswered_bytes += bytes;
-        link.asked_at = cx.now;
+        replica.unanswered_bytes += bytes;
+        replica.asked_at = cx.now;
         let id = self.next_id;
         self.next_id.0 += 1;
-        self.sent.insert(id.0, Sent { node, at: cx.now, epoch: cx.view.epoch(), bytes, errand });
+        self.sent.insert(id.0, Sent { node, at: cx.now, epoch: cx.view.epoch(), bytes, purpose });
         let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), ask };
         cx.out.push_back(Output::Request { to: node, request });
         id
@@ -198,37 +204,39 @@ impl Links {
             return self.receive_late(cx, node, reply);
         }
         let sent = self.take(reply.id)?;
-        let link = self.links.entry(node).or_default();
+        let replica = self.tracker.entry(node).or_default();
         let (took, hedge) = (cx.now - sent.at, self.latency.hedge_delay(cx));
         // A pause must not teach us that pauses are normal, but a lasting slowdown must.
         self.latency.observe(took.min(hedge * 2));
         if took > hedge {
             let for_at_most = |limit| cx.now + (took * AVOID_FACTOR).min(limit);
-            link.avoid_until = link.avoid_until.max(for_at_most(cx.tuning.avoid_max));
-            link.doubt_until = link.doubt_until.max(cx.now + (took * DOUBT_FACTOR).min(cx.tuning.avoid_max));
-            link.calm_at = link.calm_at.max(for_at_most(cx.tuning.hint_calm));
+            replica.avoid_until = replica.avoid_until.max(for_at_most(cx.tuning.avoid_max));
+            replica.recently_late_until = replica
+                .recently_late_until
+                .max(cx.now + (took * RECENTLY_LATE_FACTOR).min(cx.tuning.avoid_max));
+            replica.hints_after = replica.hints_after.max(for_at_most(cx.tuning.hint_delay));
         }
-        link.hear(cx, sent.at, reply);
-        link.stuck = false;
-        link.down = matches!(reply.answer, ReplyBody::Refused(Refusal::NotServing));
-        link.fails_pings = link.down;
+        replica.hear(cx, sent.at, reply);
+        replica.stuck = false;
+        replica.down = matches!(reply.answer, ReplyBody::Refused(Refusal::NotServing));
+        replica.fails_pings = replica.down;
         match reply.answer {
-            ReplyBody::Done => link.plenty_under = Some(reply.epoch),
+            ReplyBody::Done => replica.ample_space_under = Some(reply.epoch),
             ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
-                link.plenty_under = None
+                replica.ample_space_under = None
             }
             _ => {}
         }
-        if !link.down && link.unanswered_bytes <= cx.tuning.window_bytes / 2 {
-            self.woken.extend(mem::take(&mut link.waiting));
+        if !replica.down && replica.unanswered_bytes <= cx.tuning.window_bytes / 2 {
+            self.woken.extend(mem::take(&mut replica.waiting));
         }
-        match sent.errand {
-            Errand::Operation(operation) => return Some(operation),
+        match sent.purpose {
+            RequestPurpose::Operation(operation) => return Some(operation),
             // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
-            Errand::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
-            Errand::Inquiry(inquiry) => {
+            RequestPurpose::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
+            RequestPurpose::ResyncQuery(query) => {
                 if let ReplyBody::Resynced(slots) = &reply.answer {
-                    Rollbacks::resynced(cx, node, inquiry, slots);
+                    Rollbacks::resynced(cx, node, query, slots);
                 }
             }
             _ if matches!(reply.answer, ReplyBody::Refused(_)) => self.fail(cx, sent),
@@ -240,7 +248,7 @@ impl Links {
     fn receive_late(&mut self, cx: &Context, node: NodeId, reply: &Reply) -> Option<OperationId> {
         self.lost.get(&reply.id).filter(|lost| lost.node == node)?;
         let Lost { at, operation, .. } = self.lost.remove(&reply.id)?;
-        self.links.entry(node).or_default().hear(cx, at, reply);
+        self.tracker.entry(node).or_default().hear(cx, at, reply);
         // A refusal would only put off the request that has been sent in this one's place.
         operation.filter(|_| !reply.answer.is_refusal())
     }
@@ -251,98 +259,93 @@ impl Links {
             Some(sent) => (sent.node, sent.at),
             None => self.lost.get(&id).map(|lost| (lost.node, lost.at))?,
         };
-        self.links.get(&node)?.queued_until(cx, at)
+        self.tracker.get(&node)?.queued_until(cx, at)
     }
 
     pub(crate) fn disconnect(&mut self, cx: &Context, node: NodeId) {
-        let Some(link) = self.links.get_mut(&node) else { return };
-        link.backlog = None;
+        let Some(replica) = self.tracker.get_mut(&node) else { return };
+        replica.backlog = None;
         // A link that was closed for being idle says nothing about its node.
-        if link.unanswered_bytes > 0 {
-            link.down = true;
-            self.add_chore(cx, node);
+        if replica.unanswered_bytes > 0 {
+            replica.down = true;
+            self.schedule_service(cx, node);
             self.lose_before(cx, node, self.next_id);
         }
     }
 
     /// A node that has returned deserves a fresh start, and catches up without being told where.
     pub(crate) fn install(&mut self, Context { now, view, .. }: &Context) {
-        for (&node, link) in &mut self.links {
+        for (&node, replica) in &mut self.tracker {
             let rejoin_epoch = view.member(node).map(|member| member.rejoin_epoch).unwrap_or_default();
-            link.plenty_under.take_if(|epoch| *epoch < rejoin_epoch);
+            replica.ample_space_under.take_if(|epoch| *epoch < rejoin_epoch);
             // It may have restarted too quickly to be reported gone.
-            if link.hinted_under < rejoin_epoch {
-                link.hints.clear();
+            if replica.hinted_under < rejoin_epoch {
+                replica.hints.clear();
             }
             if !view.is_present(node) {
-                link.hints.clear();
-                link.waiting.clear();
-            } else if mem::replace(&mut link.rejoin_epoch, rejoin_epoch) != rejoin_epoch {
-                (link.down, link.stuck, link.heard_at) = (false, false, *now);
-                (link.fails_pings, link.backlog) = (false, None);
+                replica.hints.clear();
+                replica.waiting.clear();
+            } else if mem::replace(&mut replica.rejoin_epoch, rejoin_epoch) != rejoin_epoch {
+                (replica.down, replica.stuck, replica.heard_at) = (false, false, *now);
+                (replica.fails_pings, replica.backlog) = (false, None);
             }
         }
     }
 
     pub(crate) fn promptness(&self, now: Time, node: NodeId) -> (Promptness, usize) {
-        let Some(link) = self.links.get(&node) else { return (Promptness::Prompt, 0) };
-        let promptness = match link {
-            Link { down: true, .. } => Promptness::Down,
-            Link { stuck: true, .. } => Promptness::Stuck,
-            _ if now < link.avoid_until => Promptness::Avoided,
+        let Some(replica) = self.tracker.get(&node) else { return (Promptness::Prompt, 0) };
+        let promptness = match replica {
+            TrackedReplica { down: true, .. } => Promptness::Down,
+            TrackedReplica { stuck: true, .. } => Promptness::Stuck,
+            _ if now < replica.avoid_until => Promptness::Avoided,
             _ => Promptness::Prompt,
         };
-        (promptness, link.unanswered_bytes)
+        (promptness, replica.unanswered_bytes)
     }
 
     pub(crate) fn was_late_lately(&self, now: Time, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| now < link.doubt_until)
+        self.tracker.get(&node).is_some_and(|replica| now < replica.recently_late_until)
     }
 
     /// Whether `node` is worth waiting for: it is present, and has not been silent for long.
     pub(crate) fn may_answer(&self, cx: &Context, node: NodeId) -> bool {
-        cx.view.is_present(node) && self.links.get(&node).is_none_or(|link| !link.down)
+        cx.view.is_present(node) && self.tracker.get(&node).is_none_or(|replica| !replica.down)
     }
 
     /// Whether `node` is absent, or silent even to pings.
     pub(crate) fn has_failed(&self, cx: &Context, node: NodeId) -> bool {
-        !cx.view.is_present(node) || self.links.get(&node).is_some_and(|link| link.down && link.fails_pings)
+        !cx.view.is_present(node)
+            || self.tracker.get(&node).is_some_and(|replica| replica.down && replica.fails_pings)
     }
 
-    pub(crate) fn has_plenty(&self, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.plenty_under.is_some())
+    pub(crate) fn has_ample_space(&self, node: NodeId) -> bool {
+        self.tracker.get(&node).is_some_and(|replica| replica.ample_space_under.is_some())
     }
 
     /// Whether a request for `node` would leave together with an earlier one.
     pub(crate) fn has_batch(&self, now: Time, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| link.asked_at == now)
+        self.tracker.get(&node).is_some_and(|replica| replica.asked_at == now)
     }
 
-    pub(crate) fn fate(&self, id: RequestId) -> Fate {
+    pub(crate) fn status(&self, id: RequestId) -> RequestStatus {
         match self.sent.get(id.0).is_some() {
-            false => Fate::Lost,
-            true if id < self.prompt_from => Fate::Overdue,
-            true => Fate::Pending,
+            false => RequestStatus::Lost,
+            true if id < self.prompt_from => RequestStatus::Overdue,
+            true => RequestStatus::Pending,
         }
     }
 
     /// A write to `slot` was acknowledged without `node`. Unless `request` still gets there, the node is told.
-    pub(crate) fn leave_behind(
-        &mut self,
-        cx: &Context,
-        node: NodeId,
-        slot: SlotId,
-        request: Option<RequestId>,
-    ) {
+    pub(crate) fn hand_off(&mut self, cx: &Context, node: NodeId, slot: SlotId, request: Option<RequestId>) {
         match request.and_then(|id| self.sent.get_mut(id.0)) {
-            Some(sent) => sent.errand = Errand::Straggler(slot),
+            Some(sent) => sent.purpose = RequestPurpose::Straggler(slot),
             None => self.hint(cx, node, [slot]),
         }
     }
 
     pub(crate) fn stop_waiting(&mut self, node: NodeId, operation: OperationId) {
-        if let Some(link) = self.links.get_mut(&node) {
-            link.waiting.remove(&operation);
+        if let Some(replica) = self.tracker.get_mut(&node) {
+            replica.waiting.remove(&operation);
         }
     }
 
@@ -352,10 +355,10 @@ impl Links {
             self.sent.iter_from(self.prompt_from.0).take_while(|(_, sent)| sent.at + hedge <= cx.now)
         {
             self.prompt_from = RequestId(id + 1);
-            let link = self.links.entry(sent.node).or_default();
-            link.stuck = true;
-            link.fails_pings |= matches!(sent.errand, Errand::Ping);
-            if let Errand::Operation(operation) = sent.errand {
+            let replica = self.tracker.entry(sent.node).or_default();
+            replica.stuck = true;
+            replica.fails_pings |= matches!(sent.purpose, RequestPurpose::Ping);
+            if let RequestPurpose::Operation(operation) = sent.purpose {
                 self.woken.push_back(operation);
             }
         }
@@ -363,19 +366,20 @@ impl Links {
             && sent.at + cx.tuning.forget <= cx.now
         {
             // Without this, a node that never answers would get a new window's worth every time.
-            let link = self.links.entry(sent.node).or_default();
-            link.down |= link.stuck;
+            let replica = self.tracker.entry(sent.node).or_default();
+            replica.down |= replica.stuck;
             self.lose(cx, RequestId(id));
         }
-        for (node, inquiry, ask) in Rollbacks::inquire(cx) {
+        for (node, query, ask) in Rollbacks::due_queries(cx) {
             // A replica that is silent must not have its window filled with these.
-            if self.links.get(&node).is_none_or(|link| link.unanswered_bytes < cx.tuning.window_bytes) {
-                self.dispatch(cx, node, ask, Errand::Inquiry(inquiry));
+            if self.tracker.get(&node).is_none_or(|replica| replica.unanswered_bytes < cx.tuning.window_bytes)
+            {
+                self.dispatch(cx, node, ask, RequestPurpose::ResyncQuery(query));
             }
         }
-        if self.chores_at.take_if(|at| *at <= cx.now).is_some() {
-            for node in mem::take(&mut self.chores) {
-                self.do_chores(cx, node);
+        if self.service_at.take_if(|at| *at <= cx.now).is_some() {
+            for node in mem::take(&mut self.needs_service) {
+                self.service(cx, node);
             }
         }
     }
@@ -387,62 +391,69 @@ impl Links {
             .next()
             .map(|(_, sent)| sent.at + self.latency.hedge_delay(cx));
         let forgotten = self.sent.first().map(|(_, sent)| sent.at + cx.tuning.forget);
-        [overdue, forgotten, self.chores_at].into_iter().flatten().fold(cx.rollbacks.deadline(), Time::min)
+        [overdue, forgotten, self.service_at].into_iter().flatten().fold(cx.rollbacks.deadline(), Time::min)
     }
 
     /// How many slots of present nodes may lack a write without their knowing.
     pub(crate) fn hints_owed(&self, cx: &Context) -> usize {
-        let told = self.links.values().map(|link| link.hints.len() + link.hints_in_flight).sum::<usize>();
+        let told =
+            self.tracker.values().map(|replica| replica.hints.len() + replica.hints_in_flight).sum::<usize>();
         // Under load some write is always a little overdue, and that is no reason to call a slot degraded.
         let silent =
             self.sent.iter().map(|(_, sent)| sent).take_while(|sent| sent.at + cx.tuning.silence <= cx.now);
-        let is_owed =
-            |sent: &&Sent| matches!(sent.errand, Errand::Straggler(_)) && cx.view.is_present(sent.node);
+        let is_owed = |sent: &&Sent| {
+            matches!(sent.purpose, RequestPurpose::Straggler(_)) && cx.view.is_present(sent.node)
+        };
         told + silent.filter(is_owed).count()
     }
 
     /// Whether every node that is listening has got all that is meant for it.
     pub(crate) fn is_quiet(&self) -> bool {
-        self.links
-            .values()
-            .all(|link| link.down || link.stuck || link.unanswered_bytes == 0 && link.hints.is_empty())
+        self.tracker.values().all(|replica| {
+            replica.down || replica.stuck || replica.unanswered_bytes == 0 && replica.hints.is_empty()
+        })
     }
 
-    fn do_chores(&mut self, cx: &mut Context, node: NodeId) {
-        let link = self.links.entry(node).or_default();
-        let closed = link.down || !link.waiting.is_empty();
-        if !cx.view.is_present(node) || !closed && link.hints.is_empty() {
+    fn service(&mut self, cx: &mut Context, node: NodeId) {
+        let replica = self.tracker.entry(node).or_default();
+        let closed = replica.down || !replica.waiting.is_empty();
+        if !cx.view.is_present(node) || !closed && replica.hints.is_empty() {
             return;
         }
-        let gathered = cx.now - link.hinted_at;
+        let gathered = cx.now - replica.hinted_at;
         // A node that is limping would only fall behind again, and copy the same hot blocks each time.
-        let settled = !link.stuck && link.calm_at <= cx.now || gathered >= cx.tuning.hint_max;
+        let settled = !replica.stuck && replica.hints_after <= cx.now || gathered >= cx.tuning.hint_max;
         if closed {
-            self.dispatch(cx, node, RequestBody::Ping, Errand::Ping);
-        } else if link.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
-            let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| link.hints.pop_first()).collect();
-            link.hints_in_flight = slots.len();
-            self.dispatch(cx, node, RequestBody::Missed { slots: slots.clone() }, Errand::Hints(slots));
-        } else if link.stuck && link.unanswered_bytes == 0 {
-            self.dispatch(cx, node, RequestBody::Ping, Errand::Ping);
+            self.dispatch(cx, node, RequestBody::Ping, RequestPurpose::Ping);
+        } else if replica.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
+            let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| replica.hints.pop_first()).collect();
+            replica.hints_in_flight = slots.len();
+            self.dispatch(
+                cx,
+                node,
+                RequestBody::Missed { slots: slots.clone() },
+                RequestPurpose::Hints(slots),
+            );
+        } else if replica.stuck && replica.unanswered_bytes == 0 {
+            self.dispatch(cx, node, RequestBody::Ping, RequestPurpose::Ping);
         }
-        self.add_chore(cx, node);
+        self.schedule_service(cx, node);
     }
 
-    fn add_chore(&mut self, cx: &Context, node: NodeId) {
-        self.chores.insert(node);
-        self.chores_at.get_or_insert(cx.now + cx.tuning.retry);
+    fn schedule_service(&mut self, cx: &Context, node: NodeId) {
+        self.needs_service.insert(node);
+        self.service_at.get_or_insert(cx.now + cx.tuning.retry);
     }
 
     fn hint(&mut self, cx: &Context, node: NodeId, slots: impl IntoIterator<Item = SlotId>) {
         if cx.view.is_present(node) {
-            let link = self.links.entry(node).or_default();
-            if link.hints.is_empty() {
-                link.hinted_at = cx.now;
+            let replica = self.tracker.entry(node).or_default();
+            if replica.hints.is_empty() {
+                replica.hinted_at = cx.now;
             }
-            link.hinted_under = cx.view.epoch();
-            link.hints.extend(slots);
-            self.add_chore(cx, node);
+            replica.hinted_under = cx.view.epoch();
+            replica.hints.extend(slots);
+            self.schedule_service(cx, node);
         }
     }
 
@@ -458,17 +469,17 @@ impl Links {
 
     fn lose(&mut self, cx: &Context, id: RequestId) {
         if let Some(sent) = self.take(id) {
-            let link = self.links.entry(sent.node).or_default();
+            let replica = self.tracker.entry(sent.node).or_default();
             // The window may have opened with no reply to say so.
-            self.woken.extend(mem::take(&mut link.waiting));
+            self.woken.extend(mem::take(&mut replica.waiting));
             let lost = |operation| Lost { node: sent.node, at: sent.at, operation };
-            match sent.errand {
-                Errand::Operation(operation) => _ = self.lost.insert(id, lost(Some(operation))),
-                Errand::Straggler(_) => _ = self.lost.insert(id, lost(None)),
-                Errand::Ping => link.fails_pings |= link.down,
-                Errand::Hints(_) | Errand::Inquiry(_) => {}
+            match sent.purpose {
+                RequestPurpose::Operation(operation) => _ = self.lost.insert(id, lost(Some(operation))),
+                RequestPurpose::Straggler(_) => _ = self.lost.insert(id, lost(None)),
+                RequestPurpose::Ping => replica.fails_pings |= replica.down,
+                RequestPurpose::Hints(_) | RequestPurpose::ResyncQuery(_) => {}
             }
-            if self.lost.len() > LOST_REQUESTS {
+            if self.lost.len() > MAX_LOST_REQUESTS {
                 self.lost.pop_first();
             }
             self.fail(cx, sent);
@@ -480,23 +491,23 @@ impl Links {
         // Otherwise every look at the deadline would step over all that were answered since one was overdue.
         self.prompt_from =
             self.sent.iter_from(self.prompt_from.0).next().map_or(self.next_id, |(id, _)| RequestId(id));
-        let link = self.links.entry(sent.node).or_default();
-        link.unanswered_bytes -= sent.bytes;
-        if let Errand::Hints(_) = sent.errand {
-            link.hints_in_flight = 0;
+        let replica = self.tracker.entry(sent.node).or_default();
+        replica.unanswered_bytes -= sent.bytes;
+        if let RequestPurpose::Hints(_) = sent.purpose {
+            replica.hints_in_flight = 0;
         }
         Some(sent)
     }
 
-    fn fail(&mut self, cx: &Context, Sent { node, epoch, errand, .. }: Sent) {
+    fn fail(&mut self, cx: &Context, Sent { node, epoch, purpose, .. }: Sent) {
         let has_rejoined = cx.view.member(node).is_some_and(|member| epoch < member.rejoin_epoch);
-        match errand {
-            Errand::Operation(operation) => self.woken.push_back(operation),
+        match purpose {
+            RequestPurpose::Operation(operation) => self.woken.push_back(operation),
             // The node's catch-up covers every write that was acknowledged before its return.
-            Errand::Straggler(_) | Errand::Hints(_) if has_rejoined => {}
-            Errand::Straggler(slot) => self.hint(cx, node, [slot]),
-            Errand::Hints(slots) => self.hint(cx, node, slots),
-            Errand::Ping | Errand::Inquiry(_) => {}
+            RequestPurpose::Straggler(_) | RequestPurpose::Hints(_) if has_rejoined => {}
+            RequestPurpose::Straggler(slot) => self.hint(cx, node, [slot]),
+            RequestPurpose::Hints(slots) => self.hint(cx, node, slots),
+            RequestPurpose::Ping | RequestPurpose::ResyncQuery(_) => {}
         }
     }
 }

@@ -11,41 +11,41 @@ use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKi
 use smallvec::SmallVec;
 
 use crate::context::Context;
-use crate::quorum::call::Round;
-use crate::quorum::tracker::Links;
+use crate::quorum::call::QuorumCall;
+use crate::quorum::tracker::ReplicaTracker;
 
 #[derive(Debug)]
-pub(crate) struct Writing {
-    pub round: Round,
+pub(crate) struct QuorumWrite {
+    pub call: QuorumCall,
     pub write: Write,
     stage: Stage,
 }
 
 #[derive(Debug)]
 pub(crate) struct Write {
-    pub fence: FencingToken,
+    pub token: FencingToken,
     pub index: ObjectIndex,
     pub blocks: Blocks,
-    pub cause: Cause,
+    pub cause: WriteCause,
 }
 
 /// Why something is written, which decides what it may do about a full replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Cause {
+pub(crate) enum WriteCause {
     Guest,
     /// A read cannot end without it, so it may have this much if there is no ordinary room.
-    Remedy(Allowance),
+    RequiredRepair(Allowance),
     /// A read brings an acknowledged write to a replica that missed it. It can end without that.
-    Repair,
+    OptionalRepair,
     Transfer(LayerId),
 }
 
 #[derive(Debug)]
 enum Stage {
     /// Nothing has been sent but the versions.
-    Asking(Allowance),
+    Reserving(Allowance),
     /// The replicas that had room are held to it, even if that takes some of their reserve.
-    Storing { had_room: SmallVec<[NodeId; 4]> },
+    Storing { had_space: SmallVec<[NodeId; 4]> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,87 +57,98 @@ pub(crate) enum Written {
     PerhapsOnMinority,
 }
 
-impl Writing {
-    pub(crate) fn new(cx: &Context, round: Round, write: Write) -> Self {
+impl QuorumWrite {
+    pub(crate) fn new(cx: &Context, call: QuorumCall, write: Write) -> Self {
         // Zeroes ask for room too, because their stamps may need a new record or page of a table.
         let stage = match write.cause {
-            _ if cx.view.format() >= Format::ROOM => Stage::Asking(Allowance::Ordinary),
-            Cause::Remedy(_) => Stage::Storing { had_room: round.slot.all_replicas().collect() },
-            _ => Stage::Storing { had_room: SmallVec::new() },
+            _ if cx.view.format() >= Format::ROOM => Stage::Reserving(Allowance::Ordinary),
+            WriteCause::RequiredRepair(_) => Stage::Storing { had_space: call.slot.all_replicas().collect() },
+            _ => Stage::Storing { had_space: SmallVec::new() },
         };
-        Self { round, write, stage }
+        Self { call, write, stage }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
         // A read can end without its repair, so it does not wait until a replica has space.
         // Nor does it wait for room to settle blocks, because it may use the reserve, or find them settled when it
         // starts again. A store cannot tell the zeroes of such a write from a discard, which does wait.
-        let seeks_room = matches!((self.write.cause, &self.stage), (Cause::Remedy(_), Stage::Asking(_)));
-        if (self.write.cause == Cause::Repair || seeks_room)
+        let is_reserving =
+            matches!((self.write.cause, &self.stage), (WriteCause::RequiredRepair(_), Stage::Reserving(_)));
+        if (self.write.cause == WriteCause::OptionalRepair || is_reserving)
             && reply.answer == ReplyBody::Refused(Refusal::AwaitsSpace)
         {
             reply.answer = ReplyBody::Refused(Refusal::Full);
         }
-        self.round.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
+        self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
 
     /// Asks whoever must be asked now. `None` until the write is decided.
-    pub(crate) fn advance(&mut self, cx: &mut Context, links: &mut Links) -> Option<Written> {
+    pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
         match self.stage {
-            Stage::Asking(allowance) => self.find_room(cx, links, allowance),
-            Stage::Storing { .. } => self.store(cx, links),
+            Stage::Reserving(allowance) => self.reserve_space(cx, tracker, allowance),
+            Stage::Storing { .. } => self.store(cx, tracker),
         }
     }
 
-    fn find_room(&mut self, cx: &mut Context, links: &mut Links, allowance: Allowance) -> Option<Written> {
+    fn reserve_space(
+        &mut self,
+        cx: &mut Context,
+        tracker: &mut ReplicaTracker,
+        allowance: Allowance,
+    ) -> Option<Written> {
         // A read does not wait for a replica that has room and is silent.
-        let is_awaited = |node| self.write.cause == Cause::Guest || links.may_answer(cx, node);
-        let has_room =
-            |&node: &NodeId| links.has_plenty(node) && is_awaited(node) || self.round.has_answered(node);
-        let had_room: SmallVec<_> = self.round.slot.all_replicas().filter(has_room).collect();
-        if self.round.replicas().is_write_quorum(|node| had_room.contains(&node)) {
-            return self.enter(cx, links, Stage::Storing { had_room });
+        let is_awaited = |node| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, node);
+        let has_space = |&node: &NodeId| {
+            tracker.has_ample_space(node) && is_awaited(node) || self.call.has_answered(node)
+        };
+        let had_space: SmallVec<_> = self.call.slot.all_replicas().filter(has_space).collect();
+        if self.call.replicas().is_write_quorum(|node| had_space.contains(&node)) {
+            return self.enter(cx, tracker, Stage::Storing { had_space });
         }
-        let is_refused = self.is_refused(cx, links);
-        if is_refused && allowance != self.most_allowed() {
-            return self.enter(cx, links, Stage::Asking(self.most_allowed()));
+        let is_refused = self.is_refused(cx, tracker);
+        if is_refused && allowance != self.max_allowance() {
+            return self.enter(cx, tracker, Stage::Reserving(self.max_allowance()));
         }
         let ask = |allowance| {
-            let Write { fence, index, ref blocks, cause } = self.write;
+            let Write { token, index, ref blocks, cause } = self.write;
             let versions = Blocks { start: blocks.start, spans: blocks.spans.clone(), data: Bytes::new() };
-            RequestBody::Room { fence, index, versions, kind: cause.kind(false), allowance }
+            RequestBody::Room { fence: token, index, versions, kind: cause.kind(false), allowance }
         };
         if is_refused {
-            self.round.restart(links);
-            self.round.ask_all(cx, links, |_| ask(None));
+            self.call.restart(tracker);
+            self.call.ask_all(cx, tracker, |_| ask(None));
             return Some(Written::Nowhere);
         }
-        self.round.ask_all(cx, links, |_| ask(Some(allowance)));
+        self.call.ask_all(cx, tracker, |_| ask(Some(allowance)));
         None
     }
 
-    fn store(&mut self, cx: &mut Context, links: &mut Links) -> Option<Written> {
-        if self.round.replicas().is_write_quorum(|node| self.round.has_answered(node)) {
-            self.round.leave_stragglers(cx, links);
+    fn store(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
+        if self.call.replicas().is_write_quorum(|node| self.call.has_answered(node)) {
+            self.call.hand_off_unanswered(cx, tracker);
             return Some(Written::OnQuorum);
         }
-        if self.is_refused(cx, links) {
+        if self.is_refused(cx, tracker) {
             return Some(Written::PerhapsOnMinority);
         }
-        let Write { fence, index, ref blocks, cause } = self.write;
+        let Write { token, index, ref blocks, cause } = self.write;
         // If a replica that had room has fallen silent since, a remedy needs another to take its place. So does a
         // guest's write in a slot that is nearly full, where it would have been refused had that been known.
-        let is_let_down = (matches!(cause, Cause::Remedy(_))
-            || cause == Cause::Guest && self.is_nearly_full(cx, links))
+        let needs_other_replicas = (matches!(cause, WriteCause::RequiredRepair(_))
+            || cause == WriteCause::Guest && self.is_nearly_full(cx, tracker))
             && !self
-                .round
+                .call
                 .replicas()
-                .is_write_quorum(|node| self.had_room(node) && links.may_answer(cx, node));
-        let expected: SmallVec<[_; 4]> =
-            self.round.slot.all_replicas().filter(|&node| is_let_down || self.had_room(node)).collect();
+                .is_write_quorum(|node| self.had_space(node) && tracker.may_answer(cx, node));
+        let expected: SmallVec<[_; 4]> = self
+            .call
+            .slot
+            .all_replicas()
+            .filter(|&node| needs_other_replicas || self.had_space(node))
+            .collect();
         let kind = |node| cause.kind(expected.contains(&node));
-        self.round.ask_all(cx, links, |node| RequestBody::Write {
-            fence,
+        self.call.ask_all(cx, tracker, |node| RequestBody::Write {
+            fence: token,
             index,
             blocks: blocks.clone(),
             kind: kind(node),
@@ -146,48 +157,52 @@ impl Writing {
     }
 
     /// The most that the write may ask for, once there is no ordinary room.
-    fn most_allowed(&self) -> Allowance {
+    fn max_allowance(&self) -> Allowance {
         match self.write.cause {
-            Cause::Guest | Cause::Repair => Allowance::Ordinary,
-            Cause::Remedy(most) if self.round.slot.moving.is_none() => most,
+            WriteCause::Guest | WriteCause::OptionalRepair => Allowance::Ordinary,
+            WriteCause::RequiredRepair(most) if self.call.slot.moving.is_none() => most,
             // In a move, every block may be short of a quorum.
-            Cause::Remedy(_) | Cause::Transfer(_) => Allowance::HalfReserve,
+            WriteCause::RequiredRepair(_) | WriteCause::Transfer(_) => Allowance::HalfReserve,
         }
     }
 
     /// Whether no replica of the slot is known to have plenty of room.
-    fn is_nearly_full(&self, cx: &Context, links: &Links) -> bool {
-        cx.view.format() >= Format::ROOM && !self.round.slot.all_replicas().any(|node| links.has_plenty(node))
+    fn is_nearly_full(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        cx.view.format() >= Format::ROOM
+            && !self.call.slot.all_replicas().any(|node| tracker.has_ample_space(node))
     }
 
-    fn had_room(&self, node: NodeId) -> bool {
-        matches!(&self.stage, Stage::Storing { had_room } if had_room.contains(&node))
+    fn had_space(&self, node: NodeId) -> bool {
+        matches!(&self.stage, Stage::Storing { had_space } if had_space.contains(&node))
     }
 
     /// Whether the full replicas leave no quorum that is worth waiting for.
-    fn is_refused(&self, cx: &Context, links: &Links) -> bool {
-        let round = &self.round;
+    fn is_refused(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
+        let call = &self.call;
         let is_awaited = |node| match (self.write.cause, &self.stage) {
-            (Cause::Repair, _) | (Cause::Remedy(_) | Cause::Transfer(_), Stage::Asking(_)) => {
-                links.may_answer(cx, node)
+            (WriteCause::OptionalRepair, _)
+            | (WriteCause::RequiredRepair(_) | WriteCause::Transfer(_), Stage::Reserving(_)) => {
+                tracker.may_answer(cx, node)
             }
             // The absent replica is probably full too, and the write would hold up reads of its blocks for nothing.
-            (Cause::Guest, Stage::Asking(_)) if self.is_nearly_full(cx, links) => links.may_answer(cx, node),
+            (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(cx, tracker) => {
+                tracker.may_answer(cx, node)
+            }
             // A replica that may yet return is waited for, because a reboot must cause no error.
             _ => cx.view.member(node).is_some_and(|member| member.state != MemberState::Out),
         };
-        round.slot.all_replicas().any(|node| round.is_full(node))
-            && !round.replicas().is_write_quorum(|node| !round.is_full(node) && is_awaited(node))
+        call.slot.all_replicas().any(|node| call.is_full(node))
+            && !call.replicas().is_write_quorum(|node| !call.is_full(node) && is_awaited(node))
     }
 
-    fn enter(&mut self, cx: &mut Context, links: &mut Links, stage: Stage) -> Option<Written> {
-        self.round.restart(links);
+    fn enter(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker, stage: Stage) -> Option<Written> {
+        self.call.restart(tracker);
         self.stage = stage;
-        self.advance(cx, links)
+        self.advance(cx, tracker)
     }
 }
 
-impl Cause {
+impl WriteCause {
     fn kind(self, is_expected: bool) -> WriteKind {
         match self {
             Self::Transfer(into) => WriteKind::Transfer(into),

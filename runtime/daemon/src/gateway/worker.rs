@@ -157,7 +157,7 @@ impl Worker {
                 Mail::Arrival { name, applicant } => {
                     self.clients.arrive(now, &mut self.core, name, applicant)
                 }
-                Mail::BackgroundDisk(name) => self.core.adopt(now, &name),
+                Mail::BackgroundDisk(name) => self.core.attach_in_background(now, &name),
                 Mail::Transfer(disk) => self.core.transfer(now, disk),
                 Mail::Exited { name, client } => self.core.client_exited(now, &name, client),
                 Mail::Stop => self.clients.stop(now, &mut self.core),

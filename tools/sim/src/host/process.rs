@@ -351,7 +351,7 @@ impl Process {
                     view.members().find(|(_, member)| GatewayId::of(&member.name) == self.attachment.gateway);
                 node.into_iter()
                     .flat_map(|(node, _)| view.disks_to_attach_at(node))
-                    .for_each(|ward| gateway.adopt(now, &ward.name));
+                    .for_each(|ward| gateway.attach_in_background(now, &ward.name));
                 node.into_iter()
                     .flat_map(|(node, _)| view.transfers_of(node))
                     .for_each(|disk| gateway.transfer(now, disk.id));

@@ -42,7 +42,7 @@ fn an_answer_counts_although_the_gateway_has_taken_its_request_for_lost() {
 
 #[test]
 fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_disk() {
-    let sim = Sim::new().tune(|it| (it.gateway.fairness.window, it.gateway.fairness.spare) = (2, 1));
+    let sim = Sim::new().tune(|it| (it.gateway.fairness.window, it.gateway.fairness.shared_window) = (2, 1));
     let (mut cluster, guest, block) = monday(sim);
     let [away, sound, _] = cluster.replicas(block);
     cluster.write_to(&[away, sound], guest, block, "tuesday");

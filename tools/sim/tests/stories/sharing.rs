@@ -51,7 +51,7 @@ fn a_write_that_waited_for_its_limit_never_lands_after_a_takeover() {
 #[test]
 fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     let (mut cluster, busy, block) = monday(
-        Sim::new().tune(|it| (it.gateway.fairness.first_savings, it.gateway.fairness.most_savings) = (0, 0)),
+        Sim::new().tune(|it| (it.gateway.fairness.initial_credit, it.gateway.fairness.max_credit) = (0, 0)),
     );
     let other = cluster.create_disk("web-2");
     let quiet = cluster.open(busy.gateway, other);

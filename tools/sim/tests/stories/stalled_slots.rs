@@ -9,7 +9,8 @@ use crate::{MOMENT, seven_nodes};
 const OBJECTS: u64 = 16;
 
 fn with_a_small_window() -> Sim {
-    seven_nodes().tune(|tuning| (tuning.gateway.fairness.window, tuning.gateway.fairness.spare) = (2, 1))
+    seven_nodes()
+        .tune(|tuning| (tuning.gateway.fairness.window, tuning.gateway.fairness.shared_window) = (2, 1))
 }
 
 /// A block of the same disk that has no replica on `node`.
