@@ -1,4 +1,6 @@
 //! Rolling from one format to the next. A process with `hold_format` stands for one of an older release.
+//!
+//! Only format 1 is real so far, so the cluster starts from `Format::REHEARSAL`, which lacks the snapshot command.
 
 use std::fs;
 
@@ -9,7 +11,7 @@ use crate::rig::{self, MOVED_BYTES, PADDOCK, Rig, keeps_writing, steady, succeed
 
 #[test]
 fn a_loaded_cluster_rolls_to_the_next_format_with_no_error_and_uses_it_only_when_all_have() {
-    let rig = Rig::with(&Options { hold_format: Some(Format::FIRST), ..rig::options() });
+    let rig = Rig::with(&Options { hold_format: Some(Format::REHEARSAL), ..rig::options() });
     let mut disks = rig.filled_disks(4);
     disks.options.reconnect = true;
     let load = disks.start(&steady()).unwrap();
@@ -48,12 +50,12 @@ fn assert_snapshots_wait(rig: &Rig, awaited: &[&str]) {
         upgrading.flat_map(|exception| &exception.names).eq(awaited)
     });
     let refusal = rig.attempt("disk snapshot vm-1 early");
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("needs format 2"), "{refusal:?}");
-    assert_eq!(rig.status().format, Format::FIRST.0);
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("needs format 1"), "{refusal:?}");
+    assert_eq!(rig.status().format, Format::REHEARSAL.0);
 }
 
 fn release(rig: &Rig, name: &str) {
     let file = rig.process(name).command.pop().unwrap();
-    fs::write(&file, fs::read_to_string(&file).unwrap().replace("hold_format = 1", "")).unwrap();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("hold_format = 0", "")).unwrap();
     rig.stop(&[name]).and_then(|()| rig.start(&[name])).unwrap();
 }

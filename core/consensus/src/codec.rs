@@ -22,10 +22,9 @@ pub(crate) fn encode(value: &impl Serialize, frame: &mut Vec<u8>) {
     postcard::to_io(value, frame).expect("writing to memory cannot fail");
 }
 
-/// Also returns what follows the value.
-pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<(T, &[u8]), FormatError> {
+pub(crate) fn decode<T: DeserializeOwned>(frame: &[u8]) -> Result<T, FormatError> {
     match frame {
-        [WIRE_VERSION, body @ ..] => postcard::take_from_bytes(body).map_err(|_| FormatError::Malformed),
+        [WIRE_VERSION, body @ ..] => postcard::from_bytes(body).map_err(|_| FormatError::Malformed),
         [version, ..] => Err(FormatError::Version(*version)),
         [] => Err(FormatError::Malformed),
     }

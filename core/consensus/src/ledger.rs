@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, StateWith, View};
+use paddock_membership::{Entry, EpochRecord, Outcome, ProposalId, Settings, State, View};
 use paddock_types::Position;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,6 @@ pub(crate) struct Ledger {
 
 /// All that the entries up to one position imply. Taking one is cheap; encoding it is not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(from = "SnapshotParts", into = "SnapshotParts")]
 pub(crate) struct Snapshot {
     pub(crate) state: State,
     /// Of the last entry.
@@ -36,20 +35,6 @@ impl Snapshot {
 
     pub(crate) fn tip(&self) -> Tip {
         Tip { term: self.term, position: self.state.position() }
-    }
-}
-
-type SnapshotParts = StateWith<(u64, VecDeque<Arc<EpochRecord>>)>;
-
-impl From<Snapshot> for SnapshotParts {
-    fn from(Snapshot { state, term, history }: Snapshot) -> Self {
-        Self(state, (term, history))
-    }
-}
-
-impl From<SnapshotParts> for Snapshot {
-    fn from(StateWith(state, (term, history)): SnapshotParts) -> Self {
-        Self { state, term, history }
     }
 }
 

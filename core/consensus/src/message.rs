@@ -13,25 +13,21 @@ use crate::codec::{self, FormatError};
 use crate::order::{LogWatermark, RaftMessage, Tip};
 use crate::quorum_status::Count;
 
-/// From one [`Control`](crate::Control) to another. It travels as [`encode`](Self::encode) writes it;
-/// `Deserialize` is for the fuzzer, which makes messages without knowing their kinds.
-#[derive(Clone, Debug, Deserialize)]
+/// From one [`Control`](crate::Control) to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) body: Body,
-    /// The sender's last entry. It follows the body, where earlier programs neither put it nor look for it.
+    /// The sender's last entry. The receiver compares it with its own log, to detect a fork.
     pub(crate) installed: Option<Tip>,
 }
 
 impl Message {
     pub fn encode(&self, frame: &mut Vec<u8>) {
-        codec::encode(&self.body, frame);
-        if let Some(installed) = &self.installed {
-            postcard::to_io(installed, frame).expect("writing to memory cannot fail");
-        }
+        codec::encode(self, frame);
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, FormatError> {
-        codec::decode(frame).map(|(body, rest)| Self { body, installed: postcard::from_bytes(rest).ok() })
+        codec::decode(frame)
     }
 }
 
@@ -81,25 +77,20 @@ pub(crate) enum Statement {
     Piece(Piece),
     Raft(RaftMessage),
     Inquiry(Inquiry),
-    Testimony(Testimony),
+    Testimony {
+        testimony: Testimony,
+        /// The voters after a change that ends the sender's log, if the sender does not know it to be committed.
+        coming_voters: Option<Vec<NodeId>>,
+        /// What the sender can say for other voters, which it saw stop.
+        last_words: LastWords,
+    },
     /// An operator vouches for the disks (voter-recovery rule).
     Vouch,
     QuorumStatus {
         asked: Time,
         count: Count,
     },
-    /// From a voter whose log ends in a change to these `voters` that it does not know to be committed.
-    TestimonyAmidChange {
-        testimony: Testimony,
-        voters: Vec<NodeId>,
-    },
     Note(Note),
-    /// From a voter that can also speak for others, which it saw stop.
-    TestimonyByProxy {
-        testimony: Testimony,
-        coming_voters: Option<Vec<NodeId>>,
-        last_words: LastWords,
-    },
     /// The receiver has another history than the sender.
     Forked,
 }

@@ -31,7 +31,6 @@ pub struct Disk {
     pub last_owner_change: OwnerChange,
     pub history: Rare<History>,
     pub limits: Rare<Limits>,
-    #[serde(skip)] // See `encoding.rs`.
     pub access: Access,
 }
 

@@ -16,24 +16,21 @@ use crate::{Command, Event, MemberState, Refusal, Reports, State};
 pub struct Format(pub u16);
 
 impl Format {
-    /// Members, slots, plain disks and their attachments.
+    /// Format 1 without [`Command::Snapshot`]. No release uses it. It stands in for "the previous release", so
+    /// that the gate and a rolling upgrade can be tested while only one real format exists.
+    pub const REHEARSAL: Self = Self(0);
+    /// The format of the first release.
     pub const FIRST: Self = Self(1);
-    /// Snapshots, clones, migration, and limits on a disk's I/O.
-    pub const SNAPSHOTS: Self = Self(2);
-    /// Disks that only one gateway may use, tokens that are withdrawn, and lists of damaged blocks.
-    pub const ACCESS: Self = Self(3);
-    /// Of the same release: replicas say when they are nearly full, and gateways then ask for room first.
-    pub const ROOM: Self = Self::ACCESS;
-    /// No new event, but stores write what earlier programs cannot read.
-    pub const SHADOWS: Self = Self(4);
-    /// The latest that this program understands.
-    pub const NEWEST: Self = Self::SHADOWS;
+    /// The latest format that this program understands.
+    pub const NEWEST: Self = Self::FIRST;
+    /// The format of the events that every cluster admits.
+    const ANY: Self = Self::REHEARSAL;
 }
 
-/// What is supposed of a process that has not said more.
+/// A process that has not reported a format is assumed to understand only the lowest.
 impl Default for Format {
     fn default() -> Self {
-        Self::FIRST
+        Self::ANY
     }
 }
 
@@ -101,12 +98,12 @@ impl Event {
             | Self::Barrier
             | Self::AddVoter(_)
             | Self::RemoveVoter(_)
-            | Self::RaiseFormat(_) => Format::FIRST,
-            Self::AttachInBackground { .. }
+            | Self::RaiseFormat(_)
+            | Self::AttachInBackground { .. }
             | Self::Quiesced { .. }
             | Self::Transferred { .. }
-            | Self::SwitchOver { .. } => Format::SNAPSHOTS,
-            Self::Damaged { .. } => Format::ACCESS,
+            | Self::SwitchOver { .. }
+            | Self::Damaged { .. } => Format::ANY,
             Self::Command(command) => command.format(),
         }
     }
@@ -132,16 +129,17 @@ impl Command {
             | Self::Revoke { .. }
             | Self::EnrolGateway { .. }
             | Self::BeginMaintenance { .. }
-            | Self::EndMaintenance { .. } => Format::FIRST,
-            Self::Snapshot { .. }
+            | Self::EndMaintenance { .. }
             | Self::RemoveSnapshot { .. }
             | Self::RollBack { .. }
             | Self::Clone { .. }
             | Self::Flatten { .. }
             | Self::Migrate { .. }
             | Self::FinishMigration { .. }
-            | Self::LimitDisk { .. } => Format::SNAPSHOTS,
-            Self::SetAccess { .. } | Self::WithdrawTokens { .. } => Format::ACCESS,
+            | Self::LimitDisk { .. }
+            | Self::SetAccess { .. }
+            | Self::WithdrawTokens { .. } => Format::ANY,
+            Self::Snapshot { .. } => Format::FIRST,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 use imbl::{OrdMap, OrdSet};
 use paddock_placement::Placement;
 use paddock_types::{DiskId, Epoch, GatewayId, LayerId, NodeId, Position, SlotId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::export::SnapshotClaims;
 use crate::ownership::Bars;
@@ -16,7 +16,7 @@ use crate::{
 
 /// Everything that the events up to one position imply. Cloning it is cheap, and shares memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")] // This is only the head of the encoding: see `encoding.rs` before adding a field.
+#[serde(remote = "Self")] // The trait implementations below wrap the derived code.
 pub struct State {
     pub(crate) position: Position,
     pub(crate) record: Arc<EpochRecord>,
@@ -51,10 +51,23 @@ pub struct State {
     pub(crate) outcomes: Outcomes,
     pub(crate) voters: OrdSet<NodeId>,
     /// The serials of withdrawn tokens, as ranges from the key through the value.
-    #[serde(skip)]
     pub(crate) withdrawn: OrdMap<u64, u64>,
-    #[serde(skip)]
     pub(crate) damage: OrdMap<NodeId, Vec<BlockId>>,
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Rebuilds the index that the encoding leaves out.
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut state = Self::deserialize(deserializer)?;
+        state.find_crowded_slots();
+        Ok(state)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

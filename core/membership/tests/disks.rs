@@ -216,8 +216,8 @@ fn access_and_withdrawn_tokens_survive_the_state_s_encoding() {
     set_access(&mut cluster, Access::Nobody).unwrap();
     cluster.command(Command::WithdrawTokens { from: 7, through: 7 }).unwrap();
 
-    let bytes = postcard::to_stdvec(&StateWith(cluster.state.clone(), "more")).unwrap();
-    let StateWith(state, more): StateWith<&str> = postcard::from_bytes(&bytes).unwrap();
+    let bytes = postcard::to_stdvec(&(&cluster.state, "more")).unwrap();
+    let (state, more): (State, &str) = postcard::from_bytes(&bytes).unwrap();
 
     assert_eq!((&state, more), (&cluster.state, "more"));
     assert_eq!([6, 7, 8].map(|serial| state.is_token_withdrawn(serial)), [false, true, false]);

@@ -2,7 +2,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use paddock_membership::{Event, Format, View};
+use paddock_membership::{Event, View};
 use paddock_store::{Done, Op, OpError, Store, Writer};
 use paddock_types::{
     Allowance, BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position,
@@ -82,15 +82,6 @@ impl Context {
         }
     }
 
-    /// The store keeps to its old format for as long as the cluster may go back to an older program.
-    pub(crate) fn follow_format(&mut self) {
-        self.store.raise_format(match self.view.format() {
-            format if format >= Format::SHADOWS => paddock_store::Format::Shadows,
-            format if format >= Format::ACCESS => paddock_store::Format::Notes,
-            _ => paddock_store::Format::First,
-        });
-    }
-
     pub(crate) fn submit(&mut self, job: Job, op: Op) {
         self.submit_for(Writer::Local, job, op);
     }
@@ -146,15 +137,9 @@ impl Context {
         self.last_hint.filter(|&(_, at)| self.now - at < HINT_MEMORY).map(|(gateway, _)| gateway)
     }
 
-    /// Whether every peer understands what a full replica has to say.
-    pub(crate) fn speaks_of_room(&self) -> bool {
-        self.view.format() >= Format::ROOM
-    }
-
     /// Every request that is done tells its gateway whether the next write may come unannounced.
     pub(crate) fn done(&self) -> ReplyBody {
-        let is_low_on_space =
-            self.store.free_bytes(Allowance::Ordinary) < self.tuning.plenty_bytes && self.speaks_of_room();
+        let is_low_on_space = self.store.free_bytes(Allowance::Ordinary) < self.tuning.plenty_bytes;
         if is_low_on_space { ReplyBody::DoneLowOnSpace } else { ReplyBody::Done }
     }
 

@@ -76,9 +76,8 @@ impl Damage {
         }
         (self.found, self.is_final) = (mem::take(&mut review.found), review.is_final);
         self.review = None;
-        let event = Event::Damaged { node: cx.me, blocks: self.found.clone() };
-        if self.found != cx.view.damage_on(cx.me) && cx.view.admits(&event).is_ok() {
-            cx.propose(event);
+        if self.found != cx.view.damage_on(cx.me) {
+            cx.propose(Event::Damaged { node: cx.me, blocks: self.found.clone() });
         }
     }
 }

@@ -51,7 +51,6 @@ pub enum Output {
 impl Replica {
     pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let mut cx = Context::new(me, store, view, now, tuning);
-        cx.follow_format();
         let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
         let (service, damage, reclaim) = Default::default();
         Self { cx, standing, service, resync: None, scrub, damage, reclaim }
@@ -60,7 +59,6 @@ impl Replica {
     pub fn install(&mut self, now: Time, view: Arc<View>) {
         assert!(view.position() >= self.cx.view.position(), "installed an older view");
         (self.cx.now, self.cx.view) = (now, view);
-        self.cx.follow_format();
         self.review_standing();
         if let Some(resync) = &mut self.resync {
             resync.install(&mut self.cx);

@@ -9,9 +9,9 @@ use crate::Action;
 use crate::catalogue::Log;
 use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
-use crate::frame::{self, Kind};
+use crate::frame::Kind;
 use crate::label::Label;
-use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, LABELS, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
 use crate::shadow::Reach;
 use crate::space::Space;
 
@@ -24,7 +24,6 @@ const LONGEST_WRITE_PAGES: usize = 64;
 #[derive(Debug)]
 pub(crate) struct Checkpoint {
     pub(crate) seal: Seal,
-    pub(crate) label: Label,
     seal_frames: [Bytes; 2],
     root_frame: Bytes,
     /// The first is under way.
@@ -47,29 +46,21 @@ pub(crate) struct Root {
     /// The last commit before that round.
     pub(crate) sequence: u64,
     pub(crate) log: Log,
-    /// They follow the rest, so a root without any is as it was in the first format.
-    #[serde(skip)]
     pub(crate) shadows: Vec<Reach>,
 }
 
 impl Root {
     pub(crate) fn encode(&self, label: &Label) -> Bytes {
-        let mut body = Vec::new();
-        frame::append(&mut body, self);
-        self.shadows.iter().for_each(|reach| frame::append(&mut body, reach));
-        label.key(Kind::Root).wrap(&body)
+        label.key(Kind::Root).encode(self)
     }
 
     pub(crate) fn decode(label: &Label, frame: &[u8]) -> Option<Self> {
-        let (root, rest) = postcard::take_from_bytes(label.key(Kind::Root).unwrap(frame)?).ok()?;
-        Some(Self { shadows: frame::split(rest)?, ..root })
+        label.key(Kind::Root).decode(frame)
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
-    /// Only if the format has risen.
-    Label(usize),
     /// From here on the round's last commit has left traces, so recovery must not take it for torn.
     Seal(usize),
     Pages,
@@ -79,8 +70,6 @@ enum Step {
 }
 
 const STEPS: &[Step] = &[
-    Step::Label(0),
-    Step::Label(1),
     Step::Seal(0),
     Step::Seal(1),
     Step::Sync,
@@ -121,21 +110,15 @@ impl Checkpoint {
         let seal_frames = CHECKPOINT_SEALS.map(|page| label.key(Kind::Seal).and(page).encode(&seal));
         Self {
             seal,
-            label: *label,
             seal_frames,
             root_frame,
-            steps: &STEPS[LABELS.len()..],
+            steps: STEPS,
             in_flight: 0,
             pages: contents.frozen_pages(),
             next_data_page: 0,
             next_table_page: 0,
             freed,
         }
-    }
-
-    /// Has it begin by writing the label.
-    pub(crate) fn relabel(&mut self) {
-        self.steps = STEPS;
     }
 
     /// How much of the most that may pile up it keeps from the next round. Room opens with every page
@@ -160,7 +143,6 @@ impl Checkpoint {
                     None => None,
                 },
                 _ if self.in_flight > 0 => return None,
-                Step::Label(copy) => Some(Action::write(LABELS[copy], self.label.frame())),
                 Step::Seal(copy) => {
                     Some(Action::write(CHECKPOINT_SEALS[copy], self.seal_frames[copy].clone()))
                 }

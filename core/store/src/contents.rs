@@ -33,8 +33,6 @@ pub(crate) struct Contents {
     pub(crate) catalogue: Catalogue,
     pub(crate) tables: TableCache,
     table_key: Key,
-    /// Whether the label's format has notes.
-    pub(crate) takes_notes: bool,
     /// The pages of extents that this round has changed.
     dirty: BTreeMap<u64, Pending>,
     /// Those that the running checkpoint has yet to write.
@@ -62,7 +60,6 @@ impl Contents {
             catalogue,
             tables: TableCache::default(),
             table_key,
-            takes_notes: false,
             dirty,
             frozen,
             shadows: Shadows::default(),
@@ -262,10 +259,8 @@ impl Contents {
         let forgotten: Vec<_> =
             tables.flat_map(|table| table.pages()).filter(|&page| self.tables.forget(page)).collect();
         self.tables.freeze();
-        if self.takes_notes {
-            for &page in forgotten.iter().chain(self.tables.frozen.keys()) {
-                self.catalogue.append(&Change::MarkedClean(page));
-            }
+        for &page in forgotten.iter().chain(self.tables.frozen.keys()) {
+            self.catalogue.append(&Change::MarkedClean(page));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What a store says about itself. It is written when the device is formatted, and when the format rises.
+//! What a store says about itself. It is written when the device is formatted.
 
 use std::io;
 use std::ops::Range;
@@ -12,19 +12,8 @@ use crate::frame::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, LARGEST_OP_PAGES, PAGE, PAGE_BYTES};
 use crate::{Action, Device, OpenError, Owner, Settings};
 
-const FIRST_FORMAT: u32 = Format::First as u32;
-const LATEST_FORMAT: u32 = Format::Shadows as u32;
-
-/// What a store may write. A program that does not know its format would take it for ruined, and so refuses it.
-#[derive(Clone, Copy, Debug)]
-pub enum Format {
-    /// A new store has this one, so that every program can open it.
-    First = 1,
-    /// The catalogue has notes.
-    Notes = 2,
-    /// Commits and roots name shadows.
-    Shadows = 3,
-}
+/// The version of the layout. A store of a later version is refused, because it would be mistaken for a ruined one.
+const FORMAT: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -42,13 +31,7 @@ impl Label {
     pub(crate) fn new(settings: &Settings, fixed_bytes: Option<u64>) -> Self {
         let backlog_bytes = settings.backlog_bytes.min(fixed_bytes.unwrap_or(settings.capacity_bytes) / 16);
         let backlog_pages = (backlog_bytes / PAGE).try_into().unwrap_or(u32::MAX).max(16);
-        Self {
-            format: FIRST_FORMAT,
-            owner: settings.owner,
-            store: settings.fresh_id,
-            backlog_pages,
-            fixed_bytes,
-        }
+        Self { format: FORMAT, owner: settings.owner, store: settings.fresh_id, backlog_pages, fixed_bytes }
     }
 
     pub(crate) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
@@ -58,10 +41,8 @@ impl Label {
             Key::LABEL.decode::<u32>(bytes).map(|format| (format, Key::LABEL.decode(bytes)))
         });
         match found {
-            Some((FIRST_FORMAT..=LATEST_FORMAT, Some(label))) => Ok(label),
-            Some((found, _)) if found > LATEST_FORMAT => {
-                Err(OpenError::NewerFormat { found, known: LATEST_FORMAT })
-            }
+            Some((FORMAT, Some(label))) => Ok(label),
+            Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, known: FORMAT }),
             None if pages().all(|(_, bytes)| bytes == [0; PAGE_BYTES]) => Err(OpenError::Blank),
             _ => Err(OpenError::Foreign),
         }
@@ -75,14 +56,6 @@ impl Label {
             (Some(found), Some(needed)) if found < needed => Err(OpenError::TooSmall { found, needed }),
             _ => Ok(()),
         }
-    }
-
-    pub(crate) fn has(&self, format: Format) -> bool {
-        self.format >= format as u32
-    }
-
-    pub(crate) fn raise_format(&mut self, format: Format) {
-        self.format = self.format.max(format as u32);
     }
 
     pub(crate) fn frame(&self) -> Bytes {

@@ -42,7 +42,6 @@ mod unsettled;
 pub use device::{Action, Device, Io, IoId, Outcome};
 pub use error::OpenError;
 pub use inspect::{InspectedBlock, Inspection};
-pub use label::Format;
 pub use limits::Room;
 pub use memory::MemoryDevice;
 pub use op::{Done, Op, OpError};

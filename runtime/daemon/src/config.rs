@@ -88,7 +88,7 @@ impl Config {
 
     /// The latest format that this process says it understands.
     pub(crate) fn format(&self) -> Format {
-        self.hold_format.map_or(Format::NEWEST, |held| held.clamp(Format::FIRST, Format::NEWEST))
+        self.hold_format.map_or(Format::NEWEST, |held| held.min(Format::NEWEST))
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

@@ -1,6 +1,7 @@
 //! Rolls a loaded cluster from an earlier commit's program to this tree's, as the operator's guide says.
 //!
 //! The test suite has only one program, so it checks the formats' gate. This checks the encodings.
+//! Encodings may change freely until the first release, so an earlier commit with other encodings fails here.
 
 use std::error::Error;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 
 #[derive(clap::Args)]
 pub(crate) struct Upgrade {
-    /// A commit or tag to build, or the path of a `paddock` that is built already
+    /// A release (or a commit with the same encodings) to build, or the path of a `paddock` that is built already
     earlier: String,
     /// How long the load runs. It must outlast the upgrade
     #[arg(long, default_value = "90s", value_name = "TIME")]

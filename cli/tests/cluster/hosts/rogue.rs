@@ -40,7 +40,7 @@ fn a_gateway_cannot_have_an_operator_s_command_ordered() {
 
 #[test]
 fn not_even_a_node_can_have_an_event_ordered_that_is_of_a_later_format_than_the_cluster_s() {
-    for (format, is_taken) in [(Format::FIRST, false), (Format::SNAPSHOTS, true)] {
+    for (format, is_taken) in [(Format::REHEARSAL, false), (Format::FIRST, true)] {
         let site = Site::grow(Site::founded_in(format), 3);
         site.run("disk create web-1 1G");
 

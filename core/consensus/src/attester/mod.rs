@@ -12,7 +12,7 @@ pub(crate) mod sightings;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{Format, Session, State};
+use paddock_membership::{Session, State};
 use paddock_types::{NodeId, Time};
 
 use self::note::Note;
@@ -92,8 +92,7 @@ impl Attester {
         state: &State,
         outbox: &mut Outbox,
     ) -> bool {
-        // Earlier programs know no notes. Until all do, no voter is a attester.
-        let seated = state.is_voter(self.me) && state.format() >= Format::ACCESS;
+        let seated = state.is_voter(self.me);
         self.pledges.retain(|&node, pledge| seated && (state.is_voter(node) || pledge.binds(now)));
         self.sightings.keep(|node| seated && state.is_voter(node));
         for voter in state.voters().filter(|_| seated) {

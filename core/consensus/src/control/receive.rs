@@ -144,11 +144,7 @@ impl Control {
                 }
             }
             Statement::Inquiry(inquiry) => self.testify(now, from, inquiry),
-            Statement::Testimony(testimony) => self.hear(now, from, testimony, None, LastWords::new()),
-            Statement::TestimonyAmidChange { testimony, voters } => {
-                self.hear(now, from, testimony, Some(voters), LastWords::new());
-            }
-            Statement::TestimonyByProxy { testimony, coming_voters, last_words } => {
+            Statement::Testimony { testimony, coming_voters, last_words } => {
                 self.hear(now, from, testimony, coming_voters, last_words);
             }
             Statement::Forked => {}
@@ -164,14 +160,8 @@ impl Control {
         if let Some(voter) = &mut self.voter {
             let (sighting, last_words) = voter.attester.testify(now, asker);
             let testimony = voter.restart.testify(now, inquiry, &mut self.order, sighting);
-            // The oldest form that will do, since the asker may be an earlier program.
-            let statement = match self.order.coming_voters() {
-                coming_voters if !last_words.is_empty() => {
-                    Statement::TestimonyByProxy { testimony, coming_voters, last_words }
-                }
-                Some(voters) => Statement::TestimonyAmidChange { testimony, voters },
-                None => Statement::Testimony(testimony),
-            };
+            let coming_voters = self.order.coming_voters();
+            let statement = Statement::Testimony { testimony, coming_voters, last_words };
             self.keeper.hold(asker, statement);
         }
         self.behind(now, inquiry.position, Some(asker));

@@ -43,7 +43,7 @@ impl Beat {
     }
 
     pub fn decode(frame: &[u8]) -> Result<Self, FormatError> {
-        codec::decode(frame).map(|(body, _)| Self(body))
+        codec::decode(frame).map(Self)
     }
 }
 

@@ -19,8 +19,8 @@ fn forge(cluster: &mut Cluster, from: &str, to: usize, ids: Range<u128>) {
 }
 
 fn propose_as(cluster: &mut Cluster, from: &str, to: usize, proposals: Vec<Proposal>) {
-    // The version, a request, and then the kind of request.
-    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], proposals)).unwrap()).unwrap();
+    // The version, a request, and the kind of request. The last byte says that no log position follows.
+    let message = Message::decode(&postcard::to_stdvec(&([1_u8, 0, 2], proposals, 0_u8)).unwrap()).unwrap();
     let from = Peer::Gateway(GatewayId::of(from));
     cluster.tell(to, |process, now| process.control.receive(now, from, message));
 }

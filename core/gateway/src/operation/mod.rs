@@ -423,7 +423,7 @@ impl Operation {
         found: Option<ReadResult>,
     ) -> Result<(), IoError> {
         let write = Write { token: self.fencing_token(), index: self.piece.index, blocks, cause };
-        self.phase = Phase::Writing { write: QuorumWrite::new(cx, self.write_call(cx)?, write), found };
+        self.phase = Phase::Writing { write: QuorumWrite::new(self.write_call(cx)?, write), found };
         Ok(())
     }
 

@@ -5,7 +5,7 @@
 //! have said, with their last answers, that they have plenty. Only otherwise are they asked first.
 
 use bytes::Bytes;
-use paddock_membership::{Format, MemberState};
+use paddock_membership::MemberState;
 use paddock_types::{Allowance, Blocks, LayerId, NodeId, ObjectIndex};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
@@ -58,14 +58,9 @@ pub(crate) enum Written {
 }
 
 impl QuorumWrite {
-    pub(crate) fn new(cx: &Context, call: QuorumCall, write: Write) -> Self {
+    pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes ask for room too, because their stamps may need a new record or page of a table.
-        let stage = match write.cause {
-            _ if cx.view.format() >= Format::ROOM => Stage::Reserving(Allowance::Ordinary),
-            WriteCause::RequiredRepair(_) => Stage::Storing { had_space: call.slot.all_replicas().collect() },
-            _ => Stage::Storing { had_space: SmallVec::new() },
-        };
-        Self { call, write, stage }
+        Self { call, write, stage: Stage::Reserving(Allowance::Ordinary) }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
@@ -135,7 +130,7 @@ impl QuorumWrite {
         // If a replica that had room has fallen silent since, a remedy needs another to take its place. So does a
         // guest's write in a slot that is nearly full, where it would have been refused had that been known.
         let needs_other_replicas = (matches!(cause, WriteCause::RequiredRepair(_))
-            || cause == WriteCause::Guest && self.is_nearly_full(cx, tracker))
+            || cause == WriteCause::Guest && self.is_nearly_full(tracker))
             && !self
                 .call
                 .replicas()
@@ -167,9 +162,8 @@ impl QuorumWrite {
     }
 
     /// Whether no replica of the slot is known to have plenty of room.
-    fn is_nearly_full(&self, cx: &Context, tracker: &ReplicaTracker) -> bool {
-        cx.view.format() >= Format::ROOM
-            && !self.call.slot.all_replicas().any(|node| tracker.has_ample_space(node))
+    fn is_nearly_full(&self, tracker: &ReplicaTracker) -> bool {
+        !self.call.slot.all_replicas().any(|node| tracker.has_ample_space(node))
     }
 
     fn had_space(&self, node: NodeId) -> bool {
@@ -185,7 +179,7 @@ impl QuorumWrite {
                 tracker.may_answer(cx, node)
             }
             // The absent replica is probably full too, and the write would hold up reads of its blocks for nothing.
-            (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(cx, tracker) => {
+            (WriteCause::Guest, Stage::Reserving(_)) if self.is_nearly_full(tracker) => {
                 tracker.may_answer(cx, node)
             }
             // A replica that may yet return is waited for, because a reboot must cause no error.

@@ -5,9 +5,7 @@ use std::time::Duration;
 use paddock_types::{Epoch, GatewayId, Losses, NodeId, Watermark};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{
-    Absence, Arrival, BlockId, Continuity, Departure, Format, Intent, Member, MemberState, Refusal, Used,
-};
+use crate::{Absence, Arrival, BlockId, Continuity, Departure, Intent, Member, MemberState, Refusal, Used};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
@@ -118,16 +116,13 @@ impl Change<'_> {
 
     pub(super) fn caught_up(&mut self, node: NodeId, rejoin_epoch: Epoch) -> Outcome {
         require(self.current(node, rejoin_epoch)?.state == MemberState::CatchingUp)?;
-        let raises_watermark = self.state.format() >= Format::ACCESS;
         self.state.members.update(node, |member| {
             (member.state, member.absence) = (MemberState::Up, None);
             member.continuity.behind_since = None;
             // A store records its return before it resyncs. So once a node is seen to be up, not even a cold
             // start can take a copy from before its restart for the store itself.
-            if raises_watermark {
-                member.watermark =
-                    member.watermark.max(Watermark { boot: rejoin_epoch, commits: 0, ..member.watermark });
-            }
+            member.watermark =
+                member.watermark.max(Watermark { boot: rejoin_epoch, commits: 0, ..member.watermark });
         });
         self.cause(node, "caught up");
         Ok(())

@@ -194,8 +194,8 @@ fn plan_read(
     let shape = match resync.catch_up(cx, slot, &layers, index) {
         Readiness::Resynced if resync.is_compared(cx, slot) => Shape::Blocks,
         Readiness::Resynced => Shape::Uncompared,
-        Readiness::NoRoom if cx.speaks_of_room() => Shape::NotResynced,
-        Readiness::NoRoom | Readiness::Resyncing => return Err(Halt::Wait),
+        Readiness::NoRoom => Shape::NotResynced,
+        Readiness::Resyncing => return Err(Halt::Wait),
     };
     Ok(Plan { slot, fence, shape, op: Op::Read { slot, layers, index, range, with_data } })
 }

@@ -196,11 +196,7 @@ impl Store {
             (0..self.contents.tables.noted.len()).for_each(|_| self.contents.tables.sweep());
         }
         let seal = self.journal.end_round();
-        let mut checkpoint = Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space);
-        if self.label != self.durable_label {
-            checkpoint.relabel();
-        }
-        self.checkpoint = Some(checkpoint);
+        self.checkpoint = Some(Checkpoint::begin(&self.label, seal, &mut self.contents, &mut self.space));
         self.queue.stirred = true;
     }
 
@@ -221,7 +217,6 @@ impl Store {
         let checkpoint = self.checkpoint.as_mut().expect("a checkpoint is running");
         if checkpoint.finished(saving, &mut self.contents) {
             self.space.release(std::mem::take(&mut checkpoint.freed));
-            self.durable_label = checkpoint.label;
             self.checkpoint = None;
         }
         self.queue.stirred = true;

@@ -31,7 +31,7 @@ use crate::layout::PAGE;
 use crate::op::Reply;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
-use crate::{Done, Format, OpError, Room, Settings};
+use crate::{Done, OpError, Room, Settings};
 
 /// Blocks and their versions, kept on one device.
 ///
@@ -43,8 +43,6 @@ use crate::{Done, Format, OpError, Room, Settings};
 #[derive(Debug)]
 pub struct Store {
     label: Label,
-    /// Once the format has risen, the device has the older one until a checkpoint is over.
-    durable_label: Label,
     settings: Settings,
     contents: Contents,
     unsettled: Unsettled,
@@ -160,23 +158,6 @@ impl Store {
         self.space.limits.set_room(self.stored(), room);
         self.ios.retry_refused();
         self.queue.stirred = true;
-    }
-
-    /// Lets the store use this format, for good. Programs that do not know it will refuse the store.
-    pub fn raise_format(&mut self, format: Format) {
-        self.label.raise_format(format);
-        self.take_notes();
-    }
-
-    /// Noted pages count as part of the cache, and leave the rest of it for reads.
-    fn take_notes(&mut self) {
-        if !self.label.has(Format::Notes) {
-            return;
-        }
-        let most_pages =
-            (self.settings.cache_bytes / PAGE * 3 / 4).min(u64::from(self.label.backlog_pages) / 2);
-        self.contents.takes_notes = true;
-        self.contents.tables.noted.most_pages = most_pages;
     }
 
     fn reply_after(&mut self, sequence: u64, token: u64, result: Result<Done, OpError>) {

@@ -34,13 +34,15 @@ impl Store {
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         label.write(device)?;
         let mut store = Self::new(label, settings, limits, recovered);
-        store.take_notes();
         store.first_checkpoint(device)?;
         Ok(store)
     }
 
     fn new(label: Label, settings: Settings, limits: Limits, recovered: Recovered) -> Self {
-        let Recovered { contents, end, .. } = recovered;
+        let Recovered { mut contents, end, .. } = recovered;
+        // Noted pages count as part of the cache, and leave the rest of it for reads.
+        contents.tables.noted.most_pages =
+            (settings.cache_bytes / PAGE * 3 / 4).min(u64::from(label.backlog_pages) / 2);
         let in_use = contents.index.objects.values().flat_map(|record| record.places());
         let catalogue = contents.catalogue.log.extents.iter().copied().map(Place::Extent);
         Self {
@@ -55,7 +57,6 @@ impl Store {
             is_hastened: false,
             promises: Promises::default(),
             drawn: BTreeMap::new(),
-            durable_label: label,
             queue: Queue::default(),
             chains: ChainCache::new((settings.cache_bytes / PAGE).try_into().unwrap_or(usize::MAX)),
             deliveries: Slab::new(),

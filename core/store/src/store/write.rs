@@ -16,7 +16,7 @@ use crate::layout::{Extent, blocks_of};
 use crate::limits::Amount;
 use crate::table::part_of;
 use crate::table_cache::Presence;
-use crate::{Done, Format, OpError};
+use crate::{Done, OpError};
 
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
 const SHORTEST_KEPT_BYTES: usize = 64 << 10;
@@ -227,7 +227,7 @@ impl Store {
         let home = plan.old.extent.filter(|_| plan.old.data_blocks == OBJECT_BLOCKS && version.has_data())?;
         let is_worth_a_request = self.is_large(range.bytes()) || range.end == OBJECT_BLOCKS;
         match range.start {
-            _ if !is_worth_a_request || !self.durable_label.has(Format::Shadows) => None,
+            _ if !is_worth_a_request => None,
             0 => self.space.lend(),
             start => self.contents.shadows.reach(home).filter(|it| it.blocks == start).map(|it| it.extent),
         }

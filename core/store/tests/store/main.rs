@@ -11,7 +11,7 @@ mod shadows;
 mod stories;
 mod workload;
 
-/// From here up, the store's format is raised to have notes.
+/// From here up, the cache has a random size, which bounds the pages that may have notes.
 const SEEDS_WITH_NOTES: u64 = 1_000_000_000;
 /// From here up it has shadows too, and whole objects are written in order. That takes far longer.
 const SEEDS_WITH_SHADOWS: u64 = 2_000_000_000;

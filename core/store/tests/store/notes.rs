@@ -1,14 +1,12 @@
 //! Small writes leave their table pages alone, and nothing is the worse for it.
 
 use fastrand::Rng;
-use paddock_store::{Action, Format, Inspection, Op, Settings};
+use paddock_store::{Action, Op, Settings};
 use paddock_types::Content::Data;
-use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time};
+use paddock_types::{BlockRange, Epoch, Losses, SlotId};
 
 use crate::bench::{Bench, FIRST, MIB, settings, version, write};
 use crate::model::{build, object};
-
-const LABELS: [u64; 2] = [0, 16 * 4096];
 
 /// It has one block in each of so many objects, checkpoints often, and can keep notes on 48 pages.
 fn with_objects(objects: u32) -> Bench {
@@ -16,7 +14,6 @@ fn with_objects(objects: u32) -> Bench {
         Bench::new(Settings { cache_bytes: MIB / 4, backlog_bytes: MIB, ..settings(1024 * MIB).tiny() });
     (0..objects).for_each(|index| bench.apply(write(object(0, 0, index), 0..1, version(1, Data))));
     bench.reopen();
-    bench.store.raise_format(Format::Notes);
     bench
 }
 
@@ -108,28 +105,4 @@ fn an_old_note_does_not_undo_a_large_write() {
     bench.lose_power();
     let range = BlockRange::new(0, 32);
     assert_eq!(bench.read(object(0, 0, 0), range), Ok(build(range, true, |_| version(3, Data))));
-}
-
-/// The program before would take a catalogue with notes for ruined, and start empty.
-#[test]
-fn a_store_keeps_the_old_format_until_it_is_told_and_both_labels_say_so_before_the_first_note() {
-    let formats = |bench: &Bench| LABELS.map(|label| bench.device.page(label)[1][16]);
-    let mut bench = Bench::new(settings(64 * MIB).tiny());
-    bench.apply(write(object(0, 0, 0), 0..1, version(1, Data)));
-    bench.reopen();
-    let table = bench.first_table_offset();
-    let before = bench.device.page(table);
-    bench.apply(write(object(0, 0, 0), 1..2, version(1, Data)));
-    checkpoint(&mut bench);
-    assert!(formats(&bench) == [1, 1] && bench.device.page(table) != before);
-
-    bench.store.raise_format(Format::Notes);
-    let root = bench.device.page(4096);
-    bench.store.submit(0, write(object(0, 0, 0), 0..16, version(2, Data)));
-    bench.store.submit(0, write(object(0, 0, 0), 0..16, version(3, Data)));
-    while bench.device.page(4096) == root {
-        assert!(bench.device.step(Time::ZERO, &mut bench.store).unwrap());
-    }
-    assert_eq!(formats(&bench), [2, 2]);
-    assert_eq!(Inspection::open(bench.device).unwrap().objects().count(), 1);
 }

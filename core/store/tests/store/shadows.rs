@@ -3,19 +3,16 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use paddock_store::{Action, Device, Format, MemoryDevice, Op, OpError};
+use paddock_store::{Action, Device, MemoryDevice, Op, OpError};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{BlockRange, LayerId, SlotId, Time};
 
 use crate::bench::{Bench, MIB, settings, version, write};
 use crate::model::{build, object};
 
-const LABELS: [u64; 2] = [0, 16 * 4096];
-
-/// It has so many full objects, each in a slot of its own, and its label allows shadows.
+/// It has so many full objects, each in a slot of its own.
 fn with_full_objects(device: MemoryDevice, objects: u32) -> Bench {
     let mut bench = Bench::on(device, settings(1024 * MIB));
-    bench.store.raise_format(Format::Shadows);
     (0..objects).for_each(|slot| bench.apply(write(object(slot, 0, 0), 0..1024, version(1, Data))));
     checkpoint(&mut bench);
     bench
@@ -168,18 +165,4 @@ fn a_block_device_takes_as_much_data_with_a_shadow_as_without() {
         filled
     });
     assert_eq!(filled[0], filled[1]);
-}
-
-/// The program before would take a commit that names a shadow for torn, and drop it in silence.
-#[test]
-fn both_labels_have_the_new_format_before_the_first_shadow() {
-    let mut bench = Bench::new(settings(1024 * MIB));
-    bench.apply(write(object(0, 0, 0), 0..1024, version(1, Data)));
-    let home = bench.offset_of(object(0, 0, 0));
-    bench.store.raise_format(Format::Shadows);
-    for (sequence, format_before) in [(2, 1), (3, 3)] {
-        assert_eq!(LABELS.map(|label| bench.device.page(label)[1][16]), [format_before; 2]);
-        bench.apply(write(object(0, 0, 0), 0..1024, version(sequence, Data)));
-        assert_eq!(bench.offset_of(object(0, 0, 0)) == home, format_before == 1);
-    }
 }

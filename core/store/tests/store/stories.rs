@@ -284,7 +284,7 @@ fn what_is_not_ours_is_refused_untouched() {
     let mut newer = MemoryDevice::new(1);
     let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[4], u64::from_le_bytes(*b"PDCKlabl"));
     newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[4]].concat());
-    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 4, known: 3 }));
+    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 4, known: 1 }));
 }
 
 #[test]

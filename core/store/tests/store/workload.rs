@@ -1,7 +1,7 @@
 //! Random operations that collide often, with a record of what became of each.
 
 use fastrand::Rng;
-use paddock_store::{Done, Format, MemoryDevice, Op, OpError, Settings};
+use paddock_store::{Done, MemoryDevice, Op, OpError, Settings};
 use paddock_types::{
     Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
 };
@@ -17,7 +17,6 @@ pub(crate) struct Workload {
     pub(crate) bench: Bench,
     pub(crate) history: Vec<(Op, Option<Result<Done, OpError>>)>,
     counter: u64,
-    raises_format_after: Option<u64>,
     /// For each slot that has a stream, the block that it has come to.
     streams: Vec<u16>,
 }
@@ -35,32 +34,17 @@ impl Workload {
             1 => Settings { backlog_bytes: MIB, cache_bytes: 0, ..settings(capacity).tiny() },
             _ => settings(capacity).tiny(),
         };
-        let raises_format_after = (seed >= SEEDS_WITH_NOTES).then(|| {
+        if seed >= SEEDS_WITH_NOTES {
             settings.cache_bytes = random.choice([8 << 10, 32 << 10, MIB, settings.cache_bytes]).unwrap();
-            random.choice([0, 0, 0, 40]).unwrap()
-        });
-        let streams = vec![0; if seed >= SEEDS_WITH_SHADOWS { random.usize(1..=SLOTS.len()) } else { 0 }];
-        Self {
-            streams,
-            random,
-            bench: Bench::on(device, settings),
-            history: Vec::new(),
-            counter: 0,
-            raises_format_after,
         }
+        let streams = vec![0; if seed >= SEEDS_WITH_SHADOWS { random.usize(1..=SLOTS.len()) } else { 0 }];
+        Self { streams, random, bench: Bench::on(device, settings), history: Vec::new(), counter: 0 }
     }
 
     /// Submits operations while the device finishes its own at a random pace.
     pub(crate) fn run(&mut self, operations: usize) -> std::io::Result<()> {
         let pace = 1 << self.random.u8(1..6);
         for _ in 0..operations {
-            if self.raises_format_after.is_some_and(|after| self.counter >= after) {
-                self.bench.store.raise_format(if self.streams.is_empty() {
-                    Format::Notes
-                } else {
-                    Format::Shadows
-                });
-            }
             let op = if self.streams.is_empty() { self.draw() } else { self.draw_with_streams() };
             self.bench.store.submit(self.history.len() as u64, op.clone());
             self.history.push((op, None));

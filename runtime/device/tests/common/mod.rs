@@ -32,8 +32,7 @@ pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: By
 
 impl Loop {
     pub(crate) fn open(path: &Path, settings: Settings, engine: Option<Engine>) -> Self {
-        let (driver, mut store) = Driver::open_with(path, settings, engine).unwrap();
-        store.raise_format(paddock_store::Format::Shadows);
+        let (driver, store) = Driver::open_with(path, settings, engine).unwrap();
         let poll = Poll::new().unwrap();
         driver.register(poll.registry(), Token(0)).unwrap();
         Self { driver, store, poll, events: Events::with_capacity(4) }

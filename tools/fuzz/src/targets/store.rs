@@ -9,9 +9,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_store::{
-    Device, Done, Format, Inspection, MemoryDevice, Op, OpError, Owner, Room, Settings, Store,
-};
+use paddock_store::{Device, Done, Inspection, MemoryDevice, Op, OpError, Owner, Room, Settings, Store};
 use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId,
     OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, StoreId, Time, Version,
@@ -95,9 +93,7 @@ pub fn run(bytes: &[u8]) -> Reached {
 /// `start` differs each time, as the id that a node draws does.
 fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
     let settings = Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
-    let mut store = Store::open(device, settings).ok()?;
-    store.raise_format(Format::Shadows);
-    Some(store)
+    Store::open(device, settings).ok()
 }
 
 fn object(input: &mut Input<'_>) -> ObjectId {
