@@ -128,6 +128,8 @@ fn heavy_overwriting_on_a_full_file_system_leaves_enough_ballast_to_delete() {
     let left = Room { free_bytes: 0, ballast_bytes: bench.store.wanted_ballast_bytes() };
     bench.device.fill_file_system(Time::ZERO, left, Duration::ZERO);
     bench.lose_power();
+    // `Driver::open` tells the store about its file system before any write. This device does so at its first step.
+    bench.settle();
     let before = bench.device_bytes();
 
     for (index, start) in (0..16).flat_map(|index| [0, 256, 512, 768].map(|start| (index, start))) {
