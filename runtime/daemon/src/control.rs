@@ -6,17 +6,19 @@ use std::time::Duration;
 use std::{mem, thread};
 
 use bytes::Bytes;
-use paddock_consensus::{Control, Exit, Message, Output, QuorumStatus, Unencoded};
+use paddock_consensus::{Exit, Message, QuorumStatus, Unencoded};
 use paddock_event_loop::Turns;
-use paddock_membership::{Format, MemberState, Outcome, ProposalId, View};
+use paddock_membership::{MemberState, Outcome, ProposalId, View};
 use paddock_net::{Lane, LinkEvent, Links};
+use paddock_process::{ControlEffect, ControlRequest, ControlTask, Stop, ToControl, ToReplica};
 use paddock_types::{NodeId, Peer, Position, Time};
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
 
 use crate::DaemonError;
 use crate::log_thread::LogJob;
-use crate::shared::{Input, Shared, ToControl, ToData, ToLiveness};
+use crate::seed_peers::SeedPeersFile;
+use crate::shared::{ControlMail, DataMail, LivenessMail, Shared};
 
 /// A gateway does not listen, so events can reach it only while it keeps its link.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
@@ -25,8 +27,9 @@ const MAX_OPEN_ORDERS: usize = 4096;
 
 pub(crate) struct ControlThread {
     shared: Arc<Shared>,
-    control: Control,
-    turns: Turns<ToControl>,
+    task: ControlTask,
+    seed_peers: SeedPeersFile,
+    turns: Turns<ControlMail>,
     links: Links,
     frames: Frames,
     /// `None` on a gateway, which keeps no file.
@@ -41,15 +44,17 @@ pub(crate) struct ControlThread {
 impl ControlThread {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        control: Control,
-        turns: Turns<ToControl>,
+        task: ControlTask,
+        seed_peers: SeedPeersFile,
+        turns: Turns<ControlMail>,
         log: Option<mpsc::Sender<LogJob>>,
     ) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Control, turns.registry())?
             .closing_idle_after(IDLE_LIMIT);
         Ok(Self {
             shared,
-            control,
+            task,
+            seed_peers,
             turns,
             links,
             frames: Frames::default(),
@@ -63,103 +68,103 @@ impl ControlThread {
     /// Returns once the process has said goodbye.
     pub(crate) fn run(mut self) -> Result<(), DaemonError> {
         loop {
-            let exit = self.act();
+            let stop = self.carry_out_effects();
             self.links.flush();
-            if let Some(view) = self.shared.views.latest().filter(|view| view.format() > Format::NEWEST) {
-                return Err(DaemonError::TooOld(view.format()));
-            }
-            match exit {
-                Some(Exit::Goodbye) => return Ok(()),
-                Some(exit) => return Err(DaemonError::Expelled(exit)),
+            match stop {
+                Some(Stop::Exit(Exit::Goodbye)) => return Ok(()),
+                Some(stop) => return Err(DaemonError::Stopped(stop)),
                 None => {}
             }
-            let (now, mail) = self.turns.next(&mut self.links, self.control.deadline())?;
-            mail.into_iter().for_each(|mail| self.open(now, mail));
+            let (now, mail) = self.turns.next(&mut self.links, self.task.deadline())?;
+            for mail in mail {
+                self.handle_mail(now, mail);
+            }
             while let Some(event) = self.links.poll() {
-                self.hear(now, event);
+                self.handle_link_event(now, event);
             }
         }
     }
 
-    fn open(&mut self, now: Time, mail: ToControl) {
+    fn handle_mail(&mut self, now: Time, mail: ControlMail) {
         match mail {
-            ToControl::Link(accepted) => self.links.adopt(*accepted),
-            ToControl::News(news) => self.control.news(now, news),
-            ToControl::Persisted => self.control.persisted(now),
-            ToControl::Encoded(snapshot) => self.control.encoded(now, snapshot),
-            ToControl::Propose(event) => self.control.propose_once(now, event),
-            ToControl::Order { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
-            ToControl::Order { id, event, answer } => {
-                let waiting = self.orders.entry(id).or_default();
-                if waiting.is_empty() {
-                    self.control.propose_as(now, id, event);
+            ControlMail::Link(accepted) => self.links.adopt(*accepted),
+            ControlMail::Input(input) => self.handle(now, input),
+            ControlMail::Submit { .. } if self.orders.len() >= MAX_OPEN_ORDERS => {}
+            ControlMail::Submit { id, event, answer } => {
+                if !self.orders.contains_key(&id) {
+                    self.handle(now, ToControl::Submit { id, event });
                 }
+                let waiting = self.orders.entry(id).or_default();
                 waiting.retain(|answer| !answer.is_closed());
                 waiting.push(answer);
             }
-            ToControl::Return { found, lost } => {
-                debug!("asks for an epoch, to arrive");
-                self.control.request_rejoin(now, found, lost);
-            }
-            ToControl::Offer(entries) => self.control.offer(now, &entries),
-            ToControl::Behind { position, hint } => self.control.behind(now, position, hint),
-            ToControl::QuorumStatus(answer) => self.next_quorum_status.push(answer),
-            ToControl::Epochs(answer) => _ = answer.send(self.control.epochs()),
-            ToControl::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
-            ToControl::Vouch => self.control.vouch(now),
-            ToControl::Goodbye => {
-                debug!("asks for an epoch, to leave");
-                self.control.goodbye(now, self.shared.reports().store.map(|store| store.watermark));
-            }
+            ControlMail::QuorumStatus(answer) => self.next_quorum_status.push(answer),
+            ControlMail::Epochs(answer) => _ = answer.send(self.task.machine().epochs()),
+            ControlMail::ScrubLog(answer) => self.send_to_log(LogJob::Scrub(answer)),
         }
     }
 
-    fn hear(&mut self, now: Time, event: LinkEvent) {
+    fn handle_link_event(&mut self, now: Time, event: LinkEvent) {
         let (from, frame) = match event {
             LinkEvent::Request { from, frame, .. } => (from, frame),
             LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
-            LinkEvent::Lost { peer, .. } => return self.control.disconnected(now, peer),
+            LinkEvent::Lost { peer, .. } => return self.handle(now, ToControl::Disconnected(peer)),
             LinkEvent::Down(_) => return,
         };
         match Message::decode(&frame) {
-            Ok(message) => self.control.receive(now, from, message),
+            Ok(message) => self.handle(now, ToControl::Message(from, message)),
             Err(error) => self.links.expel(from, &error),
         }
     }
 
-    fn act(&mut self) -> Option<Exit> {
+    fn handle(&mut self, now: Time, input: ToControl) {
+        match input {
+            ToControl::Request(ControlRequest::Rejoin { .. }) => debug!("asks for an epoch, to arrive"),
+            ToControl::Goodbye => debug!("asks for an epoch, to leave"),
+            _ => {}
+        }
+        self.task.handle(now, input, || self.shared.readings().reports.store());
+    }
+
+    /// Returns `None` once the task has nothing more to do.
+    fn carry_out_effects(&mut self) -> Option<Stop> {
         loop {
             let now = self.shared.clock.now();
             if self.quorum_status.is_empty() && !self.next_quorum_status.is_empty() {
                 self.quorum_status = mem::take(&mut self.next_quorum_status);
-                self.control.request_quorum_status(now);
+                self.handle(now, ToControl::QuorumStatus);
             }
-            match self.control.poll(now)? {
-                Output::Send { to, message } => {
-                    let address = self.control.address_of(to).and_then(|address| address.parse().ok());
+            match self.task.poll(now)? {
+                ControlEffect::Send { to, message } => {
+                    let address = self.task.machine().address_of(to).and_then(|address| address.parse().ok());
                     self.links.tell(to, address, |_| self.frames.encode(&message));
                 }
-                Output::Contact { address, message } => {
-                    let address = address.parse().expect("contacts were addresses in the configuration");
+                ControlEffect::Contact { address, message } => {
+                    let address = address.parse().expect("contacts were parsed when they were loaded");
                     self.links.contact(address, |_| self.frames.encode(&message));
                 }
-                Output::Persist(write) => self.send_to_log(LogJob::Write(write)),
-                Output::Encode(snapshot) => self.encode(snapshot),
-                Output::Install(view) => self.install(view),
-                Output::Ordered { id, position, outcome } => {
+                ControlEffect::Persist(write) => self.send_to_log(LogJob::Write(write)),
+                ControlEffect::Encode(snapshot) => self.encode(snapshot),
+                ControlEffect::Install(view) => self.install(view),
+                ControlEffect::SaveSeedPeers(addresses) => self.seed_peers.save(&addresses),
+                ControlEffect::Committed { id, position, outcome } => {
                     for answer in self.orders.remove(&id).unwrap_or_default() {
                         _ = answer.send((position, outcome.clone()));
                     }
                 }
-                Output::Rejoined { epoch, forfeited } => {
-                    let data = self.shared.data.as_ref().expect("only a node returns");
-                    data.mailbox().post(ToData::Input(Input::Rejoined { epoch, forfeited }));
+                ControlEffect::Rejoined { epoch, forfeited } => {
+                    let data = self.shared.data.as_ref().expect("only a node rejoins");
+                    data.mailbox().post(DataMail::Input(ToReplica::Rejoined { epoch, forfeited }));
                 }
-                Output::QuorumStatus(quorum_status) => {
-                    self.quorum_status.drain(..).for_each(|answer| _ = answer.send(quorum_status.clone()))
+                ControlEffect::QuorumStatus(status) => {
+                    for answer in self.quorum_status.drain(..) {
+                        _ = answer.send(status.clone());
+                    }
                 }
-                Output::Liveness(notice) => self.shared.liveness.mailbox.post(ToLiveness::Notice(notice)),
-                Output::Exit(exit) => return Some(exit),
+                ControlEffect::ToLiveness(input) => {
+                    self.shared.liveness.mailbox.post(LivenessMail::Input(input))
+                }
+                ControlEffect::Stop(stop) => return Some(stop),
             }
         }
     }
@@ -171,7 +176,7 @@ impl ControlThread {
 
     fn encode(&self, snapshot: Unencoded) {
         let shared = self.shared.clone();
-        let job = move || shared.control.mailbox.post(ToControl::Encoded(snapshot.encode()));
+        let job = move || shared.tell_control(ToControl::Encoded(snapshot.encode()));
         if thread::Builder::new().name("snapshot".into()).spawn(job.clone()).is_err() {
             job();
         }

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use tracing::info;
 
 use crate::Handle;
-use crate::shared::{DataPath, Shared, ToControl, ToData, ToLiveness};
+use crate::shared::{ControlMail, DataMail, DataPath, LivenessMail, Shared};
 
 const ADMIN_BACKLOG: usize = 256;
 /// Less than the listener allows a whole enrolment.
@@ -53,9 +53,9 @@ impl Doors for NodeDoors {
     fn link(&self, lane: Lane, accepted: Accepted) {
         let accepted = Box::new(accepted);
         match lane {
-            Lane::Control => self.shared.control.mailbox.offer(ToControl::Link(accepted)),
-            Lane::Liveness => self.shared.liveness.mailbox.offer(ToLiveness::Link(accepted)),
-            Lane::Data => self.data.mailbox().offer(ToData::Link(accepted)),
+            Lane::Control => self.shared.control.mailbox.offer(ControlMail::Link(accepted)),
+            Lane::Liveness => self.shared.liveness.mailbox.offer(LivenessMail::Link(accepted)),
+            Lane::Data => self.data.mailbox().offer(DataMail::Link(accepted)),
         }
     }
 

@@ -18,7 +18,7 @@ pub enum DaemonError {
         "other nodes cannot reach this one at {0}\n  next:  set `address` to this host's own address and a port"
     )]
     UnreachableAddress(SocketAddr),
-    #[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
+    #[error("{}", paddock_process::StartError::NoContacts)]
     NoContacts,
     #[error(transparent)]
     Credential(#[from] CredentialError),
@@ -41,11 +41,7 @@ pub enum DaemonError {
     #[error(transparent)]
     Gateway(#[from] crate::GatewayError),
     #[error(transparent)]
-    Expelled(paddock_consensus::Exit),
-    #[error(
-        "the cluster uses {0}, which this program does not understand\n  next:  upgrade Paddock on this host"
-    )]
-    TooOld(paddock_membership::Format),
+    Stopped(paddock_process::Stop),
     #[error("the {0} thread broke one of its own rules; please report this, with the log")]
     Panicked(&'static str),
     #[error("the operating system refused a thread, a socket or a signal: {0}")]

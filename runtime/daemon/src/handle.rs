@@ -10,15 +10,16 @@ use mio::Registry;
 use paddock_consensus::QuorumStatus;
 use paddock_credentials::{Authority, Identity, Usher};
 use paddock_event_loop::Subscription;
-use paddock_membership::{Attachment, Entry, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
+use paddock_membership::{Attachment, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
 use paddock_net::{Directory, Lane, Links};
+use paddock_process::{ControlRequest, ToControl};
 use paddock_replica::ScrubProgress;
-use paddock_types::{Epoch, GatewayId, NodeId, Position, Time};
+use paddock_types::{Epoch, GatewayId, Position, Time};
 use tokio::sync::oneshot;
 
 use crate::Clock;
 use crate::pages::{Origin, PageFuture};
-use crate::shared::{Input, Shared, ToControl, ToData};
+use crate::shared::{ControlMail, DataMail, Shared};
 
 /// A guest that wakes after a pause should not have to wait for handshakes.
 const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);
@@ -65,7 +66,7 @@ impl Handle {
     /// Waits for a view at `position` or later.
     pub async fn view_at(&self, position: Position) -> Arc<View> {
         if self.view().position() < position {
-            self.0.control.mailbox.offer(ToControl::Behind { position, hint: None });
+            self.0.ask_control(ControlRequest::Behind { position, hint: None });
         }
         self.0.views.reach(position).await
     }
@@ -81,56 +82,46 @@ impl Handle {
         Ok(links.closing_idle_after(GATEWAY_IDLE_LIMIT))
     }
 
-    /// The event is retried until it is ordered, and until then a repeat is dropped. Later views show what came of it.
-    pub fn propose(&self, event: Event) {
-        self.0.control.mailbox.post(ToControl::Propose(event));
+    /// Passes on what a gateway's machine asks of the control thread.
+    pub(crate) fn ask_control(&self, request: ControlRequest) {
+        self.0.ask_control(request);
     }
 
     /// Waits, however long it takes, until the event is ordered and its view installed.
     /// Asking again with the same `id`, at any node, yields the first outcome.
     pub async fn order(&self, id: ProposalId, event: Event) -> Result<(Position, Outcome), Unavailable> {
-        self.ask(|answer| ToControl::Order { id, event, answer }).await
-    }
-
-    /// Entries that a node's refusal brought.
-    pub fn offer(&self, entries: Vec<Arc<Entry>>) {
-        self.0.control.mailbox.offer(ToControl::Offer(entries));
-    }
-
-    /// `hint` claims to have installed `position`: fetch it at once.
-    pub fn behind(&self, position: Position, hint: NodeId) {
-        self.0.control.mailbox.offer(ToControl::Behind { position, hint: Some(hint) });
+        self.ask(|answer| ControlMail::Submit { id, event, answer }).await
     }
 
     /// What the voters know, from a quorum status that began after this call. Its times are of [`Self::clock`].
     pub async fn quorum_status(&self) -> Result<Arc<QuorumStatus>, Unavailable> {
-        self.ask(ToControl::QuorumStatus).await
+        self.ask(ControlMail::QuorumStatus).await
     }
 
     /// This process's own record of the latest epochs.
     pub async fn epochs(&self) -> Result<Vec<EpochRecord>, Unavailable> {
-        self.ask(ToControl::Epochs).await
+        self.ask(ControlMail::Epochs).await
     }
 
     /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule).
     pub fn vouch(&self) {
-        self.0.control.mailbox.offer(ToControl::Vouch);
+        self.0.control.mailbox.offer(ControlMail::Input(ToControl::ForceQuorum));
     }
 
     /// How this node's scrub is getting on, after scrubbing the event log and starting a pass if `start`.
     pub async fn scrub(&self, start: bool) -> Result<ScrubProgress, Unavailable> {
         let data = self.0.data.as_ref().ok_or(Unavailable)?;
         if start {
-            self.ask(ToControl::ScrubLog).await?;
+            self.ask(ControlMail::ScrubLog).await?;
         }
         let (answer, answered) = oneshot::channel();
-        data.mailbox().offer(ToData::Input(Input::Scrub { start, answer }));
+        data.mailbox().offer(DataMail::Scrub { start, answer });
         answered.await.map_err(|_| Unavailable)
     }
 
     /// Heartbeats carry the sum of the workers' latest reports.
     pub(crate) fn report_gateway(&self, worker: usize, report: GatewayReport) {
-        self.0.reports().set_gateway(worker, report);
+        self.0.readings().reports.set_gateway(worker, report);
     }
 
     /// For registering metrics. Their names get the prefix `paddock_`.
@@ -156,7 +147,7 @@ impl Handle {
         self.0.views.time_of(epoch)
     }
 
-    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ToControl) -> Result<T, Unavailable> {
+    async fn ask<T>(&self, mail: impl FnOnce(oneshot::Sender<T>) -> ControlMail) -> Result<T, Unavailable> {
         let (answer, answered) = oneshot::channel();
         self.0.control.mailbox.offer(mail(answer));
         answered.await.map_err(|_| Unavailable)

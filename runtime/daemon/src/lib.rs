@@ -10,7 +10,6 @@
 //!
 //! Guest I/O never passes from one thread to another. What little else does goes through `shared`, or a [`Handle`].
 
-mod company;
 mod config;
 mod control;
 mod data;
@@ -24,11 +23,11 @@ mod handle;
 mod liveness;
 mod log_thread;
 mod logging;
-mod meter;
 mod metrics;
 mod pages;
 mod process;
 mod renewal;
+mod seed_peers;
 mod shared;
 mod systemd;
 mod thrift;

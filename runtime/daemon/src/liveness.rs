@@ -6,14 +6,14 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_consensus::{Beat, Liveness, LivenessOutput};
+use paddock_consensus::Beat;
 use paddock_event_loop::Turns;
 use paddock_net::{Lane, LinkEvent, Links, Loss};
+use paddock_process::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
 use paddock_types::{Peer, Time};
 
 use crate::DaemonError;
-use crate::meter::Meter;
-use crate::shared::{Shared, ToControl, ToLiveness};
+use crate::shared::{LivenessMail, Shared};
 
 const FEW_CALLERS: u32 = 50;
 const REST_PER_CALLER: Duration = Duration::from_micros(40);
@@ -21,40 +21,37 @@ const LONGEST_REST: Duration = Duration::from_millis(20);
 
 pub(crate) struct LivenessThread {
     shared: Arc<Shared>,
-    liveness: Liveness,
-    turns: Turns<ToLiveness>,
+    task: LivenessTask,
+    turns: Turns<LivenessMail>,
     links: Links,
-    meter: Meter,
 }
 
 impl LivenessThread {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        liveness: Liveness,
-        turns: Turns<ToLiveness>,
+        task: LivenessTask,
+        turns: Turns<LivenessMail>,
     ) -> Result<Self, DaemonError> {
         let links = Links::new(shared.endpoint.clone(), Lane::Liveness, turns.registry())?;
-        Ok(Self { shared, liveness, turns, links, meter: Meter::default() })
+        Ok(Self { shared, task, turns, links })
     }
 
     pub(crate) fn run(mut self) -> Result<(), DaemonError> {
         loop {
-            let (now, mail) = self.turns.next(&mut self.links, self.liveness.deadline())?;
-            self.liveness
-                .set_report(self.meter.add_rates(now, self.shared.reports().sum(self.shared.format)));
-            self.liveness.set_store_stuck(self.is_store_stuck(now));
+            let (now, mail) = self.turns.next(&mut self.links, self.task.deadline())?;
+            self.begin_turn(now);
             for mail in mail {
                 match mail {
-                    ToLiveness::Link(accepted) => self.links.adopt(*accepted),
-                    ToLiveness::Notice(notice) => self.liveness.notice(now, notice),
+                    LivenessMail::Link(accepted) => self.links.adopt(*accepted),
+                    LivenessMail::Input(input) => self.task.handle(now, input),
                 }
             }
             let mut was_called = false;
             while let Some(event) = self.links.poll() {
                 was_called |= matches!(event, LinkEvent::Request { .. });
-                self.hear(event);
+                self.handle_link_event(event);
             }
-            self.act(self.shared.clock.now());
+            self.carry_out_effects(self.shared.clock.now());
             self.links.flush();
             if was_called {
                 thread::sleep(self.rest());
@@ -68,54 +65,54 @@ impl LivenessThread {
         (REST_PER_CALLER * callers.saturating_sub(FEW_CALLERS)).min(LONGEST_REST)
     }
 
-    /// A saturated disk is slow but still completes operations. One that completes none for a whole lease hangs.
-    fn is_store_stuck(&self, now: Time) -> bool {
-        let (Some(data), Some(view)) = (&self.shared.data, self.shared.views.latest()) else { return false };
-        data.stuck_for(now) > view.settings().lease
+    fn begin_turn(&mut self, now: Time) {
+        let stalled_for = self.shared.data.as_ref().map_or(Duration::ZERO, |data| data.stuck_for(now));
+        let view = self.shared.views.latest();
+        self.task.begin_turn(now, &self.shared.readings().reports, stalled_for, view.as_deref());
     }
 
-    fn hear(&mut self, event: LinkEvent) {
-        // Read after the frame was: a voter must never date a heartbeat earlier than it was sent.
+    fn handle_link_event(&mut self, event: LinkEvent) {
+        // The task needs a time that was read after the frame was.
         let now = self.shared.clock.now();
         let (from, frame) = match event {
             LinkEvent::Request { from, frame, .. } => (from, frame),
             LinkEvent::Reply { from, frame } => (Peer::Node(from), frame),
-            LinkEvent::Lost { peer, loss } => return self.lose(now, peer, loss),
+            LinkEvent::Lost { peer, loss } => {
+                let loss = match loss {
+                    Loss::Refused => LinkLoss::Refused,
+                    Loss::HungUp => LinkLoss::HungUp,
+                    Loss::Unexplained => LinkLoss::Unexplained,
+                };
+                return self.task.handle(now, ToLiveness::LinkLost(peer, loss));
+            }
             LinkEvent::Down(_) => return,
         };
         match Beat::decode(&frame) {
-            Ok(beat) => self.liveness.receive(now, from, beat),
+            Ok(message) => self.task.handle(now, ToLiveness::Message(from, message)),
             Err(error) => self.links.expel(from, &error),
         }
     }
 
-    /// A voter may later vouch for the disk of a node that it saw stop (voter-recovery rule), so a hang-up is not proof
-    /// enough: a live node hangs up too, after a partition or a revocation. A refused dial is.
-    fn lose(&mut self, now: Time, peer: Peer, loss: Loss) {
-        match (loss, peer) {
-            (Loss::Refused, _) | (Loss::HungUp, Peer::Gateway(_)) => self.liveness.closed(now, peer),
-            (Loss::HungUp, Peer::Node(node)) => self.links.probe(node, self.address_of(peer)),
-            (Loss::Unexplained, _) => {}
-        }
-    }
-
     fn address_of(&self, peer: Peer) -> Option<SocketAddr> {
-        self.liveness.address_of(peer)?.parse().ok()
+        self.task.machine().address_of(peer)?.parse().ok()
     }
 
-    fn act(&mut self, now: Time) {
-        while let Some(output) = self.liveness.poll(now) {
-            match output {
-                LivenessOutput::Send { to, beat } => {
+    fn carry_out_effects(&mut self, now: Time) {
+        while let Some(effect) = self.task.poll(now) {
+            match effect {
+                LivenessEffect::Send { to, message } => {
                     self.links.tell(to, self.address_of(to), |frame| {
-                        beat.encode(frame);
+                        message.encode(frame);
                         Bytes::new()
                     });
                 }
-                LivenessOutput::Lease(until) => {
-                    self.shared.data.iter().for_each(|data| data.set_lease(until, self.shared.clock))
+                LivenessEffect::Probe(node) => self.links.probe(node, self.address_of(Peer::Node(node))),
+                LivenessEffect::Lease(until) => {
+                    if let Some(data) = &self.shared.data {
+                        data.set_lease(until, self.shared.clock);
+                    }
                 }
-                LivenessOutput::Control(news) => self.shared.control.mailbox.post(ToControl::News(news)),
+                LivenessEffect::ToControl(input) => self.shared.tell_control(input),
             }
         }
     }

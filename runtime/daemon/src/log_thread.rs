@@ -6,13 +6,14 @@ use std::{io, mem, thread};
 
 use paddock_consensus::Write;
 use paddock_device::is_no_space;
+use paddock_process::ToControl;
 use tokio::sync::oneshot;
 use tracing::warn;
 
 use crate::DaemonError;
 use crate::event_log::{EventLog, Scrubbed};
 use crate::folder::Folder;
-use crate::shared::{Shared, ToControl};
+use crate::shared::Shared;
 
 const SPACE_RETRY: Duration = Duration::from_millis(100);
 /// The log is a few megabytes, so it can be scrubbed far more often than the store.
@@ -43,7 +44,7 @@ pub(crate) fn run(
         match jobs.recv_timeout(next_scrub.saturating_duration_since(Instant::now())) {
             Ok(LogJob::Write(write)) => {
                 persist(&mut log, folder, &write).map_err(failed)?;
-                shared.control.mailbox.post(ToControl::Persisted);
+                shared.tell_control(ToControl::Persisted);
             }
             Ok(LogJob::Scrub(answer)) => {
                 scrub(&log, folder).map_err(failed)?;

@@ -41,7 +41,7 @@ pub(crate) fn registry(shared: Weak<Shared>) -> Registry {
         "The running program",
         Info::new(vec![("version", env!("CARGO_PKG_VERSION"))]),
     );
-    registry.register_collector(Box::new(Readings(shared)));
+    registry.register_collector(Box::new(ProcessCollector(shared)));
     registry
 }
 
@@ -98,9 +98,9 @@ fn scrape(shared: &Shared) -> Response<Bytes> {
 }
 
 #[derive(Debug)]
-struct Readings(Weak<Shared>);
+struct ProcessCollector(Weak<Shared>);
 
-impl Collector for Readings {
+impl Collector for ProcessCollector {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let Some(shared) = self.0.upgrade() else { return Ok(()) };
         let mut out = Exposition(encoder);
@@ -122,9 +122,9 @@ impl Collector for Readings {
         let timings = data.device_timings().by_kind().map(|(kind, it)| (kind, it.total(), it.buckets()));
         let help = "Time from handing the store's device an operation to seeing it end";
         out.histograms("device_operation_seconds", help, "kind", timings)?;
-        let reports = shared.reports();
-        let (store, counters) = (reports.store.unwrap_or_default(), reports.counters);
-        drop(reports);
+        let readings = shared.readings();
+        let (store, counters) = (readings.reports.store().unwrap_or_default(), readings.counters);
+        drop(readings);
         of_replica(&mut out, store, counters)
     }
 }

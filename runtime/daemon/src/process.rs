@@ -3,20 +3,19 @@
 //! Threads are never joined. Every file is crash-safe, so ending the process is the one way to stop
 //! them, and a clean stop differs from a crash only in what the process says first.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use paddock_consensus::{Control, Liveness, Tuning};
+use paddock_consensus::Tuning;
 use paddock_credentials::{Authority, Credential, Role};
 use paddock_event_loop::{Turns, Views};
 use paddock_membership::{Session, View};
 use paddock_net::{Endpoint, Listener};
+use paddock_process::{ControlTask, LivenessTask, StartError, ToControl};
 use paddock_types::Position;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use crate::company::Company;
 use crate::control::ControlThread;
 use crate::data::OpenStore;
 use crate::doors::NodeDoors;
@@ -26,7 +25,8 @@ use crate::folder::Folder;
 use crate::gateway::Gateways;
 use crate::liveness::LivenessThread;
 use crate::log_thread::{self, LogJob};
-use crate::shared::{DataPath, Shared, ToControl};
+use crate::seed_peers::SeedPeersFile;
+use crate::shared::{DataPath, Shared};
 use crate::{
     AdminListener, Clock, Config, DaemonError, Handle, NodeConfig, metrics, renewal, systemd, thrift,
 };
@@ -128,14 +128,12 @@ impl<'a> Process<'a> {
 
     /// Starts the threads that follow the cluster.
     async fn follow(&self, mut node: Option<NodeParts<'_>>) -> Result<Arc<Shared>, DaemonError> {
-        let is_founder = node.is_some() && self.config.contacts.is_empty();
-        let company = is_founder.then(|| Company::of(&self.credential, &self.config.credential));
-        let contacts = company.as_ref().map_or_else(|| self.config.contacts.clone(), Company::contacts);
-        let group = self.group_config(node.as_ref().map(|node| node.config), &contacts);
+        let group = self.group_config(node.as_ref().map(|node| node.config));
         let log = node.as_ref().map(|node| node.folder.open_log()).transpose()?;
-        let control = self.recover_control(&group, log.as_ref())?;
+        let seed_peers = SeedPeersFile::of(&self.credential, &self.config.credential);
+        let control = self.recover_control(&group, log.as_ref(), &seed_peers)?;
         let views = Arc::new(Views::default());
-        if let Some(view) = control.view() {
+        if let Some(view) = control.machine().view() {
             // The port must know who is revoked from its first connection on.
             views.install(view.clone());
         }
@@ -153,7 +151,7 @@ impl<'a> Process<'a> {
             liveness: liveness_turns.thread(),
             data: node.as_ref().map(|node| node.data.clone()),
             workers: Mutex::default(),
-            reports: Mutex::default(),
+            readings: Mutex::default(),
             metrics: Mutex::new(metrics::registry(shared.clone())),
             metrics_address: self.config.metrics,
             pages: OnceLock::new(),
@@ -165,14 +163,11 @@ impl<'a> Process<'a> {
         }
         let log =
             node.zip(log).map(|(node, log)| self.start_log(shared.clone(), node.folder, log)).transpose()?;
-        let control = ControlThread::new(shared.clone(), control, control_turns, log)?;
+        let control = ControlThread::new(shared.clone(), control, seed_peers, control_turns, log)?;
         self.ending.spawner.spawn("control", || control.run())?;
-        let liveness =
-            LivenessThread::new(shared.clone(), Liveness::new(&group, self.clock.now()), liveness_turns)?;
+        let liveness = LivenessTask::new(&group, shared.format, self.clock.now());
+        let liveness = LivenessThread::new(shared.clone(), liveness, liveness_turns)?;
         self.ending.spawner.spawn("liveness", || liveness.run())?;
-        if let Some(company) = company {
-            tokio::spawn(company.note(shared.views.clone()));
-        }
         let file = self.config.credential.clone();
         tokio::spawn(renewal::follow(file, self.credential.clone(), shared.endpoint.clone()));
         tokio::spawn(thrift::follow_guests(shared.clone()));
@@ -180,7 +175,7 @@ impl<'a> Process<'a> {
         Ok(shared)
     }
 
-    fn group_config(&self, node: Option<&NodeConfig>, contacts: &[SocketAddr]) -> paddock_consensus::Config {
+    fn group_config(&self, node: Option<&NodeConfig>) -> paddock_consensus::Config {
         let role = node.map_or(paddock_consensus::Role::Gateway, |node| paddock_consensus::Role::Node {
             zone: node.zone.clone().unwrap_or_default(),
             weight: node.weight,
@@ -190,7 +185,7 @@ impl<'a> Process<'a> {
             name: self.credential.identity().name.clone(),
             role,
             session: Session(rand::random()),
-            contacts: contacts.iter().map(ToString::to_string).collect(),
+            contacts: self.config.contacts.iter().map(ToString::to_string).collect(),
             tuning: Tuning::default(),
         }
     }
@@ -199,14 +194,16 @@ impl<'a> Process<'a> {
         &self,
         group: &paddock_consensus::Config,
         log: Option<&EventLog>,
-    ) -> Result<Control, DaemonError> {
+        seed_peers: &SeedPeersFile,
+    ) -> Result<ControlTask, DaemonError> {
         let contents = log.map(EventLog::contents).unwrap_or_default();
-        if contents.is_empty() && group.contacts.is_empty() {
-            return Err(DaemonError::NoContacts);
-        }
         let path = log.map(|log| log.path().to_owned()).unwrap_or_default();
-        Control::new(group.clone(), contents, self.clock.now())
-            .map_err(|source| DaemonError::Log { path, source })
+        ControlTask::new(group.clone(), contents, || seed_peers.load(), self.clock.now()).map_err(|error| {
+            match error {
+                StartError::NoContacts => DaemonError::NoContacts,
+                StartError::Log(source) => DaemonError::Log { path, source },
+            }
+        })
     }
 
     fn start_log(
@@ -254,7 +251,7 @@ impl<'a> Process<'a> {
 
         systemd::stopping();
         _ = tokio::task::spawn_blocking(|| gateways.stop(Instant::now() + DRAIN_LIMIT)).await;
-        handle.0.control.mailbox.post(ToControl::Goodbye);
+        handle.0.tell_control(ToControl::Goodbye);
         timeout(GOODBYE_LIMIT, self.ending.wait()).await.unwrap_or(Ok(()))?;
         info!("stopped");
         Ok(())

@@ -17,8 +17,8 @@ const LEAN_EVERY: u64 = 20;
 
 pub(crate) async fn follow_guests(shared: Arc<Shared>) {
     let served = || {
-        let reports = shared.reports();
-        (reports.counters.reads, reports.counters.writes, reports.sum(shared.format).gateway.operations)
+        let readings = shared.readings();
+        (readings.counters.reads, readings.counters.writes, readings.reports.gateway().operations)
     };
     let (mut last, mut quiet, mut keeps) = (served(), 0, false);
     heap::keep_spare(false);

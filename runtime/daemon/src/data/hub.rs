@@ -9,22 +9,23 @@ use std::sync::Arc;
 use paddock_device::Driver;
 use paddock_event_loop::Subscription;
 use paddock_net::{LinkId, Released};
-use paddock_replica::{Output, Replica, Tuning};
+use paddock_process::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
+use paddock_replica::{ScrubProgress, Tuning};
 use paddock_store::Store;
 use paddock_types::{NodeId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::load::Loads;
 use crate::Handle;
-use crate::shared::{DataPath, FIRST, Input, MOST_THREADS, ToControl};
+use crate::shared::{DataPath, FIRST, MOST_THREADS};
 
 pub(super) struct Hub {
     handle: Handle,
     data: Arc<DataPath>,
-    pub(super) replica: Replica,
+    pub(super) replica: ReplicaTask,
     pub(super) driver: Driver,
     views: Subscription,
-    posts: [Vec<Post>; MOST_THREADS],
+    posts: [Unsent<Post>; MOST_THREADS],
     /// Which thread has each link that the first one does not.
     pub(super) lent: BTreeMap<LinkId, usize>,
     pub(super) loads: Loads,
@@ -41,33 +42,40 @@ pub(super) enum Post {
 
 impl Hub {
     pub(super) fn new(handle: Handle, data: Arc<DataPath>, store: Store, driver: Driver) -> Self {
-        let replica =
-            Replica::new(NodeId::of(handle.name()), store, handle.view(), handle.now(), Tuning::default());
+        let replica = ReplicaTask::new(
+            NodeId::of(handle.name()),
+            store,
+            handle.view(),
+            handle.now(),
+            Tuning::default(),
+        );
         let first = Arc::clone(data.thread(FIRST));
         let views = handle.subscribe(move || first.mailbox.wake());
         let (posts, lent, loads) = Default::default();
         Self { handle, data, replica, driver, views, posts, lent, loads, alarm: Time::NEVER }
     }
 
-    /// Gives the replica the latest view and lease, then the inputs, and passes on all that it has to say.
-    pub(super) fn run(&mut self, me: usize, inputs: impl IntoIterator<Item = Input>) {
+    /// Gives the replica its inputs, and passes on all that it has to say.
+    pub(super) fn run(&mut self, me: usize, inputs: impl IntoIterator<Item = ToReplica>) {
         let now = self.handle.now();
-        self.replica.set_lease(self.data.lease());
-        if let Some(view) = self.views.changed() {
-            self.replica.install(now, view);
-        }
-        inputs.into_iter().for_each(|input| self.hear(now, input));
-        while let Some(output) = self.replica.poll(now) {
-            self.act(me, output);
+        self.replica.handle(now, self.data.lease(), self.views.changed(), inputs);
+        while let Some(effect) = self.replica.poll(now) {
+            self.carry_out(me, effect);
         }
     }
 
-    /// Takes a thread's posts. A watermark sent to the voters covers every write that they acknowledge.
+    /// The scrub's progress, before a pass that this starts has done anything.
+    pub(super) fn scrub(&mut self, start: bool) -> ScrubProgress {
+        let input = start.then_some(ToReplica::StartScrub);
+        self.replica.handle(self.handle.now(), self.data.lease(), self.views.changed(), input);
+        self.replica.machine().scrub_progress()
+    }
+
+    /// Takes what a thread has to send.
     pub(super) fn collect(&mut self, me: usize, posts: &mut Vec<Post>) {
-        let mut reports = self.handle.0.reports();
-        reports.store = Some(self.replica.report());
-        reports.counters = self.replica.counters();
-        posts.append(&mut self.posts[me]);
+        let mut readings = self.handle.0.readings();
+        readings.counters = self.replica.machine().counters();
+        self.replica.release(&mut readings.reports, &mut self.posts[me], posts);
     }
 
     /// The thread must have given the link all the posts that were made for it.
@@ -91,32 +99,14 @@ impl Hub {
         Time::NEVER
     }
 
-    fn hear(&mut self, now: Time, input: Input) {
-        match input {
-            Input::Request(caller, request) => self.replica.request(now, caller, request),
-            Input::Reply(from, reply) => self.replica.reply(now, from, reply),
-            Input::Disconnected(node) => self.replica.disconnected(now, node),
-            Input::Rejoined { epoch, forfeited } => self.replica.returned(now, epoch, &forfeited),
-            Input::Scrub { start, answer } => {
-                if start {
-                    self.replica.start_scrub(now);
-                }
-                _ = answer.send(self.replica.scrub_progress());
-            }
-        }
-    }
-
-    fn act(&mut self, me: usize, output: Output) {
-        let control = &self.handle.0.control.mailbox;
-        match output {
-            Output::Reply { link, reply } => {
+    fn carry_out(&mut self, me: usize, effect: ReplicaEffect) {
+        match effect {
+            ReplicaEffect::Reply { link, reply } => {
                 let owner = self.lent.get(&LinkId(link)).copied().unwrap_or(FIRST);
                 self.post(me, owner, Post::Reply(LinkId(link), reply));
             }
-            Output::Request { to, request } => self.post(me, FIRST, Post::Request(to, request)),
-            Output::Propose(event) => self.handle.propose(event),
-            Output::Behind(position) => control.offer(ToControl::Behind { position, hint: None }),
-            Output::Return { found, lost } => control.post(ToControl::Return { found, lost }),
+            ReplicaEffect::Request { to, request } => self.post(me, FIRST, Post::Request(to, request)),
+            ReplicaEffect::ToControl(request) => self.handle.ask_control(request),
         }
     }
 

@@ -20,7 +20,7 @@ use paddock_types::{NodeId, StoreId};
 use self::hub::Hub;
 use self::thread::Common;
 use crate::ending::Spawner;
-use crate::shared::{DataPath, FIRST, ToData};
+use crate::shared::{DataMail, DataPath, FIRST};
 use crate::{Clock, DaemonError, Handle, NodeConfig, store_path};
 
 const DEVICE: Token = Token(1);
@@ -29,7 +29,7 @@ const DEVICE: Token = Token(1);
 pub(crate) struct OpenStore {
     driver: Driver,
     store: Store,
-    turns: Turns<ToData>,
+    turns: Turns<DataMail>,
 }
 
 impl OpenStore {

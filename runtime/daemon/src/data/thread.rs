@@ -9,6 +9,7 @@ use std::{io, mem, thread};
 use paddock_device::{Batch, Driver};
 use paddock_event_loop::Turns;
 use paddock_net::{Lane, LinkEvent, Links};
+use paddock_process::ToReplica;
 use paddock_replica::Caller;
 use paddock_store::Store;
 use paddock_types::{Peer, Time};
@@ -18,7 +19,7 @@ use tracing::{debug, warn};
 use super::hub::{Hub, Post};
 use super::load::{Advice, Gauge, Reading, lighter_half};
 use crate::ending::Spawner;
-use crate::shared::{DataPath, FIRST, Input, ToData};
+use crate::shared::{DataMail, DataPath, FIRST};
 use crate::{DaemonError, Handle};
 
 /// Finished device operations can lead to more. After so many rounds of that, the links get their turn.
@@ -35,10 +36,10 @@ pub(super) struct Common {
 struct DataThread<'a> {
     me: usize,
     common: &'a Arc<Common>,
-    turns: Turns<ToData>,
+    turns: Turns<DataMail>,
     links: Links,
     gauge: Gauge,
-    inputs: Vec<Input>,
+    inputs: Vec<ToReplica>,
     posts: Vec<Post>,
 }
 
@@ -46,7 +47,7 @@ type Held<'a> = MutexGuard<'a, Hub>;
 
 impl Common {
     /// A thread never ends, because io_uring would cancel what it has submitted. Without links it sleeps.
-    pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<ToData>) -> Result<(), DaemonError> {
+    pub(super) fn start(self: &Arc<Self>, me: usize, turns: Turns<DataMail>) -> Result<(), DaemonError> {
         let links = Links::new(self.handle.0.endpoint.clone(), Lane::Data, turns.registry())?;
         let (common, thread) = (Arc::clone(self), turns.thread());
         self.spawner.spawn("data", move || {
@@ -112,8 +113,9 @@ impl DataThread<'_> {
             }
             for mail in mail {
                 match mail {
-                    ToData::Link(accepted) => self.links.adopt(*accepted),
-                    ToData::Input(input) => self.inputs.push(input),
+                    DataMail::Link(accepted) => self.links.adopt(*accepted),
+                    DataMail::Input(input) => self.inputs.push(input),
+                    DataMail::Scrub { start, answer } => _ = answer.send(self.common.hold().scrub(start)),
                 }
             }
             while let Some(event) = self.links.poll() {
@@ -125,14 +127,16 @@ impl DataThread<'_> {
     fn hear(&mut self, event: LinkEvent) {
         match event {
             LinkEvent::Request { link, from, frame } => match Request::decode(frame) {
-                Ok(request) => self.inputs.push(Input::Request(Caller { link: link.0, peer: from }, request)),
+                Ok(request) => {
+                    self.inputs.push(ToReplica::Request(Caller { link: link.0, peer: from }, request))
+                }
                 Err(error) => self.links.expel(from, &error),
             },
             LinkEvent::Reply { from, frame } => match Reply::decode(frame) {
-                Ok(reply) => self.inputs.push(Input::Reply(from, reply)),
+                Ok(reply) => self.inputs.push(ToReplica::Reply(from, reply)),
                 Err(error) => self.links.expel(Peer::Node(from), &error),
             },
-            LinkEvent::Down(node) => self.inputs.push(Input::Disconnected(node)),
+            LinkEvent::Down(node) => self.inputs.push(ToReplica::Disconnected(node)),
             LinkEvent::Lost { .. } => {}
         }
     }
@@ -144,7 +148,7 @@ impl DataThread<'_> {
         while rounds < ROUNDS {
             let performed;
             (hub, performed) = self.common.step(hub, Driver::drive)?;
-            if !performed && !hub.replica.store().has_done() {
+            if !performed && !hub.replica.machine().store().has_done() {
                 break;
             }
             hub.run(self.me, None);
@@ -165,7 +169,11 @@ impl DataThread<'_> {
             (hub, performed) = self.common.step(hub, |driver, store| driver.tend(store, &mut slice))?;
         }
         if !slice.is_spent() {
-            return Ok(if hub.replica.store().has_done() { Time::ZERO } else { hub.deadline(self.me) });
+            return Ok(if hub.replica.machine().store().has_done() {
+                Time::ZERO
+            } else {
+                hub.deadline(self.me)
+            });
         }
         drop(hub);
         // A reply may have woken a thread of this machine on this very processor, in the belief that this one

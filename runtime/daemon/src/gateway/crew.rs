@@ -1,9 +1,5 @@
-//! Which worker serves which disk.
-//!
-//! A name keeps its worker for the life of the process. All workers attach as one gateway, but each
-//! draws its own stamps, so two that took turns with a disk could give two writes the same stamp.
+//! The pool of workers, and how work reaches the one that [`WorkerAssignment`] names for a disk.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -11,8 +7,7 @@ use std::time::Instant;
 
 use paddock_event_loop::Mailbox;
 use paddock_membership::ClientIdentity;
-use paddock_membership::Disk;
-use xxhash_rust::xxh3::xxh3_64;
+use paddock_process::{BackgroundJob, WorkerAssignment};
 
 use super::GatewayConfig;
 use super::front::Applicant;
@@ -32,10 +27,7 @@ pub(super) struct Crew {
 struct Roster {
     /// A worker is started when it gets its first disk.
     workers: Vec<Option<Running>>,
-    /// By a short hash of the name, so that the table stays small although nothing ever leaves it.
-    worker_of: BTreeMap<u16, usize>,
-    /// How many disks each worker was ever given.
-    given: Vec<u64>,
+    assignment: WorkerAssignment,
 }
 
 struct Running {
@@ -51,8 +43,7 @@ impl Crew {
         handle.metrics().register_collector(Box::new(stats.clone()));
         let roster = Roster {
             workers: (0..worker_limit).map(|_| None).collect(),
-            worker_of: BTreeMap::new(),
-            given: vec![0; worker_limit],
+            assignment: WorkerAssignment::new(worker_limit),
         };
         Self {
             handle,
@@ -71,18 +62,13 @@ impl Crew {
         self.post(name, |name| Mail::Exited { name, client });
     }
 
-    pub(super) fn adopt(&self, name: String) {
-        self.post(name, Mail::BackgroundDisk);
-    }
-
-    pub(super) fn transfer(&self, disk: &Disk) {
-        self.post(disk.name.clone(), |_| Mail::Transfer(disk.id));
+    pub(super) fn start_job(&self, job: BackgroundJob) {
+        self.post(job.disk_name.clone(), |_| Mail::Job(job));
     }
 
     fn post(&self, name: String, mail: impl FnOnce(String) -> Mail) {
         let mut roster = self.roster.lock().expect("a panic stops the process");
-        let group = (xxh3_64(name.as_bytes()) >> 48) as u16;
-        let index = roster.worker_of.get(&group).copied().unwrap_or_else(|| self.assign(&mut roster, group));
+        let index = roster.assignment.worker_for(&name, |worker| self.stats.worker(worker).open_disks.get());
         let running = match &mut roster.workers[index] {
             Some(running) => running,
             vacant => match self.start(index) {
@@ -100,17 +86,6 @@ impl Crew {
         running().for_each(|worker| worker.mailbox.post(Mail::Stop));
         let left = || deadline.saturating_duration_since(Instant::now());
         running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
-    }
-
-    /// Picks the worker with the fewest open disks. Among equals they take turns, so that disks which
-    /// were first opened one after another are spread out too.
-    fn assign(&self, roster: &mut Roster, group: u16) -> usize {
-        // Counting open disks coarsely keeps a burst of opens, which the counts lag behind, from piling up.
-        let load = |&index: &usize| (self.stats.worker(index).open_disks.get() / 16, roster.given[index]);
-        let index = (0..roster.workers.len()).min_by_key(load).expect("there is at least one worker");
-        roster.given[index] += 1;
-        roster.worker_of.insert(group, index);
-        index
     }
 
     fn start(&self, index: usize) -> io::Result<Running> {

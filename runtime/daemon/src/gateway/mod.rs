@@ -31,6 +31,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
+use paddock_process::BackgroundJob;
 use paddock_types::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -78,8 +79,9 @@ impl Gateways {
         let node = NodeId::of(&handle.0.name);
         let mut view = handle.view();
         loop {
-            view.disks_to_attach_at(node).for_each(|disk| self.crew.adopt(disk.name.clone()));
-            view.transfers_of(node).for_each(|disk| self.crew.transfer(disk));
+            for job in BackgroundJob::due_at(node, &view) {
+                self.crew.start_job(job);
+            }
             view = handle.0.views.reach(view.position().next()).await;
         }
     }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use paddock_event_loop::{Mailbox, Stopwatch, Subscription};
-use paddock_gateway::{Gateway, Output, Tuning};
+use paddock_gateway::{Gateway, Tuning};
 use paddock_membership::{ClientIdentity, GatewayReport};
 use paddock_net::{LinkEvent, Links};
-use paddock_types::{DiskId, Time};
+use paddock_process::{BackgroundJob, GatewayEffect};
+use paddock_types::Time;
 use paddock_wire::Reply;
 
 use super::GatewayConfig;
@@ -50,10 +51,7 @@ pub(super) enum Mail {
         name: String,
         applicant: Box<dyn Applicant>,
     },
-    /// A disk to adopt for its background jobs.
-    BackgroundDisk(String),
-    /// A disk whose coalesce, flattening or reconciliation falls to this node.
-    Transfer(DiskId),
+    Job(BackgroundJob),
     /// A client of this export has ended without a connection to close.
     Exited {
         name: String,
@@ -157,8 +155,7 @@ impl Worker {
                 Mail::Arrival { name, applicant } => {
                     self.clients.arrive(now, &mut self.core, name, applicant)
                 }
-                Mail::BackgroundDisk(name) => self.core.attach_in_background(now, &name),
-                Mail::Transfer(disk) => self.core.transfer(now, disk),
+                Mail::Job(job) => job.start(now, &mut self.core),
                 Mail::Exited { name, client } => self.core.client_exited(now, &name, client),
                 Mail::Stop => self.clients.stop(now, &mut self.core),
             }
@@ -181,16 +178,18 @@ impl Worker {
 
     fn run_core(&mut self, now: Time) {
         while let Some(output) = self.core.poll(now) {
-            match output {
-                Output::Request { to, request } => self.links.send(to, |head| request.encode(head)),
-                Output::Done { tag, result, .. } => self.clients.done(now, &mut self.core, tag, result),
-                Output::Opened { client, result } => self.clients.opened(now, &mut self.core, client, result),
-                Output::Doubt { client, raised_by } => {
+            match output.into() {
+                GatewayEffect::Request { to, request } => self.links.send(to, |head| request.encode(head)),
+                GatewayEffect::Done { tag, result, .. } => {
+                    self.clients.done(now, &mut self.core, tag, result)
+                }
+                GatewayEffect::Opened { client, result } => {
+                    self.clients.opened(now, &mut self.core, client, result)
+                }
+                GatewayEffect::Doubt { client, raised_by } => {
                     self.clients.doubt(now, &mut self.core, client, raised_by)
                 }
-                Output::Propose(event) => self.handle.propose(event),
-                Output::Offer(entries) => self.handle.offer(entries),
-                Output::Behind { position, hint } => self.handle.behind(position, hint),
+                GatewayEffect::ToControl(request) => self.handle.ask_control(request),
             }
         }
     }

@@ -8,7 +8,7 @@ use paddock_device::{Progress, Timings};
 use paddock_event_loop::{Mailbox, Thread};
 use paddock_types::Time;
 
-use super::mail::ToData;
+use super::mail::DataMail;
 use crate::Clock;
 
 /// The thread that always runs. It alone dials, takes mail, and hears the device and the timers.
@@ -17,19 +17,19 @@ pub(crate) const FIRST: usize = 0;
 pub(crate) const MOST_THREADS: usize = 4;
 
 pub(crate) struct DataPath {
-    threads: [OnceLock<Arc<Thread<ToData>>>; MOST_THREADS],
+    threads: [OnceLock<Arc<Thread<DataMail>>>; MOST_THREADS],
     device: Progress,
     lease_micros: AtomicU64,
 }
 
 impl DataPath {
-    pub(crate) fn new(first: Arc<Thread<ToData>>, device: Progress) -> Self {
+    pub(crate) fn new(first: Arc<Thread<DataMail>>, device: Progress) -> Self {
         let path = Self { threads: Default::default(), device, lease_micros: 0.into() };
         path.add_thread(FIRST, first);
         path
     }
 
-    pub(crate) fn add_thread(&self, index: usize, thread: Arc<Thread<ToData>>) {
+    pub(crate) fn add_thread(&self, index: usize, thread: Arc<Thread<DataMail>>) {
         self.threads[index].get_or_init(|| thread);
     }
 
@@ -37,7 +37,7 @@ impl DataPath {
         self.threads[index].get().is_some()
     }
 
-    pub(crate) fn mailbox(&self) -> &Mailbox<ToData> {
+    pub(crate) fn mailbox(&self) -> &Mailbox<DataMail> {
         &self.thread(FIRST).mailbox
     }
 
@@ -70,7 +70,7 @@ impl DataPath {
             .unwrap_or_default()
     }
 
-    pub(crate) fn thread(&self, index: usize) -> &Arc<Thread<ToData>> {
+    pub(crate) fn thread(&self, index: usize) -> &Arc<Thread<DataMail>> {
         self.threads[index].get().expect("a thread is started before it is given anything")
     }
 }

@@ -1,47 +1,31 @@
-//! Everything that the control, liveness and data threads can be told.
+//! What the control, liveness and data threads can find in their mailboxes.
 
 use std::sync::Arc;
 
-use paddock_consensus::{Encoded, News, Notice, QuorumStatus};
-use paddock_membership::{Entry, EpochRecord, Event, Outcome, ProposalId};
+use paddock_consensus::QuorumStatus;
+use paddock_membership::{EpochRecord, Event, Outcome, ProposalId};
 use paddock_net::Accepted;
-use paddock_replica::{Caller, ScrubProgress};
-use paddock_types::{Epoch, Losses, NodeId, Position, SlotId, Watermark};
-use paddock_wire::{Reply, Request};
+use paddock_process::{ToControl, ToLiveness, ToReplica};
+use paddock_replica::ScrubProgress;
+use paddock_types::Position;
 use tokio::sync::oneshot;
 
-pub(crate) enum ToControl {
+pub(crate) enum ControlMail {
     Link(Box<Accepted>),
-    News(News),
-    Persisted,
-    Encoded(Encoded),
-    Propose(Event),
-    Order { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
-    Return { found: Watermark, lost: Losses },
-    Offer(Vec<Arc<Entry>>),
-    Behind { position: Position, hint: Option<NodeId> },
+    Input(ToControl),
+    Submit { id: ProposalId, event: Event, answer: oneshot::Sender<(Position, Outcome)> },
     QuorumStatus(oneshot::Sender<Arc<QuorumStatus>>),
     Epochs(oneshot::Sender<Vec<EpochRecord>>),
     ScrubLog(oneshot::Sender<()>),
-    Vouch,
-    Goodbye,
 }
 
-pub(crate) enum ToLiveness {
+pub(crate) enum LivenessMail {
     Link(Box<Accepted>),
-    Notice(Notice),
+    Input(ToLiveness),
 }
 
-pub(crate) enum ToData {
+pub(crate) enum DataMail {
     Link(Box<Accepted>),
-    Input(Input),
-}
-
-/// For the replica, from another thread or from a link.
-pub(crate) enum Input {
-    Request(Caller, Request),
-    Reply(NodeId, Reply),
-    Disconnected(NodeId),
-    Rejoined { epoch: Epoch, forfeited: Vec<SlotId> },
+    Input(ToReplica),
     Scrub { start: bool, answer: oneshot::Sender<ScrubProgress> },
 }

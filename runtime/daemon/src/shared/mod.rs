@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use paddock_credentials::{Authority, Usher};
 use paddock_event_loop::{Stopwatch, Thread, Views};
-use paddock_membership::{Format, GatewayReport, Report, Session, StoreReport, Traffic};
+use paddock_membership::{Format, Session};
 use paddock_net::Endpoint;
+use paddock_process::{ControlRequest, Reports, ToControl};
 use paddock_replica::Counters;
 
 pub(crate) use self::data_path::{DataPath, FIRST, MOST_THREADS};
-pub(crate) use self::mail::{Input, ToControl, ToData, ToLiveness};
+pub(crate) use self::mail::{ControlMail, DataMail, LivenessMail};
 use crate::Clock;
 use crate::pages::Pages;
 
@@ -26,13 +27,13 @@ pub(crate) struct Shared {
     pub(crate) endpoint: Arc<Endpoint>,
     pub(crate) authority: Option<Authority>,
     pub(crate) views: Arc<Views>,
-    pub(crate) control: Arc<Thread<ToControl>>,
-    pub(crate) liveness: Arc<Thread<ToLiveness>>,
+    pub(crate) control: Arc<Thread<ControlMail>>,
+    pub(crate) liveness: Arc<Thread<LivenessMail>>,
     /// `None` on a gateway that runs alone.
     pub(crate) data: Option<Arc<DataPath>>,
     /// Of the gateway's workers, which start when they are needed.
     pub(crate) workers: Mutex<Vec<Arc<Stopwatch>>>,
-    pub(crate) reports: Mutex<Reports>,
+    pub(crate) readings: Mutex<Readings>,
     pub(crate) metrics: Mutex<prometheus_client::registry::Registry>,
     pub(crate) metrics_address: Option<SocketAddr>,
     pub(crate) pages: OnceLock<Pages>,
@@ -41,10 +42,9 @@ pub(crate) struct Shared {
 
 /// The latest that each thread has said of itself.
 #[derive(Default)]
-pub(crate) struct Reports {
-    pub(crate) store: Option<StoreReport>,
+pub(crate) struct Readings {
+    pub(crate) reports: Reports,
     pub(crate) counters: Counters,
-    gateways: Vec<GatewayReport>,
 }
 
 impl Shared {
@@ -63,24 +63,19 @@ impl Shared {
         stopwatch
     }
 
-    pub(crate) fn reports(&self) -> MutexGuard<'_, Reports> {
-        self.reports.lock().expect("no replica panics")
-    }
-}
-
-impl Reports {
-    pub(crate) fn set_gateway(&mut self, worker: usize, report: GatewayReport) {
-        self.gateways.resize(self.gateways.len().max(worker + 1), GatewayReport::default());
-        self.gateways[worker] = report;
+    pub(crate) fn readings(&self) -> MutexGuard<'_, Readings> {
+        self.readings.lock().expect("no replica panics")
     }
 
-    pub(crate) fn sum(&self, format: Format) -> Report {
-        let gateway = GatewayReport {
-            hints_owed: self.gateways.iter().map(|report| report.hints_owed).sum(),
-            operations: self.gateways.iter().map(|report| report.operations).sum(),
-            traffic: self.gateways.iter().filter_map(|report| report.traffic).reduce(Traffic::plus),
-            rolled_back: self.gateways.iter().find_map(|report| report.rolled_back),
-        };
-        Report { store: self.store, gateway, format, ..Report::default() }
+    pub(crate) fn tell_control(&self, input: ToControl) {
+        self.control.mailbox.post(ControlMail::Input(input));
+    }
+
+    pub(crate) fn ask_control(&self, request: ControlRequest) {
+        if request.may_be_dropped() {
+            self.control.mailbox.offer(ControlMail::Input(ToControl::Request(request)));
+        } else {
+            self.tell_control(ToControl::Request(request));
+        }
     }
 }

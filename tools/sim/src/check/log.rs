@@ -130,7 +130,8 @@ impl World {
         let installed: BTreeMap<_, _> =
             self.log.views.values().map(|view| (view.epoch(), view.epoch_record())).collect();
         for host in &self.hosts {
-            let records = host.process.as_ref().map(|process| process.control.epochs()).unwrap_or_default();
+            let records =
+                host.process.as_ref().map(|process| process.control.machine().epochs()).unwrap_or_default();
             let skips =
                 records.windows(2).find(|pair| pair[0].epoch.next() != pair[1].epoch).map(|pair| &pair[1]);
             let differs = records

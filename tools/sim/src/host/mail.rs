@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paddock_consensus::{Beat, Exit, Message, News, Notice, QuorumStatus, Write};
+use paddock_consensus::{Beat, Message, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
-use paddock_membership::{ClientIdentity, Entry, Event, View};
-use paddock_replica::Caller;
-use paddock_types::{Epoch, Losses, NodeId, Peer, Position, SlotId, Time, Watermark};
+use paddock_membership::{ClientIdentity, Event, View};
+use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToReplica};
+use paddock_types::{Epoch, NodeId, Peer, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use super::HostId;
@@ -30,45 +30,18 @@ impl Thread {
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Control(ToControl),
+    /// For the control thread too. It is a variant of its own so that a story can intercept it.
+    ReplicaProposal(Event),
     Liveness(ToLiveness),
     Data(ToData),
     Gateway(ToGateway),
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum ToControl {
-    Message(Peer, Message),
-    Disconnected(Peer),
-    Persisted,
-    Encoded(paddock_consensus::Encoded),
-    News(News),
-    Propose(Event),
-    /// A proposal of the replica's.
-    Notice(Event),
-    Return(Watermark, Losses),
-    Offer(Vec<Arc<Entry>>),
-    Behind(Position, Option<NodeId>),
-    Goodbye,
-    QuorumStatus,
-    Vouch,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum ToLiveness {
-    Beat(Peer, Beat),
-    Closed(Peer),
-    Notice(Notice),
-}
-
-#[derive(Clone, Debug)]
 pub(crate) enum ToData {
     Install(Arc<View>),
     Lease(Time),
-    Rejoined { epoch: Epoch, forfeited: Vec<SlotId> },
-    Request(Caller, Request),
-    Reply(NodeId, Reply),
-    Disconnected(NodeId),
-    Scrub,
+    Replica(ToReplica),
 }
 
 #[derive(Clone, Debug)]
@@ -94,9 +67,17 @@ pub(crate) enum ToGateway {
 }
 
 impl Input {
+    pub(crate) fn propose(event: Event) -> Self {
+        Self::Control(ToControl::Request(ControlRequest::Propose(event)))
+    }
+
+    pub(crate) fn replica(input: ToReplica) -> Self {
+        Self::Data(ToData::Replica(input))
+    }
+
     pub(crate) fn thread(&self) -> Thread {
         match self {
-            Self::Control(_) => Thread::Control,
+            Self::Control(_) | Self::ReplicaProposal(_) => Thread::Control,
             Self::Liveness(_) => Thread::Liveness,
             Self::Data(_) => Thread::Data,
             Self::Gateway(_) => Thread::Gateway,
@@ -121,6 +102,9 @@ pub(crate) enum Effect {
     /// A replica of these slots has refused a request for lack of room, and its store is indeed full.
     RefusedAsFull(Vec<SlotId>),
     Persist(Write),
+    SaveSeedPeers(Vec<String>),
+    /// Dials the node, only to learn whether its host refuses.
+    Probe(NodeId),
     Install(Arc<View>),
     QuorumStatus(Arc<QuorumStatus>),
     Opened(ClientId, Result<Export, OpenError>),
@@ -134,7 +118,7 @@ pub(crate) enum Effect {
         tag: u64,
         kept_to_limits: bool,
     },
-    Exit(Exit),
+    Stop(Stop),
     SyncFailed,
 }
 

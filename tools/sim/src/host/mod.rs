@@ -6,10 +6,11 @@ mod process;
 
 use paddock_consensus::Role;
 use paddock_membership::Session;
+pub(crate) use paddock_process::{ToControl, ToLiveness, ToReplica};
 use paddock_types::{GatewayId, NodeId, Peer};
 
 pub use self::mail::Thread;
-pub(crate) use self::mail::{Effect, Input, Link, Packet, ToControl, ToData, ToGateway, ToLiveness};
+pub(crate) use self::mail::{Effect, Input, Link, Packet, ToData, ToGateway};
 pub(crate) use self::media::{Inspection, Media, locate};
 pub(crate) use self::process::{Admission, Process};
 
@@ -22,6 +23,10 @@ pub(crate) struct Host {
     pub(crate) role: Role,
     pub(crate) peer: Peer,
     pub(crate) media: Media,
+    /// Whether its configuration lists contacts. In production that of a cluster's first node does not.
+    pub(crate) has_contacts: bool,
+    /// Kept outside the data folder, so that restoring `media` leaves them.
+    pub(crate) seed_peers: Vec<String>,
     pub(crate) process: Option<Box<Process>>,
     /// A machine that has power but no process refuses connections. One without power is silent.
     pub(crate) powered: bool,
@@ -37,7 +42,18 @@ impl Host {
             Role::Node { .. } => Peer::Node(NodeId::of(&name)),
             Role::Gateway => Peer::Gateway(GatewayId::of(&name)),
         };
-        Self { name, role, peer, media, process: None, powered: true, sessions: Vec::new(), control_bytes: 0 }
+        Self {
+            name,
+            role,
+            peer,
+            media,
+            has_contacts: true,
+            seed_peers: Vec::new(),
+            process: None,
+            powered: true,
+            sessions: Vec::new(),
+            control_bytes: 0,
+        }
     }
 
     pub(crate) fn node(&self) -> Option<NodeId> {

@@ -2,18 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use paddock_consensus::{self as group, Config, Control, Liveness, LivenessOutput};
-use paddock_gateway::{self as gateway, Gateway};
-use paddock_membership::{Attachment, ClientIdentity, Disk, Event, Report, View};
-use paddock_replica::{self as replica, Replica};
+use paddock_consensus::Config;
+use paddock_gateway::Gateway;
+use paddock_membership::{Attachment, ClientIdentity, Disk, Format, View};
+use paddock_process::{
+    BackgroundJob, ControlEffect, ControlRequest, ControlTask, GatewayEffect, LivenessEffect, LivenessTask,
+    ReplicaEffect, ReplicaTask, Reports, Unsent,
+};
+use paddock_replica::Replica;
 use paddock_store::{MemoryDevice, Store};
 use paddock_types::{
     Allowance, DiskId, GatewayId, Generation, NodeId, OBJECT_BYTES, Peer, Position, Time, Watermark,
 };
 use paddock_wire::{Refusal, ReplyBody};
 
-use super::{Effect, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToLiveness};
+use super::{Effect, Host, HostId, Input, Link, Packet, Thread, ToControl, ToData, ToGateway, ToReplica};
 use crate::check::Meters;
 use crate::clock::Clock;
 use crate::network::Lane;
@@ -26,13 +31,16 @@ pub(crate) struct Process {
     tunings: Tunings,
     pub(crate) clock: Clock,
     pub(crate) threads: [Schedule; 4],
-    pub(crate) control: Control,
-    pub(crate) liveness: Liveness,
+    pub(crate) control: ControlTask,
+    pub(crate) liveness: LivenessTask,
+    reports: Reports,
+    /// `None` on a host that runs only a gateway.
+    node: Option<NodeId>,
     /// The store, until the first view lets a replica take it.
-    store: Option<(NodeId, Store)>,
-    pub(crate) replica: Option<Replica>,
-    /// What the replica has installed.
-    replica_view: Option<Arc<View>>,
+    store: Option<Store>,
+    replica: Option<ReplicaTask>,
+    /// The latest lease to have reached the data thread.
+    replica_lease: Time,
     pub(crate) gateway: Option<Gateway>,
     pub(crate) gateway_view: Option<Arc<View>>,
     meters: Meters,
@@ -77,28 +85,29 @@ pub(crate) struct Schedule {
 
 impl Process {
     pub(crate) fn new(
-        (host, life): (HostId, usize),
+        (id, host): (HostId, &Host),
         config: Config,
         tunings: Tunings,
         clock: Clock,
         now: Time,
-        file: &[u8],
         store: Option<Store>,
     ) -> Self {
         let idle = |_| Schedule { inbox: VecDeque::new(), wakes_at: Time::NEVER, held_until: Time::ZERO };
         Self {
-            host,
-            life,
+            host: id,
+            life: host.life(),
             attachment: Attachment { gateway: GatewayId::of(&config.name), session: config.session },
             tunings,
             clock,
             threads: std::array::from_fn(idle),
-            store: store.map(|store| (NodeId::of(&config.name), store)),
-            liveness: Liveness::new(&config, clock.read(now)),
-            control: Control::new(config, file, clock.read(now))
-                .expect("a damaged file counts as an old disk"),
+            store,
+            reports: Reports::default(),
+            node: host.node(),
+            liveness: LivenessTask::new(&config, Format::default(), clock.read(now)),
+            control: ControlTask::new(config, &host.media.file, || host.seed_peers.clone(), clock.read(now))
+                .expect("it can find the cluster, and a damaged log counts as an old one"),
             replica: None,
-            replica_view: None,
+            replica_lease: Time::ZERO,
             gateway: None,
             gateway_view: None,
             meters: Meters::default(),
@@ -125,6 +134,11 @@ impl Process {
         disk.ownership.claims().any(|claim| claim.by == self.attachment && claim.since == admission.claim)
     }
 
+    /// `None` on a gateway, and until the process has a view.
+    pub(crate) fn replica(&self) -> Option<&Replica> {
+        self.replica.as_ref().map(ReplicaTask::machine)
+    }
+
     pub(crate) fn schedule(&mut self, thread: Thread) -> &mut Schedule {
         &mut self.threads[thread as usize]
     }
@@ -144,7 +158,10 @@ impl Process {
         while let Some(input) = self.schedule(thread).inbox.pop_front() {
             match input {
                 Input::Control(input) => self.tell_control(reading, input),
-                Input::Liveness(input) => self.tell_liveness(reading, input),
+                Input::ReplicaProposal(event) => {
+                    self.tell_control(reading, ToControl::Request(ControlRequest::Propose(event)));
+                }
+                Input::Liveness(input) => self.liveness.handle(reading, input),
                 Input::Data(input) => self.tell_replica(reading, input, out),
                 Input::Gateway(input) => self.tell_gateway(reading, input),
             }
@@ -160,80 +177,65 @@ impl Process {
     }
 
     fn tell_control(&mut self, now: Time, input: ToControl) {
-        let control = &mut self.control;
-        match input {
-            ToControl::Message(from, message) => control.receive(now, from, message),
-            ToControl::Disconnected(peer) => control.disconnected(now, peer),
-            ToControl::Persisted => control.persisted(now),
-            ToControl::Encoded(snapshot) => control.encoded(now, snapshot),
-            ToControl::News(news) => control.news(now, news),
-            ToControl::Propose(event @ Event::Command(_)) => drop(control.propose(now, event)),
-            ToControl::Propose(event) | ToControl::Notice(event) => control.propose_once(now, event),
-            ToControl::Return(found, lost) => control.request_rejoin(now, found, lost),
-            ToControl::Offer(entries) => control.offer(now, &entries),
-            ToControl::Behind(position, hint) => control.behind(now, position, hint),
-            ToControl::Goodbye => {
-                control.goodbye(now, self.replica.as_ref().map(|replica| replica.report().watermark))
-            }
-            ToControl::QuorumStatus => control.request_quorum_status(now),
-            ToControl::Vouch => control.vouch(now),
-        }
+        self.control.handle(now, input, || self.reports.store());
     }
 
     fn poll_control(&mut self, now: Time, out: &mut Vec<Effect>) -> Time {
-        while let Some(output) = self.control.poll(now) {
-            out.push(match output {
-                group::Output::Send { to, message } => Effect::Send(to, Packet::Message(message)),
-                group::Output::Contact { address, message } => Effect::Contact(address, message),
-                group::Output::Persist(write) => Effect::Persist(write),
-                group::Output::Encode(snapshot) => {
+        while let Some(effect) = self.control.poll(now) {
+            let effect = match effect {
+                ControlEffect::Send { to, message } => Effect::Send(to, Packet::Message(message)),
+                ControlEffect::Contact { address, message } => Effect::Contact(address, message),
+                ControlEffect::Persist(write) => Effect::Persist(write),
+                ControlEffect::Encode(snapshot) => {
                     Effect::Hand(Input::Control(ToControl::Encoded(snapshot.encode())))
                 }
-                group::Output::Install(view) => Effect::Install(view),
-                group::Output::Ordered { .. } => continue,
-                group::Output::Rejoined { epoch, forfeited } => {
-                    Effect::Hand(Input::Data(ToData::Rejoined { epoch, forfeited }))
+                ControlEffect::Install(view) => Effect::Install(view),
+                ControlEffect::SaveSeedPeers(addresses) => Effect::SaveSeedPeers(addresses),
+                ControlEffect::Committed { .. } => continue,
+                ControlEffect::Rejoined { epoch, forfeited } => {
+                    Effect::Hand(Input::replica(ToReplica::Rejoined { epoch, forfeited }))
                 }
-                group::Output::QuorumStatus(quorum_status) => Effect::QuorumStatus(quorum_status),
-                group::Output::Liveness(notice) => Effect::Hand(Input::Liveness(ToLiveness::Notice(notice))),
-                group::Output::Exit(exit) => Effect::Exit(exit),
-            });
+                ControlEffect::QuorumStatus(status) => Effect::QuorumStatus(status),
+                ControlEffect::ToLiveness(input) => Effect::Hand(Input::Liveness(input)),
+                ControlEffect::Stop(stop) => {
+                    out.push(Effect::Stop(stop));
+                    return Time::NEVER;
+                }
+            };
+            out.push(effect);
         }
+        self.control.check_invariants();
         self.control.deadline()
     }
 
     fn report(&mut self, now: Time, reading: Time) {
-        let gateway = self.gateway.as_ref().map(Gateway::report).unwrap_or_default();
-        let store = self.replica.as_ref().map(Replica::report);
-        let is_news =
-            |&watermark: &Watermark| self.watermarks_sent.back().is_none_or(|&(.., last)| last != watermark);
-        self.watermarks_sent.extend(
-            store.map(|store| store.watermark).filter(is_news).map(|watermark| (reading, now, watermark)),
-        );
-        self.liveness.set_report(Report { store, gateway, ..Report::default() });
-        self.liveness.set_store_stuck(now < self.disk_hung_until);
+        if let Some(gateway) = &self.gateway {
+            self.reports.set_gateway(0, gateway.report());
+        }
+        if let Some(store) = self.reports.store()
+            && self.watermarks_sent.back().is_none_or(|&(.., last)| last != store.watermark)
+        {
+            self.watermarks_sent.push_back((reading, now, store.watermark));
+        }
+        // A hang is noticed at once here, whether or not the drive has work.
+        let stalled_for = if now < self.disk_hung_until { Duration::MAX } else { Duration::ZERO };
+        let view = self.control.machine().view().map(Arc::as_ref);
+        self.liveness.begin_turn(reading, &self.reports, stalled_for, view);
         if reading >= self.lease {
             self.unleased_at = now;
         }
     }
 
-    fn tell_liveness(&mut self, now: Time, input: ToLiveness) {
-        match input {
-            ToLiveness::Beat(from, beat) => self.liveness.receive(now, from, beat),
-            ToLiveness::Closed(peer) => self.liveness.closed(now, peer),
-            ToLiveness::Notice(notice) => self.liveness.notice(now, notice),
-        }
-    }
-
     fn poll_liveness(&mut self, reading: Time, out: &mut Vec<Effect>) -> Time {
-        while let Some(output) = self.liveness.poll(reading) {
-            out.push(match output {
-                LivenessOutput::Send { to, beat } => Effect::Send(to, Packet::Beat(beat)),
-                LivenessOutput::Lease(until) => {
+        while let Some(effect) = self.liveness.poll(reading) {
+            out.push(match effect {
+                LivenessEffect::Send { to, message } => Effect::Send(to, Packet::Beat(message)),
+                LivenessEffect::Probe(node) => Effect::Probe(node),
+                LivenessEffect::Lease(until) => {
                     self.renew(until);
                     Effect::Hand(Input::Data(ToData::Lease(until)))
                 }
-                LivenessOutput::Control(news) => Effect::Hand(Input::Control(ToControl::News(news))),
+                LivenessEffect::ToControl(input) => Effect::Hand(Input::Control(input)),
             });
         }
         self.liveness.deadline()
@@ -241,7 +243,9 @@ impl Process {
 
     fn renew(&mut self, until: Time) {
         self.lease = until;
-        let Some(lease) = self.replica_view.as_ref().map(|view| view.settings().lease) else { return };
+        let Some(lease) = self.replica.as_ref().map(|replica| replica.view().settings().lease) else {
+            return;
+        };
         while let Some((_, at, watermark)) =
             self.watermarks_sent.pop_front_if(|(sent, ..)| *sent + lease <= until)
         {
@@ -249,36 +253,36 @@ impl Process {
         }
     }
 
-    fn tell_replica(&mut self, now: Time, input: ToData, out: &mut Vec<Effect>) {
-        if let ToData::Install(view) = &input {
-            self.replica_view = Some(Arc::clone(view));
-            if let Some((me, store)) = self.store.take() {
-                let mut replica =
-                    Replica::new(me, store, Arc::clone(view), now, self.tunings.replica.clone());
-                replica.set_lease(self.lease);
-                self.replica = Some(replica);
-                return;
-            }
+    /// Hands the replica `first`, and the inputs that follow it in the inbox as far as the next view or lease.
+    fn tell_replica(&mut self, now: Time, first: ToData, out: &mut Vec<Effect>) {
+        let (mut new_view, mut inputs) = (None, Vec::new());
+        match first {
+            ToData::Install(view) => new_view = Some(view),
+            ToData::Lease(until) => self.replica_lease = until,
+            ToData::Replica(input) => inputs.push(input),
         }
-        let (Some(replica), Some(view)) = (&mut self.replica, &self.replica_view) else { return };
-        match input {
-            ToData::Install(view) => replica.install(now, view),
-            ToData::Lease(until) => replica.set_lease(until),
-            ToData::Rejoined { epoch, forfeited } => replica.returned(now, epoch, &forfeited),
-            ToData::Request(caller, request) => {
+        let inbox = &mut self.threads[Thread::Data as usize].inbox;
+        while let Some(Input::Data(ToData::Replica(input))) =
+            inbox.pop_front_if(|input| matches!(input, Input::Data(ToData::Replica(_))))
+        {
+            inputs.push(input);
+        }
+        if let (Some(me), None) = (self.node, &self.replica)
+            && let Some(view) = new_view.take()
+        {
+            let store = self.store.take().expect("a node has a store");
+            self.replica = Some(ReplicaTask::new(me, store, view, now, self.tunings.replica.clone()));
+            self.replica_lease = self.lease;
+        }
+        let Some(replica) = &mut self.replica else { return };
+        let installed = new_view.as_ref().unwrap_or(replica.view()).epoch();
+        for input in &inputs {
+            if let ToReplica::Request(caller, request) = input {
                 let link = Link::numbered(caller.link);
-                out.push(Effect::Took {
-                    link,
-                    request: request.id,
-                    tagged: request.epoch,
-                    installed: view.epoch(),
-                });
-                replica.request(now, caller, request);
+                out.push(Effect::Took { link, request: request.id, tagged: request.epoch, installed });
             }
-            ToData::Reply(from, reply) => replica.reply(now, from, reply),
-            ToData::Disconnected(node) => replica.disconnected(now, node),
-            ToData::Scrub => replica.start_scrub(now),
         }
+        replica.handle(now, self.replica_lease, new_view, inputs);
     }
 
     /// Returns the replica's deadline, and the device's in true time.
@@ -286,38 +290,44 @@ impl Process {
         let Some(replica) = &mut self.replica else { return (Time::NEVER, Time::NEVER) };
         let (reading, link) =
             (self.clock.read(now), Link { host: self.host, life: self.life, lane: Lane::Resync });
-        loop {
-            while let Some(output) = replica.poll(reading) {
-                if let replica::Output::Reply { reply, .. } = &output
+        let mut unsent = Unsent::default();
+        let deadlines = loop {
+            while let Some(effect) = replica.poll(reading) {
+                let store = replica.machine().store();
+                if let ReplicaEffect::Reply { reply, .. } = &effect
                     && reply.answer == ReplyBody::Refused(Refusal::Full)
-                    && is_full(replica.store())
+                    && is_full(store)
                 {
-                    out.push(Effect::RefusedAsFull(replica.store().slots().map(|(slot, _)| slot).collect()));
+                    unsent.push(Effect::RefusedAsFull(store.slots().map(|(slot, _)| slot).collect()));
                 }
-                let to_control = |input| Effect::Hand(Input::Control(input));
-                out.push(match output {
-                    replica::Output::Reply { link, reply } => Effect::Answer(Link::numbered(link), reply),
-                    replica::Output::Request { to, request } => {
+                unsent.push(match effect {
+                    ReplicaEffect::Reply { link, reply } => Effect::Answer(Link::numbered(link), reply),
+                    ReplicaEffect::Request { to, request } => {
                         Effect::Send(Peer::Node(to), Packet::Request(link, request))
                     }
-                    replica::Output::Propose(event) => to_control(ToControl::Notice(event)),
-                    replica::Output::Behind(position) => to_control(ToControl::Behind(position, None)),
-                    replica::Output::Return { found, lost } => to_control(ToControl::Return(found, lost)),
+                    ReplicaEffect::ToControl(ControlRequest::Propose(event)) => {
+                        Effect::Hand(Input::ReplicaProposal(event))
+                    }
+                    ReplicaEffect::ToControl(request) => {
+                        Effect::Hand(Input::Control(ToControl::Request(request)))
+                    }
                 });
             }
             if now < self.disk_hung_until {
-                return (replica.deadline(), self.disk_hung_until);
+                break (replica.deadline(), self.disk_hung_until);
             }
             match device.step(now, replica.store_mut()) {
                 Ok(true) => {}
-                Ok(false) if replica.store().has_done() => {}
-                Ok(false) => return (replica.deadline(), device.deadline()),
+                Ok(false) if replica.machine().store().has_done() => {}
+                Ok(false) => break (replica.deadline(), device.deadline()),
                 Err(_) => {
-                    out.push(Effect::SyncFailed);
-                    return (Time::NEVER, Time::NEVER);
+                    unsent.push(Effect::SyncFailed);
+                    break (Time::NEVER, Time::NEVER);
                 }
             }
-        }
+        };
+        replica.release(&mut self.reports, &mut unsent, out);
+        deadlines
     }
 
     fn tell_gateway(&mut self, now: Time, input: ToGateway) {
@@ -347,14 +357,11 @@ impl Process {
         match input {
             ToGateway::Install(view) => {
                 gateway.install(now, Arc::clone(&view));
-                let node =
-                    view.members().find(|(_, member)| GatewayId::of(&member.name) == self.attachment.gateway);
-                node.into_iter()
-                    .flat_map(|(node, _)| view.disks_to_attach_at(node))
-                    .for_each(|ward| gateway.attach_in_background(now, &ward.name));
-                node.into_iter()
-                    .flat_map(|(node, _)| view.transfers_of(node))
-                    .for_each(|disk| gateway.transfer(now, disk.id));
+                if let Some(node) = self.node {
+                    for job in BackgroundJob::due_at(node, &view) {
+                        job.start(now, gateway);
+                    }
+                }
             }
             ToGateway::Open(client, name, identity) => gateway.open(now, client, &name, identity),
             ToGateway::Submit(client, tag, io) => gateway.submit(now, client, tag, io),
@@ -380,23 +387,22 @@ impl Process {
         let Some(gateway) = &mut self.gateway else { return Time::NEVER };
         let link = Link { host: self.host, life: self.life, lane: Lane::Guest };
         while let Some(output) = gateway.poll(now) {
-            if let gateway::Output::Done { client, tag, result: Ok(_) } = output {
-                let verdict = self.meters.judge(now, client, tag);
-                out.extend(verdict.map(|kept_to_limits| Effect::Metered { tag, kept_to_limits }));
+            let effect = GatewayEffect::from(output);
+            if let GatewayEffect::Done { client, tag, result: Ok(_) } = effect
+                && let Some(kept_to_limits) = self.meters.judge(now, client, tag)
+            {
+                out.push(Effect::Metered { tag, kept_to_limits });
             }
-            let to_control = |input| Effect::Hand(Input::Control(input));
-            out.push(match output {
-                gateway::Output::Request { to, request } => {
+            out.push(match effect {
+                GatewayEffect::Request { to, request } => {
                     Effect::Send(Peer::Node(to), Packet::Request(link, request))
                 }
-                gateway::Output::Propose(event) => to_control(ToControl::Propose(event)),
-                gateway::Output::Offer(entries) => to_control(ToControl::Offer(entries)),
-                gateway::Output::Behind { position, hint } => {
-                    to_control(ToControl::Behind(position, Some(hint)))
+                GatewayEffect::ToControl(request) => {
+                    Effect::Hand(Input::Control(ToControl::Request(request)))
                 }
-                gateway::Output::Doubt { client, raised_by } => Effect::Doubt { client, raised_by },
-                gateway::Output::Opened { client, result } => Effect::Opened(client, result),
-                gateway::Output::Done { tag, result, .. } => Effect::Done(tag, result),
+                GatewayEffect::Doubt { client, raised_by } => Effect::Doubt { client, raised_by },
+                GatewayEffect::Opened { client, result } => Effect::Opened(client, result),
+                GatewayEffect::Done { tag, result, .. } => Effect::Done(tag, result),
             });
         }
         gateway.deadline()

@@ -55,7 +55,7 @@ fn placement(world: &World) -> Option<String> {
 
 fn copies(world: &World) -> Option<String> {
     let head = world.head();
-    let store = |node| world.host(world.host_of(node)).process.as_ref()?.replica.as_ref().map(Replica::store);
+    let store = |node| world.host(world.host_of(node)).process.as_ref()?.replica().map(Replica::store);
     for (slot, replicas) in head.slots() {
         let [a, b, c] = replicas.map(|node| store(node).map(|store| store.slot_digest(slot)));
         if a != b || b != c {

@@ -52,6 +52,6 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
         (false, false) if slot.moving.is_none() => Allowance::WholeReserve,
         _ => Allowance::HalfReserve,
     };
-    let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica.as_ref()?.store());
+    let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica()?.store());
     slot.all_replicas().filter_map(store).any(|store| store.free_bytes(allowance) < bytes)
 }

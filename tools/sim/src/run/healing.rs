@@ -17,7 +17,7 @@ use super::{Run, unconverged};
 use crate::check::{Progress, Violation};
 use crate::clock::TRUE_RATE;
 use crate::guest::{Kind, Operation};
-use crate::host::{HostId, Input, Thread, ToControl, ToData};
+use crate::host::{HostId, Input, Thread, ToControl, ToReplica};
 use crate::setup::AMPLE_BYTES;
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -349,7 +349,7 @@ impl Run {
         if needs_forced_quorum(world) && !self.has_forced_quorum {
             self.has_forced_quorum = true;
             world.totals.add_work(Work::StallsForVouching, 1);
-            world.enqueue(through, Input::Control(ToControl::Vouch));
+            world.enqueue(through, Input::Control(ToControl::ForceQuorum));
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));
             world.start(host)?;
@@ -395,7 +395,7 @@ impl Run {
         for host in self.world.all() {
             let has_open_loss = self.world.has_open_loss(host) || self.world.has_lasting_rot();
             if has_open_loss && self.world.totals.has(Fault::BitRot) {
-                self.world.enqueue(host, Input::Data(ToData::Scrub));
+                self.world.enqueue(host, Input::replica(ToReplica::StartScrub));
             }
         }
     }

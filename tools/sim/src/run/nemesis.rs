@@ -8,7 +8,7 @@ use super::workload::Workload;
 use crate::check::Violation;
 use crate::clock::TRUE_RATE;
 use crate::event_queue::EventQueue;
-use crate::host::{HostId, Input, Media, ToData};
+use crate::host::{HostId, Input, Media, ToReplica};
 use crate::rng::Rng;
 use crate::setup::AMPLE_BYTES;
 use crate::totals::Fault;
@@ -196,7 +196,7 @@ impl Nemesis {
             }
             Some(Action::Start(host)) => world.start(host)?,
             Some(Action::TrueClock(host)) => world.set_clock_rate(host, TRUE_RATE),
-            Some(Action::Scrub(host)) => world.enqueue(host, Input::Data(ToData::Scrub)),
+            Some(Action::Scrub(host)) => world.enqueue(host, Input::replica(ToReplica::StartScrub)),
             Some(Action::FreeDrive(host)) => world.free_drive(host),
             None => {}
         }

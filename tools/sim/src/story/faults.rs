@@ -3,7 +3,7 @@
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
-use crate::host::{Input, Media, ToData, locate};
+use crate::host::{Input, Media, ToReplica, locate};
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
@@ -97,7 +97,7 @@ impl Cluster {
 
     pub fn takes_requests(&self, node: HostId) -> bool {
         let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica.as_ref()).is_some_and(|replica| replica.is_admitted())
+        process.and_then(|process| process.replica()).is_some_and(|replica| replica.is_admitted())
     }
 
     /// As [`Self::launch`], with a store of this size.
@@ -207,6 +207,6 @@ impl Cluster {
     }
 
     pub fn scrub(&mut self, node: HostId) {
-        self.world.enqueue(node, Input::Data(ToData::Scrub));
+        self.world.enqueue(node, Input::replica(ToReplica::StartScrub));
     }
 }

@@ -8,7 +8,7 @@ use paddock_wire::{FencingToken, ReplyBody, Request, RequestBody, RequestId, Tar
 use super::{Block, Cluster, HostId};
 use crate::check::Rank;
 use crate::guest::Value;
-use crate::host::{Input, Link, ToControl, locate};
+use crate::host::{Input, Link, locate};
 use crate::network::Lane;
 
 /// No host is started this often, so replies to this life of it are dropped.
@@ -116,7 +116,7 @@ impl Cluster {
     /// process refuses to send what its role may not propose, so such an event is dropped here, as a voter would drop it.
     pub fn propose_as(&mut self, gateway: HostId, event: Event) {
         if event.is_allowed_from(Peer::Gateway(GatewayId::of(&self.world.host(gateway).name))) {
-            self.world.enqueue(gateway, Input::Control(ToControl::Propose(event)));
+            self.world.enqueue(gateway, Input::propose(event));
         }
     }
 }

@@ -186,19 +186,19 @@ impl Cluster {
 
     /// `None` unless the host runs.
     pub fn control(&self, host: HostId) -> Option<&paddock_consensus::Control> {
-        self.world.host(host).process.as_ref().map(|process| &process.control)
+        self.world.host(host).process.as_ref().map(|process| process.control.machine())
     }
 
     /// What a running node has counted since it started.
     pub fn counters(&self, node: HostId) -> Counters {
         let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica.as_ref()).expect("the node runs").counters()
+        process.and_then(|process| process.replica()).expect("the node runs").counters()
     }
 
     /// How many objects a running node stores, counting each layer's apart.
     pub fn objects_on(&self, node: HostId) -> usize {
         let process = self.world.host(node).process.as_ref();
-        let store = process.and_then(|process| process.replica.as_ref()).expect("the node runs").store();
+        let store = process.and_then(|process| process.replica()).expect("the node runs").store();
         store.slots().map(|(slot, _)| store.objects(whole_slot(slot)).count()).sum()
     }
 
@@ -288,7 +288,7 @@ impl Cluster {
     }
 
     pub fn vouch(&mut self, through: HostId) {
-        self.world.enqueue(through, Input::Control(ToControl::Vouch));
+        self.world.enqueue(through, Input::Control(ToControl::ForceQuorum));
     }
 
     pub fn run_for(&mut self, span: Duration) {

@@ -111,7 +111,8 @@ impl World {
     fn leads(&self, voter: Session) -> bool {
         self.nodes().any(|(host, node)| {
             let process = self.host(host).process.as_ref();
-            process.is_some_and(|it| it.control.leader() == Some(node)) && self.session_of(host) == voter
+            process.is_some_and(|it| it.control.machine().leader() == Some(node))
+                && self.session_of(host) == voter
         })
     }
 

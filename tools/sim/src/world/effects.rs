@@ -6,6 +6,7 @@ use std::sync::Arc;
 use paddock_consensus::Exit;
 use paddock_gateway::{ClientId, Export, IoError, OpenError, Outcome};
 use paddock_membership::{Departure, Disk, Event, Intent, MemberState, Refusal, View};
+use paddock_process::Stop;
 use paddock_types::{SlotId, Time};
 
 use super::{Ending, Observation, SNAPSHOT_LOAD_TAGS, Scheduled, VM_TAGS, World};
@@ -54,6 +55,8 @@ impl World {
                 let (life, delay) = (self.host(host).life(), self.rng.up_to(self.setup.drive_delay));
                 self.queue.after(delay, Scheduled::Persisted { host, life });
             }
+            Effect::SaveSeedPeers(addresses) => self.hosts[host.0].seed_peers = addresses,
+            Effect::Probe(node) => self.dial(host, self.host_of(node)),
             Effect::Install(view) => self.install(host, &view)?,
             Effect::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
             Effect::Opened(client, result) if client.0 >= VM_TAGS => {
@@ -77,7 +80,7 @@ impl World {
                 self.totals.add_work(Work::RequestsUnderLimits, 1)
             }
             Effect::Metered { tag, .. } => return Err(Violation::OverLimit { tag }),
-            Effect::Exit(exit) => self.exit(host, &exit)?,
+            Effect::Stop(stop) => self.exit(host, &stop)?,
             Effect::SyncFailed => {
                 self.totals.add_fault(Fault::FailedSync);
                 self.stop(host, Ending::Kill);
@@ -272,12 +275,12 @@ impl World {
         self.full_at.extend(slots.into_iter().map(|slot| (slot, now)));
     }
 
-    fn exit(&mut self, host: HostId, exit: &Exit) -> Result<(), Violation> {
+    fn exit(&mut self, host: HostId, exit: &Stop) -> Result<(), Violation> {
         let member = self.host(host).node().and_then(|node| self.head().member(node));
         match exit {
-            Exit::Goodbye => {}
-            Exit::Reverted if self.was_reverted(host) => {}
-            Exit::Refused(Refusal::Removed { .. })
+            Stop::Exit(Exit::Goodbye) => {}
+            Stop::Exit(Exit::Reverted) if self.was_reverted(host) => {}
+            Stop::Exit(Exit::Refused(Refusal::Removed { .. }))
                 if member.is_some_and(|member| member.intent == Intent::Remove) =>
             {
                 self.retired.push(host);

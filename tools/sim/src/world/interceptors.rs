@@ -3,7 +3,7 @@
 use paddock_wire::{ReplyBody, RequestBody};
 
 use super::World;
-use crate::host::{HostId, Input, Packet, ToControl};
+use crate::host::{HostId, Input, Packet};
 use crate::network::Lane;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +55,7 @@ impl World {
     /// Hands an input from one thread to another, unless it is a notice that a dam takes.
     pub(super) fn enqueue_unless_intercepted(&mut self, host: HostId, input: Input) {
         let life = self.host(host).life();
-        let is_notice = matches!(&input, Input::Control(ToControl::Notice(_)));
+        let is_notice = matches!(&input, Input::ReplicaProposal(_));
         match self.interceptors.values_mut().find(|interceptor| {
             is_notice && interceptor.traffic == Traffic::Notices && interceptor.from.contains(&host)
         }) {

@@ -51,7 +51,7 @@ impl World {
             name: self.host(id).name.clone(),
             role: self.host(id).role.clone(),
             session: Session(self.rng.bits()),
-            contacts: self.nodes().map(|(host, _)| self.host(host).name.clone()).collect(),
+            contacts: self.contacts_of(id),
             tuning: self.setup.tunings.group,
         };
         self.note_start(config.session);
@@ -60,10 +60,18 @@ impl World {
         let host = &mut self.hosts[id.0];
         host.sessions.push(config.session);
         host.powered = true;
-        let (me, tunings) = ((id, host.life()), self.setup.tunings.clone());
-        host.process = Some(Box::new(Process::new(me, config, tunings, clock, now, &host.media.file, store)));
+        let tunings = self.setup.tunings.clone();
+        host.process = Some(Box::new(Process::new((id, host), config, tunings, clock, now, store)));
         self.suspend(id, Thread::ALL, now);
         Ok(())
+    }
+
+    /// A host's contacts are the nodes that exist when it starts.
+    fn contacts_of(&self, id: HostId) -> Vec<String> {
+        if !self.host(id).has_contacts {
+            return Vec::new();
+        }
+        self.nodes().map(|(host, _)| self.host(host).name.clone()).collect()
     }
 
     pub(crate) fn stop(&mut self, id: HostId, ending: Ending) {
@@ -101,7 +109,7 @@ impl World {
     /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].
     pub(crate) fn fill_drive(&mut self, host: HostId, fault: Fault, free_blocks: u64) {
         trace!(self, Events, "the file system of {} fills: {fault:?}", self.host(host).name);
-        let replica = self.host(host).process.as_ref().and_then(|process| process.replica.as_ref());
+        let replica = self.host(host).process.as_ref().and_then(|process| process.replica());
         let ballast_bytes = match fault {
             Fault::ExhaustedDrive => 0,
             _ => replica.map_or(Store::LEAST_BALLAST_BYTES, |replica| replica.store().wanted_ballast_bytes()),

@@ -524,8 +524,7 @@ impl World {
     /// Whether the node is trusted, and everything in its store reads back.
     fn is_sound(&self, host: HostId) -> bool {
         let (Some(node), Ok(copy)) = (self.host(host).node(), self.inspect(host)) else { return false };
-        let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica.as_ref())
-        else {
+        let Some(replica) = self.host(host).process.as_ref().and_then(|process| process.replica()) else {
             return false;
         };
         let is_current = self

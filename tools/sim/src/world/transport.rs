@@ -1,12 +1,13 @@
 //! Carries packets between hosts, as links would: or loses them, or finds nobody there.
 
+use paddock_process::LinkLoss;
 use paddock_replica::Caller;
 use paddock_types::Peer;
 use paddock_wire::Request;
 
 use super::{Scheduled, World};
 use crate::check::Violation;
-use crate::host::{HostId, Input, Link, Packet, ToControl, ToData, ToGateway, ToLiveness};
+use crate::host::{HostId, Input, Link, Packet, ToControl, ToGateway, ToLiveness, ToReplica};
 use crate::network::{Delivery, Lane};
 use crate::totals::{Fault, Work};
 use crate::trace::trace;
@@ -17,8 +18,8 @@ impl World {
         let Some(process) = &mut self.hosts[from.0].process else { return };
         let lane = packet.lane();
         let address = match lane {
-            Lane::Control => process.control.address_of(peer),
-            Lane::Liveness => process.liveness.address_of(peer),
+            Lane::Control => process.control.machine().address_of(peer),
+            Lane::Liveness => process.liveness.machine().address_of(peer),
             Lane::Guest | Lane::Resync => return self.transmit(from, self.by_peer[&peer], packet),
         };
         if address.is_some() || process.linked.contains(&(peer, lane)) {
@@ -86,12 +87,12 @@ impl World {
         }
         let input = match (packet, peer) {
             (Packet::Message(message), _) => Input::Control(ToControl::Message(peer, message)),
-            (Packet::Beat(beat), _) => Input::Liveness(ToLiveness::Beat(peer, beat)),
+            (Packet::Beat(beat), _) => Input::Liveness(ToLiveness::Message(peer, beat)),
             (Packet::Request(link, request), _) => {
-                Input::Data(ToData::Request(Caller { link: link.number(), peer }, request))
+                Input::replica(ToReplica::Request(Caller { link: link.number(), peer }, request))
             }
             (Packet::Reply(link, reply), Peer::Node(node)) if link.life == life => match lane {
-                Lane::Resync => Input::Data(ToData::Reply(node, reply)),
+                Lane::Resync => Input::replica(ToReplica::Reply(node, reply)),
                 _ => Input::Gateway(ToGateway::Reply(node, reply)),
             },
             (Packet::Reply(..), _) => return Ok(()),
@@ -119,15 +120,22 @@ impl World {
         self.turn(host, thread)
     }
 
+    /// Dials a heartbeat link and sends nothing on it. A host that has power but no process refuses.
+    pub(super) fn dial(&mut self, from: HostId, to: HostId) {
+        if self.host(to).powered && !self.host(to).is_running() {
+            self.transmit(to, from, Packet::Closed(Lane::Liveness));
+        }
+    }
+
     /// Tells a process that its link to a peer has ended.
     pub(crate) fn disconnect(&mut self, host: HostId, peer: Peer, lane: Lane) {
         let Some(process) = &mut self.hosts[host.0].process else { return };
         process.linked.remove(&(peer, lane));
         let input = match (lane, peer) {
             (Lane::Control, _) => Input::Control(ToControl::Disconnected(peer)),
-            (Lane::Liveness, _) => Input::Liveness(ToLiveness::Closed(peer)),
+            (Lane::Liveness, _) => Input::Liveness(ToLiveness::LinkLost(peer, LinkLoss::Refused)),
             (Lane::Guest, Peer::Node(node)) => Input::Gateway(ToGateway::Disconnected(node)),
-            (Lane::Resync, Peer::Node(node)) => Input::Data(ToData::Disconnected(node)),
+            (Lane::Resync, Peer::Node(node)) => Input::replica(ToReplica::Disconnected(node)),
             (Lane::Guest | Lane::Resync, Peer::Gateway(_)) => return,
         };
         self.enqueue(host, input);

@@ -1,0 +1,200 @@
+//! The control thread's task: follows the log, and hands what it learns to the other threads.
+
+use std::sync::Arc;
+
+use paddock_consensus::{
+    Config, Control, Encoded, Exit, FormatError, Message, News, Output, QuorumStatus, Unencoded, Write,
+};
+use paddock_membership::{Event, Format, Outcome, ProposalId, StoreReport, View};
+use paddock_types::{Epoch, Peer, Position, SlotId, Time};
+
+use crate::seed_peers::SeedPeers;
+use crate::{ControlRequest, ToLiveness};
+
+pub struct ControlTask {
+    machine: Control,
+    seed_peers: SeedPeers,
+    /// The last view that was handed to the other threads.
+    installed: Option<Arc<View>>,
+}
+
+#[derive(Clone, Debug)]
+pub enum ToControl {
+    /// The peer is the one that the link has authenticated.
+    Message(Peer, Message),
+    /// A link failed, or a dial was refused.
+    Disconnected(Peer),
+    /// Answers [`ControlEffect::Persist`].
+    Persisted,
+    /// Answers [`ControlEffect::Encode`].
+    Encoded(Encoded),
+    FromLiveness(News),
+    Request(ControlRequest),
+    /// Proposes an event whose outcome the caller needs. [`ControlEffect::Committed`] answers.
+    Submit {
+        id: ProposalId,
+        event: Event,
+    },
+    /// [`ControlEffect::QuorumStatus`] answers.
+    QuorumStatus,
+    /// The operator's statement that the waiting voters were not restored from old copies (voter-recovery rule).
+    ForceQuorum,
+    /// Leave the cluster in good order. [`ControlEffect::Stop`] follows.
+    Goodbye,
+}
+
+#[derive(Debug)]
+pub enum ControlEffect {
+    Send {
+        to: Peer,
+        message: Message,
+    },
+    /// Send to whichever node listens at one of the contacts.
+    Contact {
+        address: String,
+        message: Message,
+    },
+    /// Write this to the log's file on another thread. Only one write is ever outstanding.
+    Persist(Write),
+    /// Encode this snapshot on another thread.
+    Encode(Unencoded),
+    /// Flush the messages sent so far, and then publish this view to the replica and the gateways.
+    Install(Arc<View>),
+    /// Store these addresses outside the data folder, for [`ControlTask::new`] to load at the next start.
+    SaveSeedPeers(Vec<String>),
+    /// Follows the `Install` that contains the proposal.
+    Committed {
+        id: ProposalId,
+        position: Position,
+        outcome: Outcome,
+    },
+    QuorumStatus(Arc<QuorumStatus>),
+    /// Must arrive in order, and must not be dropped.
+    ToLiveness(ToLiveness),
+    /// For the replica. Follows the `Install` that contains the epoch, and must not be dropped.
+    Rejoined {
+        epoch: Epoch,
+        forfeited: Vec<SlotId>,
+    },
+    /// Flush the messages sent so far, and end the process.
+    Stop(Stop),
+}
+
+/// Why a process ends.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    #[error(transparent)]
+    Exit(Exit),
+    /// The next entry of the log might be one that this program can neither decode nor skip (in-order-log rule).
+    #[error(
+        "the cluster uses {0}, which this program does not understand\n  next:  upgrade Paddock on this host"
+    )]
+    TooOld(Format),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Only `paddock init` founds a cluster, so a node that has lost its data folder cannot start a second one.
+    #[error("there is no way to find the cluster\n  next:  list some of its nodes under `contacts`")]
+    NoContacts,
+    #[error(transparent)]
+    Log(#[from] FormatError),
+}
+
+impl ControlTask {
+    /// `log` is the whole of the log's file, and empty if there is none. `load_seed_peers` returns the addresses of the
+    /// last [`ControlEffect::SaveSeedPeers`], if there was one.
+    pub fn new(
+        mut config: Config,
+        log: &[u8],
+        load_seed_peers: impl FnOnce() -> Vec<String>,
+        now: Time,
+    ) -> Result<Self, StartError> {
+        let seed_peers = SeedPeers::restore(&mut config, load_seed_peers);
+        if log.is_empty() && config.contacts.is_empty() {
+            return Err(StartError::NoContacts);
+        }
+        Ok(Self { machine: Control::new(config, log, now)?, seed_peers, installed: None })
+    }
+
+    /// `store_report` reads [`Reports::store`](crate::Reports::store). It is called only for a goodbye, which tells the
+    /// cluster the store's last watermark, so that a rollback of the drive is noticed when the node rejoins.
+    pub fn handle(
+        &mut self,
+        now: Time,
+        input: ToControl,
+        store_report: impl FnOnce() -> Option<StoreReport>,
+    ) {
+        let machine = &mut self.machine;
+        match input {
+            ToControl::Message(from, message) => machine.receive(now, from, message),
+            ToControl::Disconnected(peer) => machine.disconnected(now, peer),
+            ToControl::Persisted => machine.persisted(now),
+            ToControl::Encoded(snapshot) => machine.encoded(now, snapshot),
+            ToControl::FromLiveness(news) => machine.news(now, news),
+            ToControl::Request(request) => self.handle_request(now, request),
+            ToControl::Submit { id, event } => machine.propose_as(now, id, event),
+            ToControl::QuorumStatus => machine.request_quorum_status(now),
+            ToControl::ForceQuorum => machine.vouch(now),
+            ToControl::Goodbye => machine.goodbye(now, store_report().map(|store| store.watermark)),
+        }
+    }
+
+    fn handle_request(&mut self, now: Time, request: ControlRequest) {
+        let machine = &mut self.machine;
+        match request {
+            // An operator who gives a command twice means it twice.
+            ControlRequest::Propose(event @ Event::Command(_)) => drop(machine.propose(now, event)),
+            // The machines repeat a proposal until they see its effect. Without a quorum the repeats must not pile up.
+            ControlRequest::Propose(event) => machine.propose_once(now, event),
+            ControlRequest::Offer(entries) => machine.offer(now, &entries),
+            ControlRequest::Behind { position, hint } => machine.behind(now, position, hint),
+            ControlRequest::Rejoin { found, lost } => machine.request_rejoin(now, found, lost),
+        }
+    }
+
+    /// Do not call this again after [`ControlEffect::Stop`].
+    pub fn poll(&mut self, now: Time) -> Option<ControlEffect> {
+        if let Some(addresses) = self.installed.as_ref().and_then(|view| self.seed_peers.take_due(view)) {
+            return Some(ControlEffect::SaveSeedPeers(addresses));
+        }
+        let Some(output) = self.machine.poll(now) else {
+            let format = self.installed.as_ref()?.format();
+            return (format > Format::NEWEST).then_some(ControlEffect::Stop(Stop::TooOld(format)));
+        };
+        Some(match output {
+            Output::Send { to, message } => ControlEffect::Send { to, message },
+            Output::Contact { address, message } => ControlEffect::Contact { address, message },
+            Output::Persist(write) => ControlEffect::Persist(write),
+            Output::Encode(snapshot) => ControlEffect::Encode(snapshot),
+            Output::Install(view) => {
+                self.installed = Some(Arc::clone(&view));
+                ControlEffect::Install(view)
+            }
+            Output::Ordered { id, position, outcome } => ControlEffect::Committed { id, position, outcome },
+            Output::Rejoined { epoch, forfeited } => ControlEffect::Rejoined { epoch, forfeited },
+            Output::QuorumStatus(status) => ControlEffect::QuorumStatus(status),
+            Output::Liveness(notice) => ControlEffect::ToLiveness(ToLiveness::FromControl(notice)),
+            Output::Exit(exit) => ControlEffect::Stop(Stop::Exit(exit)),
+        })
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.machine.deadline()
+    }
+
+    /// For reading only: every input goes through [`Self::handle`].
+    pub fn machine(&self) -> &Control {
+        &self.machine
+    }
+
+    /// Holds whenever [`Self::poll`] has returned `None`.
+    pub fn check_invariants(&self) {
+        let Some(installed) = &self.installed else { return };
+        let applied = self.machine.view().map(|view| view.position());
+        assert_eq!(applied, Some(installed.position()), "the other threads were not given the latest view");
+        if self.seed_peers == SeedPeers::Unsaved {
+            assert!(installed.voters().len() < 2, "there are several voters, but no seed peers were saved");
+        }
+    }
+}

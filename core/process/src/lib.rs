@@ -1,0 +1,44 @@
+//! How the state machines of one process are connected, and the safety rules that span several of them.
+//!
+//! A process runs up to four kinds of machine, each on its own thread. This crate says which output of one becomes
+//! which input of another, and in what order. It has no I/O. A *driver* supplies the threads, sockets, files and
+//! clock: the daemon with real ones, and the simulator with simulated ones. So the simulator tests the wiring that
+//! production uses.
+//!
+//! ```text
+//!            ToLiveness                      lease
+//!  control <------------> liveness ------------------------> replica
+//!   |   ^     ToControl       ^                               |  ^
+//!   |   |                     +---------- Reports ------------+  |
+//!   |   +---------- ControlRequest (replica, gateways) -------+  |
+//!   +-------------- views (replica, gateways), Rejoined ---------+
+//! ```
+//!
+//! Each `*Task` wraps one machine. The driver gives a task its inputs, calls `poll` until that returns `None`, carries
+//! out the effects in the order given, and sleeps until the next input or the task's deadline.
+//!
+//! What only a storage node needs, which is Raft and the replica, is behind the cargo feature `node`.
+
+#[cfg(feature = "node")]
+mod control;
+mod gateway;
+#[cfg(feature = "node")]
+mod liveness;
+#[cfg(feature = "node")]
+mod replica;
+mod reports;
+mod request;
+#[cfg(feature = "node")]
+mod seed_peers;
+mod workers;
+
+#[cfg(feature = "node")]
+pub use control::{ControlEffect, ControlTask, StartError, Stop, ToControl};
+pub use gateway::{BackgroundJob, GatewayEffect};
+#[cfg(feature = "node")]
+pub use liveness::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
+#[cfg(feature = "node")]
+pub use replica::{ReplicaEffect, ReplicaTask, ToReplica, Unsent};
+pub use reports::Reports;
+pub use request::ControlRequest;
+pub use workers::WorkerAssignment;

@@ -1,0 +1,116 @@
+//! The liveness thread's task: heartbeats, the lease, and what counts as evidence that a process has ended.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use paddock_consensus::{Beat, Config, Liveness, LivenessOutput, Notice};
+use paddock_membership::{Format, View};
+use paddock_types::{NodeId, Peer, Time};
+
+use crate::reports::RateMeter;
+use crate::{Reports, ToControl};
+
+pub struct LivenessTask {
+    machine: Liveness,
+    /// The newest format that this process admits to understanding.
+    format: Format,
+    rates: RateMeter,
+    /// Nodes that hung up, and that the driver has yet to be asked to dial.
+    probes: VecDeque<NodeId>,
+}
+
+#[derive(Clone, Debug)]
+pub enum ToLiveness {
+    /// The time given with this input must be read after the message was. A voter that dated a heartbeat earlier than
+    /// it was sent could report its sender gone while the sender's lease still runs.
+    Message(Peer, Beat),
+    LinkLost(Peer, LinkLoss),
+    FromControl(Notice),
+}
+
+/// How a link ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkLoss {
+    /// The peer's host answered a dial by saying that nothing listens there.
+    Refused,
+    /// The peer's host closed an open link.
+    HungUp,
+    /// A timeout or any other failure. The peer may be dead, paused or cut off.
+    Unexplained,
+}
+
+#[derive(Debug)]
+pub enum LivenessEffect {
+    Send {
+        to: Peer,
+        message: Beat,
+    },
+    /// Dial the node, and report a refusal with [`ToLiveness::LinkLost`].
+    Probe(NodeId),
+    /// The replica may serve until then (lease rule). This replaces the previous lease, even if that ran longer.
+    Lease(Time),
+    /// Must arrive in order, and must not be dropped.
+    ToControl(ToControl),
+}
+
+impl LivenessTask {
+    pub fn new(config: &Config, format: Format, now: Time) -> Self {
+        let machine = Liveness::new(config, now);
+        Self { machine, format, rates: RateMeter::default(), probes: VecDeque::new() }
+    }
+
+    /// Call this each time that the thread wakes, before any input, since an input can cause a heartbeat.
+    ///
+    /// `store_stalled_for` is how long the drive or a data thread has had work and completed none. A saturated drive is
+    /// slow, but still completes operations. One that completes none for a whole lease has hung, so the node stops its
+    /// heartbeats, and the cluster carries on without it (lease rule).
+    pub fn begin_turn(
+        &mut self,
+        now: Time,
+        reports: &Reports,
+        store_stalled_for: Duration,
+        view: Option<&View>,
+    ) {
+        self.machine.set_report(self.rates.add_rates(now, reports.total(self.format)));
+        self.machine.set_store_stuck(view.is_some_and(|view| store_stalled_for > view.settings().lease));
+    }
+
+    pub fn handle(&mut self, now: Time, input: ToLiveness) {
+        match input {
+            ToLiveness::Message(from, message) => self.machine.receive(now, from, message),
+            ToLiveness::LinkLost(peer, loss) => self.link_lost(now, peer, loss),
+            ToLiveness::FromControl(notice) => self.machine.notice(now, notice),
+        }
+    }
+
+    /// A voter that has seen a node stop may later attest to that node's log (voter-recovery rule), so it needs proof.
+    /// A hang-up is none: a running node hangs up too, after a partition or a revocation. A refused dial is proof.
+    /// A gateway listens on no port and has no log, so its hang-up has to suffice.
+    fn link_lost(&mut self, now: Time, peer: Peer, loss: LinkLoss) {
+        match (loss, peer) {
+            (LinkLoss::Refused, _) | (LinkLoss::HungUp, Peer::Gateway(_)) => self.machine.closed(now, peer),
+            (LinkLoss::HungUp, Peer::Node(node)) => self.probes.push_back(node),
+            (LinkLoss::Unexplained, _) => {}
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<LivenessEffect> {
+        if let Some(node) = self.probes.pop_front() {
+            return Some(LivenessEffect::Probe(node));
+        }
+        Some(match self.machine.poll(now)? {
+            LivenessOutput::Send { to, beat } => LivenessEffect::Send { to, message: beat },
+            LivenessOutput::Lease(until) => LivenessEffect::Lease(until),
+            LivenessOutput::Control(news) => LivenessEffect::ToControl(ToControl::FromLiveness(news)),
+        })
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.machine.deadline()
+    }
+
+    /// For reading only: every input goes through [`Self::handle`].
+    pub fn machine(&self) -> &Liveness {
+        &self.machine
+    }
+}

@@ -1,0 +1,149 @@
+//! The data thread's task: feeds the replica in the right order, and lets its replies leave only when that is safe.
+
+use std::sync::Arc;
+
+use paddock_membership::View;
+use paddock_replica::{Caller, Output, Replica, Tuning};
+use paddock_store::Store;
+use paddock_types::{Epoch, NodeId, SlotId, Time};
+use paddock_wire::{Reply, Request};
+
+use crate::{ControlRequest, Reports};
+
+pub struct ReplicaTask {
+    machine: Replica,
+    /// The view that the replica has installed.
+    view: Arc<View>,
+}
+
+#[derive(Clone, Debug)]
+pub enum ToReplica {
+    Request(Caller, Request),
+    /// The reply to a request of a resync.
+    Reply(NodeId, Reply),
+    Disconnected(NodeId),
+    /// From [`ControlEffect::Rejoined`](crate::ControlEffect::Rejoined).
+    Rejoined {
+        epoch: Epoch,
+        forfeited: Vec<SlotId>,
+    },
+    StartScrub,
+}
+
+#[derive(Debug)]
+pub enum ReplicaEffect {
+    /// Queue this in an [`Unsent`].
+    Reply {
+        link: u64,
+        reply: Reply,
+    },
+    Request {
+        to: NodeId,
+        request: Request,
+    },
+    ToControl(ControlRequest),
+}
+
+/// A queue of replies, and of whatever must stay in order with them. Only [`ReplicaTask::release`] empties it.
+#[derive(Debug)]
+pub struct Unsent<T>(Vec<T>);
+
+impl ReplicaTask {
+    /// A replica starts once the process has its first view.
+    pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
+        Self { machine: Replica::new(me, store, Arc::clone(&view), now, tuning), view }
+    }
+
+    /// Gives the replica the latest lease, then the latest view if there is a new one, and only then the inputs.
+    ///
+    /// The driver must read the lease and the view *after* it has collected the inputs. The control thread publishes a
+    /// view before it announces a rejoin in it, so the replica then never hears of a rejoin in an epoch that it has not
+    /// installed (rejoin rule). Nor does it serve a request under a lease that had been withdrawn when the request came.
+    pub fn handle(
+        &mut self,
+        now: Time,
+        lease: Time,
+        new_view: Option<Arc<View>>,
+        inputs: impl IntoIterator<Item = ToReplica>,
+    ) {
+        self.machine.set_lease(lease);
+        if let Some(view) = new_view {
+            self.view = Arc::clone(&view);
+            self.machine.install(now, view);
+        }
+        for input in inputs {
+            self.handle_one(now, input);
+        }
+    }
+
+    fn handle_one(&mut self, now: Time, input: ToReplica) {
+        match input {
+            ToReplica::Request(caller, request) => self.machine.request(now, caller, request),
+            ToReplica::Reply(from, reply) => self.machine.reply(now, from, reply),
+            ToReplica::Disconnected(node) => self.machine.disconnected(now, node),
+            ToReplica::Rejoined { epoch, forfeited } => {
+                debug_assert!(epoch <= self.view.epoch(), "a rejoin overtook the view that contains it");
+                self.machine.returned(now, epoch, &forfeited);
+            }
+            ToReplica::StartScrub => self.machine.start_scrub(now),
+        }
+    }
+
+    pub fn poll(&mut self, now: Time) -> Option<ReplicaEffect> {
+        Some(match self.machine.poll(now)? {
+            Output::Reply { link, reply } => ReplicaEffect::Reply { link, reply },
+            Output::Request { to, request } => ReplicaEffect::Request { to, request },
+            Output::Propose(event) => ReplicaEffect::ToControl(ControlRequest::Propose(event)),
+            Output::Behind(position) => {
+                ReplicaEffect::ToControl(ControlRequest::Behind { position, hint: None })
+            }
+            Output::Return { found, lost } => {
+                ReplicaEffect::ToControl(ControlRequest::Rejoin { found, lost })
+            }
+        })
+    }
+
+    /// Publishes the store's watermark, and then moves the queued replies to `sendable`.
+    ///
+    /// So every heartbeat or goodbye that leaves after a write was acknowledged carries a watermark that covers the
+    /// write. Otherwise a drive that was rolled back to just before the write would still match the last watermark that
+    /// the voters heard, and the node would rejoin as a trusted replica although it had lost the write (rejoin rule).
+    pub fn release<T>(&self, reports: &mut Reports, unsent: &mut Unsent<T>, sendable: &mut Vec<T>) {
+        reports.store = Some(self.machine.report());
+        sendable.append(&mut unsent.0);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.machine.deadline()
+    }
+
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    /// For reading only: every input goes through [`Self::handle`].
+    pub fn machine(&self) -> &Replica {
+        &self.machine
+    }
+
+    /// For driving the store's device.
+    pub fn store_mut(&mut self) -> &mut Store {
+        self.machine.store_mut()
+    }
+}
+
+impl<T> Unsent<T> {
+    pub fn push(&mut self, item: T) {
+        self.0.push(item);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl<T> Default for Unsent<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}

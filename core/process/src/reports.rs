@@ -1,0 +1,78 @@
+//! What a process says about itself in its heartbeats, gathered from the threads that know.
+
+use std::time::Duration;
+
+use paddock_membership::{Format, GatewayReport, Rates, Report, StoreReport, Traffic};
+use paddock_types::Time;
+
+const RATE_WINDOW: Duration = Duration::from_secs(3);
+
+/// The latest report of each thread. The driver shares one of these among them.
+#[derive(Debug, Default)]
+pub struct Reports {
+    /// Only the replica's task writes this, before it lets replies leave.
+    pub(crate) store: Option<StoreReport>,
+    gateway_workers: Vec<GatewayReport>,
+}
+
+impl Reports {
+    /// `None` in a process with no store, and until the replica has started.
+    pub fn store(&self) -> Option<StoreReport> {
+        self.store
+    }
+
+    pub fn set_gateway(&mut self, worker: usize, report: GatewayReport) {
+        if worker >= self.gateway_workers.len() {
+            self.gateway_workers.resize(worker + 1, GatewayReport::default());
+        }
+        self.gateway_workers[worker] = report;
+    }
+
+    /// The cluster sees all workers as one gateway.
+    pub fn gateway(&self) -> GatewayReport {
+        let workers = || self.gateway_workers.iter();
+        GatewayReport {
+            hints_owed: workers().map(|report| report.hints_owed).sum(),
+            operations: workers().map(|report| report.operations).sum(),
+            traffic: workers().filter_map(|report| report.traffic).reduce(Traffic::plus),
+            rolled_back: workers().find_map(|report| report.rolled_back),
+        }
+    }
+
+    /// The report of the whole process, without rates. `format` is the newest that the process admits to understanding.
+    pub fn total(&self, format: Format) -> Report {
+        Report { store: self.store, gateway: self.gateway(), format, rates: Rates::default() }
+    }
+}
+
+/// Turns a process's running totals into rates, so that `paddock status` can show them without sampling twice.
+#[derive(Default)]
+pub(crate) struct RateMeter {
+    window_began: Time,
+    totals_at_start: Report,
+    rates: Rates,
+}
+
+impl RateMeter {
+    /// Fills in the rates of the last complete window.
+    pub(crate) fn add_rates(&mut self, now: Time, totals: Report) -> Report {
+        let elapsed = now - self.window_began;
+        if elapsed >= RATE_WINDOW {
+            let rate = |total: fn(&Report) -> u64| {
+                let growth = u128::from(total(&totals).saturating_sub(total(&self.totals_at_start)));
+                (growth * 1000 / elapsed.as_millis()).try_into().unwrap_or(u64::MAX)
+            };
+            self.rates = Rates {
+                operations_per_second: rate(|report| report.gateway.operations),
+                resynced_bytes_per_second: rate(|report| {
+                    report.store.map_or(0, |store| store.resynced_bytes)
+                }),
+                catch_up_bytes_per_second: rate(|report| {
+                    report.store.map_or(0, |store| store.catch_up_bytes)
+                }),
+            };
+            (self.window_began, self.totals_at_start) = (now, totals);
+        }
+        Report { rates: self.rates, ..totals }
+    }
+}

@@ -1,0 +1,40 @@
+//! Keeps a cluster's first node from starting a second cluster after a restore (voter-recovery rule).
+//!
+//! The first node is configured with no contacts, since it had nobody to join. Suppose that its data folder is
+//! restored from a backup of its first day. Its log then says that it is the only voter, and it knows nobody who could
+//! tell it otherwise, so it would elect itself and begin a second history. To prevent that, it saves the voters'
+//! addresses outside its data folder as soon as there are several. At later starts it takes these *seed peers* for its
+//! contacts, and a sole voter does not vote until all its contacts have answered.
+
+use paddock_consensus::{Config, Role};
+use paddock_membership::State;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SeedPeers {
+    /// The process is a gateway, or has contacts in its configuration.
+    NotNeeded,
+    Unsaved,
+    /// Since this process started. Each start saves them anew, so they follow the voters over time.
+    Saved,
+}
+
+impl SeedPeers {
+    /// Gives a node with no contacts the addresses that it saved, which `load` reads.
+    pub(crate) fn restore(config: &mut Config, load: impl FnOnce() -> Vec<String>) -> Self {
+        if matches!(config.role, Role::Gateway) || !config.contacts.is_empty() {
+            return Self::NotNeeded;
+        }
+        config.contacts = load();
+        Self::Unsaved
+    }
+
+    /// The addresses to save, if `state` is the first since the start to show several voters.
+    pub(crate) fn take_due(&mut self, state: &State) -> Option<Vec<String>> {
+        if *self != Self::Unsaved || state.voters().len() < 2 {
+            return None;
+        }
+        *self = Self::Saved;
+        let voters = state.voters().filter_map(|voter| state.member(voter));
+        Some(voters.map(|member| member.address.clone()).collect())
+    }
+}

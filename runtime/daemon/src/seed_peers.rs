@@ -1,0 +1,42 @@
+//! The file in which a cluster's first node keeps the voters' addresses, outside its data folder.
+//!
+//! `paddock_process` decides when the file is read and written, and explains why it is needed.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, thread};
+
+use paddock_credentials::Credential;
+use tracing::warn;
+
+#[derive(Clone)]
+pub(crate) struct SeedPeersFile(PathBuf);
+
+impl SeedPeersFile {
+    /// The file lies beside the credential, unless systemd has made that folder read-only and provides another.
+    /// Its name contains the cluster's fingerprint, since the host may found another cluster later.
+    pub(crate) fn of(credential: &Credential, credential_file: &Path) -> Self {
+        let beside = || credential_file.parent().unwrap_or(Path::new("")).to_owned();
+        let folder = std::env::var_os("STATE_DIRECTORY").map_or_else(beside, PathBuf::from);
+        Self(folder.join(format!("voters-{:.16}", credential.authority().to_string())))
+    }
+
+    /// Empty if there is no file. Lines that are not addresses are skipped.
+    pub(crate) fn load(&self) -> Vec<String> {
+        let text = fs::read_to_string(&self.0).unwrap_or_default();
+        text.lines().filter(|line| line.parse::<SocketAddr>().is_ok()).map(str::to_owned).collect()
+    }
+
+    /// Writes on a thread of its own, so that the control thread never waits for a drive.
+    pub(crate) fn save(&self, addresses: &[String]) {
+        let (path, text) = (self.0.clone(), addresses.join("\n") + "\n");
+        let write = move || {
+            if let Err(error) = paddock_durable::replace(&path, &text) {
+                warn!("cannot write {}: {error}; list other nodes under `contacts` instead", path.display());
+            }
+        };
+        if thread::Builder::new().name("seed-peers".into()).spawn(write.clone()).is_err() {
+            write();
+        }
+    }
+}
