@@ -111,7 +111,7 @@ impl StoppedNode {
             _ => Problem::from_error(Kind::Failed, "bad_store", &error),
         })?;
         let view = paddock_daemon::recorded_view(folder).map_err(failed("bad_log"))?;
-        let node = store.owner().node;
+        let node = store.identity().node;
         let name = view.as_ref().map_or_else(|| node.to_string(), |view| view.name_of(node));
         Ok(Self { name, store, view })
     }

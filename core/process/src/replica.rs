@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use paddock_membership::View;
 use paddock_replica::{Caller, Output, Replica, Tuning};
-use paddock_store::Store;
+use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::{Reply, Request};
 
 use crate::{ControlRequest, Reports};
 
-pub struct ReplicaTask {
-    machine: Replica,
+pub struct ReplicaTask<S> {
+    machine: Replica<S>,
     /// The view that the replica has installed.
     view: Arc<View>,
 }
@@ -48,9 +48,9 @@ pub enum ReplicaEffect {
 #[derive(Debug)]
 pub struct Unsent<T>(Vec<T>);
 
-impl ReplicaTask {
+impl<S: BlockStore> ReplicaTask<S> {
     /// A replica starts once the process has its first view.
-    pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
+    pub fn new(me: NodeId, store: S, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         Self { machine: Replica::new(me, store, Arc::clone(&view), now, tuning), view }
     }
 
@@ -83,7 +83,7 @@ impl ReplicaTask {
             ToReplica::Disconnected(node) => self.machine.disconnected(now, node),
             ToReplica::Rejoined { epoch, forfeited } => {
                 debug_assert!(epoch <= self.view.epoch(), "a rejoin overtook the view that contains it");
-                self.machine.returned(now, epoch, &forfeited);
+                self.machine.rejoined(now, epoch, &forfeited);
             }
             ToReplica::StartScrub => self.machine.start_scrub(now),
         }
@@ -97,7 +97,7 @@ impl ReplicaTask {
             Output::Behind(position) => {
                 ReplicaEffect::ToControl(ControlRequest::Behind { position, hint: None })
             }
-            Output::Return { found, lost } => {
+            Output::Rejoin { found, lost } => {
                 ReplicaEffect::ToControl(ControlRequest::Rejoin { found, lost })
             }
         })
@@ -122,12 +122,12 @@ impl ReplicaTask {
     }
 
     /// For reading only: every input goes through [`Self::handle`].
-    pub fn machine(&self) -> &Replica {
+    pub fn machine(&self) -> &Replica<S> {
         &self.machine
     }
 
     /// For driving the store's device.
-    pub fn store_mut(&mut self) -> &mut Store {
+    pub fn store_mut(&mut self) -> &mut S {
         self.machine.store_mut()
     }
 }

@@ -3,7 +3,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_membership::{Event, View};
-use paddock_store::{Done, Op, OpError, Store, Writer};
+use paddock_store_api::{BlockStore, Done, Op, OpError, Requester};
+
 use paddock_types::{
     Allowance, BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position,
     RateLimiter, SlotId, Time, whole_layer,
@@ -29,12 +30,12 @@ const GUEST_MEMORY: Duration = Duration::from_secs(1);
 const HINT_MEMORY: Duration = Duration::from_secs(20);
 
 /// What every part of the replica needs in order to act: the time, the view, the store, and a way out.
-pub(crate) struct Context {
+pub(crate) struct Context<S> {
     pub me: NodeId,
     pub now: Time,
     pub view: Arc<View>,
     pub tuning: Tuning,
-    pub store: Store,
+    pub store: S,
     pub counters: Counters,
     pub out: VecDeque<Output>,
     /// When a guest last read or wrote.
@@ -60,8 +61,8 @@ struct Submitted {
 
 pub(crate) type StoreResult = Result<Done, OpError>;
 
-impl Context {
-    pub(crate) fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
+impl<S: BlockStore> Context<S> {
+    pub(crate) fn new(me: NodeId, store: S, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let (counters, out, suspects, jobs) = Default::default();
         Self {
             me,
@@ -83,10 +84,10 @@ impl Context {
     }
 
     pub(crate) fn submit(&mut self, job: Job, op: Op) {
-        self.submit_for(Writer::Local, job, op);
+        self.submit_for(Requester::Local, job, op);
     }
 
-    pub(crate) fn submit_for(&mut self, writer: Writer, job: Job, op: Op) {
+    pub(crate) fn submit_for(&mut self, requester: Requester, job: Job, op: Op) {
         let bytes = JOB_BYTES
             + match &op {
                 Op::Write { blocks, .. } => blocks.data.len(),
@@ -104,12 +105,12 @@ impl Context {
             }
             _ => None,
         };
-        self.store.submit_for(writer, self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
+        self.store.submit_for(requester, self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
     }
 
     /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
     pub(crate) fn is_overloaded_by(&self, peer: Peer) -> bool {
-        !self.jobs_bytes.has_room_for(peer, self.tuning.store_bytes)
+        !self.jobs_bytes.has_room_for(peer, self.tuning.max_store_bytes)
     }
 
     /// The store's watermark covers every write that this node will ever have acknowledged under an epoch before this one.
@@ -139,7 +140,7 @@ impl Context {
 
     /// Every request that is done tells its gateway whether the next write may come unannounced.
     pub(crate) fn done(&self) -> ReplyBody {
-        let is_low_on_space = self.store.free_bytes(Allowance::Ordinary) < self.tuning.plenty_bytes;
+        let is_low_on_space = self.store.free_bytes(Allowance::Ordinary) < self.tuning.low_space_bytes;
         if is_low_on_space { ReplyBody::DoneLowOnSpace } else { ReplyBody::Done }
     }
 
@@ -149,7 +150,7 @@ impl Context {
             let is_request = |token| {
                 matches!(self.jobs[usize::try_from(token).expect("tokens are our own")].job, Job::Answer(_))
             };
-            self.store.fail_those_awaiting_space(is_request);
+            self.store.fail_ops_awaiting_space(is_request);
         }
         let (token, result) = self.store.poll_done()?;
         let Submitted { job, bytes, reads } = self.jobs.remove(token.try_into().expect("tokens are our own"));

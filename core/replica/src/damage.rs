@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use paddock_membership::{BlockId, Event};
-use paddock_store::Done;
+use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BlockRange, Content, ObjectId, Time};
 
 use crate::context::{Context, StoreResult, read_one_layer};
@@ -32,7 +32,7 @@ struct Review {
 
 impl Damage {
     /// How many blocks are still damaged, once their repairs have been tried.
-    pub(crate) fn blocks_left(&self, cx: &Context) -> Option<usize> {
+    pub(crate) fn blocks_left(&self, cx: &Context<impl BlockStore>) -> Option<usize> {
         let is_known = self.review.is_none() && (self.is_final || self.found.is_empty());
         (is_known && cx.suspects.is_empty()).then_some(self.found.len())
     }
@@ -41,11 +41,11 @@ impl Damage {
         self.due.unwrap_or(Time::NEVER)
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context, is_repairing: bool) {
+    pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>, is_repairing: bool) {
         let listed = cx.view.damage_on(cx.me);
         if self.review.is_some() || cx.suspects.is_empty() && self.found.is_empty() && listed.is_empty() {
             self.due = None;
-        } else if *self.due.get_or_insert(cx.now + cx.tuning.resend) <= cx.now {
+        } else if *self.due.get_or_insert(cx.now + cx.tuning.resend_interval) <= cx.now {
             // The cluster's list outlasts a restart, and this node's own does not.
             let mut objects = mem::take(&mut cx.suspects);
             objects.extend(self.found.iter().chain(listed).map(|block| block.object));
@@ -55,7 +55,12 @@ impl Damage {
         }
     }
 
-    pub(crate) fn store_done(&mut self, cx: &mut Context, object: ObjectId, result: StoreResult) {
+    pub(crate) fn store_done(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        object: ObjectId,
+        result: StoreResult,
+    ) {
         if let (Some(review), Ok(Done::Blocks(blocks))) = (&mut self.review, result) {
             let damaged = blocks.iter().filter(|(_, version, _)| version.content == Content::Damaged);
             review.found.extend(damaged.map(|(block, ..)| BlockId { object, block }));
@@ -64,7 +69,7 @@ impl Damage {
         self.go_on(cx);
     }
 
-    fn go_on(&mut self, cx: &mut Context) {
+    fn go_on(&mut self, cx: &mut Context<impl BlockStore>) {
         let Some(review) = &mut self.review else { return };
         while let Some(object) = review.objects.pop_first() {
             let is_held = cx

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use paddock_store::Op;
+use paddock_store_api::{BlockStore, Op};
 use paddock_types::{LayerId, SlotId, Time, whole_layer, whole_slot};
 
 use crate::context::Context;
@@ -26,14 +26,14 @@ pub(crate) struct Reclaim {
 }
 
 impl Reclaim {
-    pub(crate) fn install(&mut self, cx: &Context) {
+    pub(crate) fn install(&mut self, cx: &Context<impl BlockStore>) {
         self.wanted = true;
         self.due.get_or_insert(self.next_search(cx));
     }
 
     /// Searches every slot at once, for a node that has just returned. The writes that waited for its return come
     /// next, and would get `ENOSPC` for the space of what was deleted while the node was away.
-    pub(crate) fn search_all(&mut self, cx: &mut Context) {
+    pub(crate) fn search_all(&mut self, cx: &mut Context<impl BlockStore>) {
         *self = Self::default();
         for slot in Vec::from_iter(cx.store.slots().map(|(slot, _)| slot)) {
             reclaim(cx, slot);
@@ -45,7 +45,7 @@ impl Reclaim {
     }
 
     /// Only for a node that has returned: a view from before its return may be older than its store.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
         if self.due.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
@@ -64,12 +64,12 @@ impl Reclaim {
         };
     }
 
-    fn next_search(&self, cx: &Context) -> Time {
+    fn next_search(&self, cx: &Context<impl BlockStore>) -> Time {
         self.rested_at.max(cx.now + cx.tuning.reclaim_delay)
     }
 }
 
-fn reclaim(cx: &mut Context, slot: SlotId) {
+fn reclaim(cx: &mut Context<impl BlockStore>, slot: SlotId) {
     let Some(assignment) = cx.store.assignment(slot) else { return };
     if cx.assignment(slot) != Some(assignment) {
         return cx.submit(Job::Nobody, Op::DropSlot { slot, assignment });
@@ -83,7 +83,7 @@ fn reclaim(cx: &mut Context, slot: SlotId) {
     }
 }
 
-fn first_layer(cx: &Context, slot: SlotId, from: LayerId) -> Option<LayerId> {
+fn first_layer(cx: &Context<impl BlockStore>, slot: SlotId, from: LayerId) -> Option<LayerId> {
     let rest = *whole_layer(slot, from).start()..=*whole_slot(slot).end();
     cx.store.objects(rest).next().map(|(object, _)| object.layer)
 }

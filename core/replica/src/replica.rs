@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use paddock_membership::{Event, StoreReport, View};
-use paddock_store::Store;
+use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, Losses, NodeId, Position, SlotId, Time, Watermark};
 use paddock_wire::{Reply, Request};
 
@@ -17,8 +17,8 @@ use crate::{Caller, Counters, ScrubProgress, Tuning};
 
 /// Feed it inputs and drive its store, then [`poll`](Self::poll) until it has no more to say, and
 /// poll again by its [`deadline`](Self::deadline). Polling may give the store more to do.
-pub struct Replica {
-    cx: Context,
+pub struct Replica<S> {
+    cx: Context<S>,
     standing: Standing,
     service: Service,
     /// Present exactly while the node's return holds.
@@ -41,15 +41,15 @@ pub enum Output {
     Propose(Event),
     /// Others have come at least this far; the group layer should fetch at once.
     Behind(Position),
-    /// The group layer should join or return, and answer with [`Replica::returned`].
-    Return {
+    /// The group layer should join or return, and answer with [`Replica::rejoined`].
+    Rejoin {
         found: Watermark,
         lost: Losses,
     },
 }
 
-impl Replica {
-    pub fn new(me: NodeId, store: Store, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
+impl<S: BlockStore> Replica<S> {
+    pub fn new(me: NodeId, store: S, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let mut cx = Context::new(me, store, view, now, tuning);
         let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
         let (service, damage, reclaim) = Default::default();
@@ -72,9 +72,9 @@ impl Replica {
         self.standing.lease_until = until;
     }
 
-    pub fn returned(&mut self, now: Time, epoch: Epoch, forfeited: &[SlotId]) {
+    pub fn rejoined(&mut self, now: Time, epoch: Epoch, forfeited: &[SlotId]) {
         self.cx.now = now;
-        self.standing.returned(&mut self.cx, epoch, forfeited);
+        self.standing.rejoined(&mut self.cx, epoch, forfeited);
     }
 
     pub fn request(&mut self, now: Time, caller: Caller, request: Request) {
@@ -118,17 +118,17 @@ impl Replica {
         self.resync.as_ref().map_or(Time::NEVER, background).min(self.service.deadline())
     }
 
-    pub fn store(&self) -> &Store {
+    pub fn store(&self) -> &S {
         &self.cx.store
     }
 
     /// For driving its device. Operations are the replica's to submit and to collect.
-    pub fn store_mut(&mut self) -> &mut Store {
+    pub fn store_mut(&mut self) -> &mut S {
         &mut self.cx.store
     }
 
     /// Whether the node has returned, and would answer if it has a lease.
-    pub fn is_admitted(&self) -> bool {
+    pub fn has_rejoined(&self) -> bool {
         self.resync.is_some()
     }
 
@@ -192,7 +192,7 @@ impl Replica {
 
     fn run_background(&mut self) {
         self.service.expire(&mut self.cx);
-        self.cx.store.lapse(self.cx.now);
+        self.cx.store.expire(self.cx.now);
         let Some(resync) = &mut self.resync else { return };
         if resync.run(&mut self.cx) {
             self.serve(Service::release);
@@ -218,7 +218,7 @@ impl Replica {
         }
     }
 
-    fn serve(&mut self, act: impl FnOnce(&mut Service, &mut Parts)) {
+    fn serve(&mut self, act: impl FnOnce(&mut Service, &mut Parts<S>)) {
         act(
             &mut self.service,
             &mut Parts { cx: &mut self.cx, standing: &self.standing, resync: self.resync.as_mut() },

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use paddock_placement::SLOT_COUNT;
-use paddock_store::Done;
+use paddock_store_api::{BlockStore, Done};
 use paddock_types::{BLOCK_BYTES, BlockRange, ObjectId, SlotId, Time, whole_slot};
 
 use crate::context::{Context, StoreResult, after, read_one_layer};
@@ -41,7 +41,7 @@ pub struct ScrubProgress {
 }
 
 impl Scrub {
-    pub(crate) fn new(cx: &Context) -> Self {
+    pub(crate) fn new(cx: &Context<impl BlockStore>) -> Self {
         let slot =
             fastrand::Rng::with_seed(cx.view.position().0 << 32 | u64::from(cx.me.0)).u32(..SLOT_COUNT);
         Self {
@@ -64,7 +64,7 @@ impl Scrub {
         self.due.unwrap_or(Time::NEVER)
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
         if self.due.take_if(|at| *at <= cx.now).is_none() {
             return;
         }
@@ -86,7 +86,7 @@ impl Scrub {
         (self.progress.running, self.due) = (false, Some(cx.now + cx.tuning.scrub_rest));
     }
 
-    fn begin_pass(&mut self, cx: &mut Context) {
+    fn begin_pass(&mut self, cx: &mut Context<impl BlockStore>) {
         self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
         cx.store.prepare_scrub();
         let last = *whole_slot(SlotId(u32::MAX)).end();
@@ -96,7 +96,7 @@ impl Scrub {
 
     pub(crate) fn store_done(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl BlockStore>,
         resync: Option<&mut Resync>,
         object: ObjectId,
         result: StoreResult,

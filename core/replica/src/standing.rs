@@ -3,7 +3,7 @@
 //! Every start, every absence and every loss of stamps makes a return epoch, before which the node
 //! answers nothing and writes nothing. The watermark that it reports is thus the watermark that it found.
 
-use paddock_store::Op;
+use paddock_store_api::{BlockStore, Op};
 use paddock_types::{Epoch, Losses, SlotId, Time};
 
 use crate::Output;
@@ -27,24 +27,24 @@ enum Stage {
 }
 
 impl Standing {
-    pub(crate) fn new(cx: &mut Context) -> Self {
+    pub(crate) fn new(cx: &mut Context<impl BlockStore>) -> Self {
         Self { stage: Self::quiesce(cx), lease_until: Time::ZERO }
     }
 
     /// The epoch of this process's return, while that is its latest and the store is whole.
-    pub(crate) fn rejoin_epoch(&self, cx: &Context) -> Option<Epoch> {
+    pub(crate) fn rejoin_epoch(&self, cx: &Context<impl BlockStore>) -> Option<Epoch> {
         let Stage::Admitted(epoch) = self.stage else { return None };
         let member = cx.view.member(cx.me)?;
         (member.state.is_present() && member.rejoin_epoch == epoch && cx.store.lost() == Losses::None)
             .then_some(epoch)
     }
 
-    pub(crate) fn has_lease(&self, cx: &Context) -> bool {
+    pub(crate) fn has_lease(&self, cx: &Context<impl BlockStore>) -> bool {
         cx.now < self.lease_until
     }
 
     /// Starts a new return if the last one no longer holds.
-    pub(crate) fn review(&mut self, cx: &mut Context) {
+    pub(crate) fn review(&mut self, cx: &mut Context<impl BlockStore>) {
         if matches!(self.stage, Stage::Admitted(epoch) if epoch <= cx.view.epoch())
             && self.rejoin_epoch(cx).is_none()
         {
@@ -52,7 +52,7 @@ impl Standing {
         }
     }
 
-    pub(crate) fn returned(&mut self, cx: &mut Context, epoch: Epoch, forfeited: &[SlotId]) {
+    pub(crate) fn rejoined(&mut self, cx: &mut Context<impl BlockStore>, epoch: Epoch, forfeited: &[SlotId]) {
         let Stage::Rejoining(reported) = &self.stage else { return };
         // Booting forgets losses, so it must not forget one that the cluster was never told of.
         self.stage = if *reported == cx.store.lost() {
@@ -69,10 +69,10 @@ impl Standing {
         };
     }
 
-    pub(crate) fn store_done(&mut self, cx: &mut Context) {
+    pub(crate) fn store_done(&mut self, cx: &mut Context<impl BlockStore>) {
         self.stage = match self.stage {
             Stage::Quiescing => {
-                cx.out.push_back(Output::Return { found: cx.store.watermark(), lost: cx.store.lost() });
+                cx.out.push_back(Output::Rejoin { found: cx.store.watermark(), lost: cx.store.lost() });
                 Stage::Rejoining(cx.store.lost())
             }
             Stage::Booting(epoch) => Stage::Admitted(epoch),
@@ -82,7 +82,7 @@ impl Standing {
         };
     }
 
-    fn quiesce(cx: &mut Context) -> Stage {
+    fn quiesce(cx: &mut Context<impl BlockStore>) -> Stage {
         cx.submit(Job::Standing, Op::Barrier);
         Stage::Quiescing
     }

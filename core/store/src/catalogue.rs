@@ -8,15 +8,15 @@ use std::io;
 use std::ops::{Bound, Range};
 
 use bytes::Bytes;
+use paddock_store_api::Device;
 use paddock_types::{ObjectId, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::Device;
-use crate::device::read_pages;
 use crate::frame::{self, HEADER_BYTES, Key};
 use crate::index::{Change, Index};
 use crate::layout::{EXTENT_PAGES, Extent, PAGE, PAGE_BYTES, Place};
 use crate::notes::{Found, Noted};
+use crate::pages::read_pages;
 use crate::space::Space;
 
 /// Each half of an extent holds one copy of this many pages.

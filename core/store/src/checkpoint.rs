@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use paddock_store_api::Action;
 use serde::{Deserialize, Serialize};
 
-use crate::Action;
 use crate::catalogue::Log;
 use crate::commit::Seal;
 use crate::contents::{Contents, Pending};
 use crate::frame::Kind;
 use crate::label::Label;
 use crate::layout::{CHECKPOINT_SEALS, EXTENT_PAGES, PAGE, PAGE_BYTES, Place, ROOT_PAGES, ROOTS};
+use crate::pages;
 use crate::shadow::Reach;
 use crate::space::Space;
 
@@ -144,9 +145,9 @@ impl Checkpoint {
                 },
                 _ if self.in_flight > 0 => return None,
                 Step::Seal(copy) => {
-                    Some(Action::write(CHECKPOINT_SEALS[copy], self.seal_frames[copy].clone()))
+                    Some(pages::write(CHECKPOINT_SEALS[copy], self.seal_frames[copy].clone()))
                 }
-                Step::Root(copy) => Some(Action::write(ROOTS[copy], self.root_frame.clone())),
+                Step::Root(copy) => Some(pages::write(ROOTS[copy], self.root_frame.clone())),
                 Step::Sync => Some(Action::Sync),
             };
             match action {
@@ -179,7 +180,7 @@ impl Checkpoint {
             let holes = (0..EXTENT_PAGES).zip(run).take_while(|(_, page)| matches!(page, Pending::Hole));
             let count = holes.count() as u64;
             self.next_data_page = start + count;
-            return Some((Action::discard(start..start + count), Saving::Holes(start..start + count)));
+            return Some((pages::discard(start..start + count), Saving::Holes(start..start + count)));
         }
         let data =
             run.map_while(|page| if let Pending::Data(bytes) = page { Some(bytes.clone()) } else { None });

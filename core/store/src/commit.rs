@@ -11,16 +11,16 @@
 use std::io;
 
 use bytes::Bytes;
+use paddock_store_api::Device;
 use paddock_types::{BlockRange, ObjectId, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Device;
-use crate::device::read_pages;
 use crate::frame::{self, Key, Kind};
 use crate::index::{Change, Record};
 use crate::label::Label;
 use crate::layout::{Extent, LARGEST_COMMIT_PAGES, PAGE_BYTES, SECTOR_BYTES, pages_in};
+use crate::pages::read_pages;
 use crate::parity::Sector;
 use crate::table::Entry;
 

@@ -6,17 +6,17 @@ use std::collections::BTreeMap;
 use std::{io, iter};
 
 use bytes::Bytes;
+use paddock_store_api::Device;
 use paddock_types::{BlockRange, ObjectId};
 use smallvec::SmallVec;
 
-use crate::Device;
 use crate::catalogue::{Catalogue, Log};
 use crate::commit::Written;
-use crate::device::read_pages;
 use crate::frame::Key;
 use crate::index::{Change, Index, Record};
 use crate::layout::{EXTENT_PAGES, Extent, Place, TABLE_PAGES};
 use crate::notes::{MOST_NOTES_PER_WRITE, Note};
+use crate::pages::read_pages;
 use crate::shadow::{Reach, Shadow, Shadows};
 use crate::space::Space;
 use crate::table::{self, Entry, TablePage};

@@ -3,16 +3,16 @@
 use std::io;
 
 use bytes::Bytes;
+use paddock_store_api::{Device, Identity, OpenError};
 use paddock_types::{BlockRange, Digest, Epoch, Losses, ObjectId, SlotId, Version, Watermark};
 
 use crate::contents::Pending;
-use crate::device::read_pages;
 use crate::label::Label;
 use crate::layout::PAGE;
+use crate::pages::read_pages;
 use crate::recovery::Recovered;
 use crate::table::checksum;
 use crate::table_cache::Presence;
-use crate::{Device, OpenError, Owner};
 
 #[derive(Debug)]
 pub struct Inspection<D> {
@@ -38,8 +38,8 @@ impl<D: Device> Inspection<D> {
         Ok(Self { device, label, recovered })
     }
 
-    pub fn owner(&self) -> Owner {
-        self.label.owner
+    pub fn identity(&self) -> Identity {
+        self.label.identity
     }
 
     pub fn watermark(&self) -> Watermark {

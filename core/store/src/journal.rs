@@ -6,16 +6,17 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use paddock_store_api::Action;
 use paddock_types::Epoch;
 use smallvec::SmallVec;
 
-use crate::Action;
 use crate::commit::{self, Header, Item, Seal};
 use crate::frame::{self, Kind};
 use crate::label::Label;
 use crate::layout::{FULL_COMMIT_PAGES, JOURNAL_SEAL, PAGE, PAGE_BYTES, SECTOR_BYTES, pages_in};
-use crate::op::Reply;
+use crate::pages;
 use crate::parity::{self, Sector};
+use crate::store::Reply;
 use crate::table::checksum;
 
 #[derive(Debug)]
@@ -87,6 +88,20 @@ impl Journal {
             sealed: sequence,
             sealing: false,
         }
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.sealed <= self.durable.sequence, "a commit marker covers a commit that is not durable");
+        assert!(self.durable.round <= self.round, "a commit is durable in a segment that has not begun");
+        if let Some(flight) = &self.in_flight {
+            assert_eq!(flight.outcome.sequence, self.durable.sequence + 1, "the commits have a gap");
+        }
+        let Batch { data, data_pages, replies, .. } = &self.gathering;
+        assert_eq!(data.iter().map(|data| pages_in(data)).sum::<u64>(), *data_pages);
+        assert!(
+            self.is_gathering() || replies.is_empty(),
+            "a reply waits for a commit that will never start"
+        );
     }
 
     /// The sequence that the gathering commit will have.
@@ -179,7 +194,7 @@ impl Journal {
 
         let parts: SmallVec<_> =
             [frame.clone()].into_iter().chain(batch.data.drain(..)).chain([frame]).collect();
-        let in_place = batch.in_place.clone().into_iter().map(|(page, data)| Action::write(page, data));
+        let in_place = batch.in_place.clone().into_iter().map(|(page, data)| pages::write(page, data));
         let outcome = Durable { sequence, boot, round: self.round };
         self.in_flight = Some(Flight { batch, outcome, writes_left: Some(1 + in_place.len()) });
         Some(in_place.chain([Action::Write { offset: first_page * PAGE, parts }]))
@@ -206,7 +221,7 @@ impl Journal {
             return None;
         }
         (self.sealing, self.sealed) = (true, sequence);
-        Some(Action::write(
+        Some(pages::write(
             JOURNAL_SEAL,
             self.label.key(Kind::Seal).and(JOURNAL_SEAL).encode(&Seal { round, sequence }),
         ))

@@ -4,13 +4,14 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
+use paddock_store_api::{Action, Device, Identity, OpenError};
 use paddock_types::StoreId;
 use serde::{Deserialize, Serialize};
 
-use crate::device::read_pages;
+use crate::Settings;
 use crate::frame::{Key, Kind};
 use crate::layout::{EXTENT_PAGES, HEAD_PAGES, LABELS, LARGEST_OP_PAGES, PAGE, PAGE_BYTES};
-use crate::{Action, Device, OpenError, Owner, Settings};
+use crate::pages::{self, read_pages};
 
 /// The version of the layout. A store of a later version is refused, because it would be mistaken for a ruined one.
 const FORMAT: u32 = 1;
@@ -19,7 +20,7 @@ const FORMAT: u32 = 1;
 pub(crate) struct Label {
     /// Comes first in every format.
     format: u32,
-    pub(crate) owner: Owner,
+    pub(crate) identity: Identity,
     pub(crate) store: StoreId,
     /// The most that may pile up in one round.
     pub(crate) backlog_pages: u32,
@@ -31,7 +32,13 @@ impl Label {
     pub(crate) fn new(settings: &Settings, fixed_bytes: Option<u64>) -> Self {
         let backlog_bytes = settings.backlog_bytes.min(fixed_bytes.unwrap_or(settings.capacity_bytes) / 16);
         let backlog_pages = (backlog_bytes / PAGE).try_into().unwrap_or(u32::MAX).max(16);
-        Self { format: FORMAT, owner: settings.owner, store: settings.fresh_id, backlog_pages, fixed_bytes }
+        Self {
+            format: FORMAT,
+            identity: settings.identity,
+            store: settings.fresh_id,
+            backlog_pages,
+            fixed_bytes,
+        }
     }
 
     pub(crate) fn find(device: &mut dyn Device) -> Result<Self, OpenError> {
@@ -48,11 +55,11 @@ impl Label {
         }
     }
 
-    pub(crate) fn check(&self, owner: Owner, fixed_bytes: Option<u64>) -> Result<(), OpenError> {
-        let found = self.owner;
+    pub(crate) fn check(&self, identity: Identity, fixed_bytes: Option<u64>) -> Result<(), OpenError> {
+        let found = self.identity;
         match (fixed_bytes, self.fixed_bytes) {
-            _ if found.cluster != owner.cluster => Err(OpenError::OtherCluster { found }),
-            _ if found.node != owner.node => Err(OpenError::OtherNode { found }),
+            _ if found.cluster != identity.cluster => Err(OpenError::OtherCluster { found }),
+            _ if found.node != identity.node => Err(OpenError::OtherNode { found }),
             (Some(found), Some(needed)) if found < needed => Err(OpenError::TooSmall { found, needed }),
             _ => Ok(()),
         }
@@ -67,7 +74,7 @@ impl Label {
         let frame = self.frame();
         for page in LABELS {
             if read_pages(device, page, 1)? != frame {
-                device.perform(&Action::write(page, frame.clone()))?;
+                device.perform(&pages::write(page, frame.clone()))?;
             }
         }
         device.perform(&Action::Sync).map(drop)

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use paddock_types::{BLOCK_BYTES, OBJECT_BLOCKS};
 use serde::{Deserialize, Serialize};
 
-pub(crate) const SECTOR_BYTES: usize = 512;
+pub(crate) const SECTOR_BYTES: usize = paddock_store_api::SECTOR_BYTES;
 pub(crate) const PAGE_BYTES: usize = BLOCK_BYTES;
 pub(crate) const PAGE: u64 = PAGE_BYTES as u64;
+const _: () = assert!(PAGE_BYTES == paddock_store_api::PAGE_BYTES, "each block takes one page of the device");
 
 /// Everything before the journal. File systems and partition tables leave their watermarks in here too.
 pub(crate) const HEAD_PAGES: usize = 32;

@@ -4,12 +4,13 @@
 
 use std::ops::{Add, Range, Sub};
 
+use paddock_store_api::{FileSystemSpace, OpenError};
 use paddock_types::{Allowance, Fill, OBJECT_BYTES};
 
+use crate::Settings;
 use crate::index::Index;
 use crate::label::Label;
 use crate::layout::{EXTENT_TABLES, LARGEST_OP_PAGES, MOST_EXTENTS, PAGE, TABLE_PAGES};
-use crate::{OpenError, Settings};
 
 /// A file may grow this long. It stays under the 16 TiB that ext4 allows.
 const SPARSE_BYTES: u64 = 15 << 40;
@@ -19,7 +20,7 @@ const CATALOGUE_BYTES_PER_OBJECT: u64 = 500;
 /// less than half of that, so a store of them holds exactly its capacity in data.
 const LEAST_METADATA_BYTES: u64 = 1 << 20;
 /// Covers the commit in flight, the one that gathers behind it, and the rounds of a store that is not overloaded.
-pub(crate) const LEAST_BALLAST_BYTES: u64 = 16 << 20;
+pub(crate) const MIN_OVERFLOW_BYTES: u64 = 16 << 20;
 /// The ballast changes in steps of this size, so that it is not resized with every write.
 const BALLAST_STEP_BYTES: u64 = 4 << 20;
 /// The most that piles up while the file system is short of room. A longer round would touch pages of the
@@ -62,8 +63,8 @@ pub(crate) struct Limits {
     shortage: Option<Shortage>,
     /// In a sparse file data takes a page for each block. On a block device it takes whole extents.
     pub(crate) sparse: bool,
-    most_objects: u64,
-    most_shadows: u64,
+    max_objects: u64,
+    max_shadows: u64,
     journal_bytes: u64,
     pub(crate) extents: Range<u32>,
     /// Kept back, because a checkpoint cannot fail for lack of space.
@@ -77,26 +78,17 @@ struct Shortage {
     /// What the store took of the file system when the shortage began.
     level_bytes: u64,
     /// What is left of the ballast.
-    ballast_bytes: u64,
-}
-
-/// What a store's driver knows of the file system under it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Room {
-    /// How much the store's file may still grow.
-    pub free_bytes: u64,
-    /// The ballast: the free part of the driver's overflow area, which takes the writes that get `ENOSPC`.
-    pub ballast_bytes: u64,
+    overflow_bytes: u64,
 }
 
 impl Limits {
     pub(crate) fn new(label: &Label, settings: &Settings) -> Result<Self, OpenError> {
-        let &Settings { capacity_bytes, most_shadows, most_objects, .. } = settings;
+        let &Settings { capacity_bytes, max_shadows, max_objects, .. } = settings;
         let device_bytes = label.fixed_bytes.unwrap_or(SPARSE_BYTES.max(capacity_bytes.saturating_mul(2)));
         let end = u32::try_from(device_bytes / OBJECT_BYTES).unwrap_or(u32::MAX).min(MOST_EXTENTS);
-        let most_objects = most_objects.min(u64::from(end) * 8);
+        let max_objects = max_objects.min(u64::from(end) * 8);
         let catalogue_bytes =
-            most_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
+            max_objects * CATALOGUE_BYTES_PER_OBJECT + 4 * u64::from(label.backlog_pages) * PAGE;
         let catalogue_extents = 12 + catalogue_bytes / OBJECT_BYTES;
         let table_extents = 1 + u64::from(end) / 64;
         let overhead = (u64::from(label.first_extent()) + catalogue_extents + table_extents) * OBJECT_BYTES;
@@ -109,8 +101,8 @@ impl Limits {
             room_bytes: u64::MAX,
             shortage: None,
             sparse: label.fixed_bytes.is_none(),
-            most_objects,
-            most_shadows,
+            max_objects,
+            max_shadows,
             journal_bytes: (label.journal(0).end - label.journal(0).start) * PAGE,
             extents: label.first_extent()..end,
             catalogue_extents,
@@ -180,7 +172,11 @@ impl Limits {
         capacity.min(file_system).min(objects.min(extents) * OBJECT_BYTES)
     }
 
-    pub(crate) fn set_room(&mut self, stored: Amount, Room { free_bytes, ballast_bytes }: Room) {
+    pub(crate) fn set_file_system_space(
+        &mut self,
+        stored: Amount,
+        FileSystemSpace { free_bytes, overflow_bytes }: FileSystemSpace,
+    ) {
         if !self.sparse {
             return;
         }
@@ -190,8 +186,8 @@ impl Limits {
             (self.room_bytes, self.shortage) = (level.saturating_add(free_bytes - owed), None);
             return;
         }
-        let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes: level, ballast_bytes };
-        let shortage = Shortage { ballast_bytes, ..self.shortage.unwrap_or(first) };
+        let first = Shortage { metadata_bytes: stored.metadata_bytes, level_bytes: level, overflow_bytes };
+        let shortage = Shortage { overflow_bytes, ..self.shortage.unwrap_or(first) };
         // The store may refill what it has deleted since, if that is still free. Otherwise removing a disk that is
         // smaller than the journals would make no room.
         let deleted = shortage.level_bytes.saturating_sub(level);
@@ -206,18 +202,18 @@ impl Limits {
 
     /// Enough to finish what the store has accepted, and to delete, if another program fills the file system.
     /// It grows with the data, so that a small store does not take hundreds of mebibytes for it.
-    pub(crate) fn ballast_bytes(&self, stored: Amount) -> u64 {
+    pub(crate) fn overflow_bytes(&self, stored: Amount) -> u64 {
         if !self.sparse {
             return 0;
         }
         let backlog = self.owed_bytes(stored.data_bytes).min(stored.data_bytes / 64);
         let compaction = stored.objects * CATALOGUE_BYTES_PER_OBJECT / 2;
-        LEAST_BALLAST_BYTES + (backlog + compaction) / BALLAST_STEP_BYTES * BALLAST_STEP_BYTES
+        MIN_OVERFLOW_BYTES + (backlog + compaction) / BALLAST_STEP_BYTES * BALLAST_STEP_BYTES
     }
 
     /// Whether the file system is full, and the ballast is down to the quarter that is kept for removals.
     pub(crate) fn lacks_ballast(&self, stored: Amount) -> bool {
-        self.shortage.is_some_and(|shortage| shortage.ballast_bytes < self.ballast_bytes(stored) / 4)
+        self.shortage.is_some_and(|shortage| shortage.overflow_bytes < self.overflow_bytes(stored) / 4)
     }
 
     /// How many extents shadows may have.
@@ -230,7 +226,7 @@ impl Limits {
     }
 
     fn shadows_beside(&self, data_bytes: u64) -> u64 {
-        self.most_shadows.min(data_bytes.div_ceil(16 * OBJECT_BYTES))
+        self.max_shadows.min(data_bytes.div_ceil(16 * OBJECT_BYTES))
     }
 
     /// Both journals, as much again of what they hold, and the shadows may not have taken their space yet.
@@ -242,7 +238,7 @@ impl Limits {
     /// so metadata may take up to half of the ballast, and discards up to half of that. A quarter stays for removals.
     fn ballast_covers(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
         let Some(shortage) = self.shortage else { return false };
-        let wanted = self.ballast_bytes(taken);
+        let wanted = self.overflow_bytes(taken);
         let share = if allowance == Allowance::Ordinary { wanted / 4 } else { wanted / 2 };
         added.data_bytes == 0
             && !self.lacks_ballast(taken)
@@ -263,7 +259,7 @@ impl Limits {
         match limit {
             Limit::Capacity => self.capacity_bytes,
             Limit::FileSystem => self.room_bytes,
-            Limit::Objects => self.most_objects,
+            Limit::Objects => self.max_objects,
             Limit::Extents => self.extents.len() as u64 - self.catalogue_extents,
         }
     }

@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use paddock_store_api::{Device, OpenError};
 use paddock_types::{BlockRange, Losses, ObjectId};
 
 use crate::catalogue::Catalogue;
 use crate::checkpoint::Root;
 use crate::commit::{Commit, Item, Seal, Written};
 use crate::contents::Contents;
-use crate::device::read_pages;
 use crate::frame::Kind;
 use crate::index::{Change, Index};
 use crate::label::Label;
@@ -20,10 +20,11 @@ use crate::layout::{
     CHECKPOINT_SEALS, EXTENT_PAGES, Extent, JOURNAL_SEAL, ROOT_PAGES, ROOTS, Table, blocks_of,
 };
 use crate::notes::{Found, Note};
+use crate::pages::read_pages;
+use crate::parity;
 use crate::shadow::{Reach, Shadow};
 use crate::table::checksum;
 use crate::table_cache::Presence;
-use crate::{Device, OpenError, parity};
 
 #[derive(Debug)]
 pub(crate) struct Recovered {
@@ -65,9 +66,9 @@ impl Recovered {
 
     pub(crate) fn read(device: &mut dyn Device, label: &Label) -> Result<Self, OpenError> {
         let mut repairs = Vec::new();
-        let root = read_root(device, label, &mut repairs)?.ok_or(OpenError::Ruined)?;
+        let root = read_root(device, label, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
         let catalogue = Catalogue::new(label.key(Kind::Catalogue), root.log);
-        let (index, notes) = catalogue.load(device, &mut repairs)?.ok_or(OpenError::Ruined)?;
+        let (index, notes) = catalogue.load(device, &mut repairs)?.ok_or(OpenError::Unrecoverable)?;
         let end = Seal { round: root.round + 1, sequence: root.sequence };
         let mut recovered = Self::new(label, index, catalogue, end, repairs);
         recovered.apply_notes(device, notes)?;
@@ -122,7 +123,7 @@ impl Recovered {
             if sequence > whole {
                 if !self.is_whole(&commit, &mut blocks) {
                     // It was torn, unless a checkpoint that we cannot see has written over its data.
-                    return checkpointed.map(drop).ok_or(OpenError::Ruined);
+                    return checkpointed.map(drop).ok_or(OpenError::Unrecoverable);
                 }
                 // It is about to be sealed, and from then on must be as safe as any other.
                 self.repairs.extend(commit.missing_frames(device)?);
@@ -134,7 +135,7 @@ impl Recovered {
             // A durable commit is gone. What came before it is a true state of the past, unless a
             // checkpoint has mixed later stamps into the tables.
             if checkpointed.is_none_or(|sequence| sequence > self.end.sequence) {
-                return Err(OpenError::Ruined);
+                return Err(OpenError::Unrecoverable);
             }
             self.contents.change(&Change::Losses(Losses::All));
         }

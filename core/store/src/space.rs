@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use paddock_types::Time;
 
-use crate::layout::{EXTENT_PAGES, Extent, Place, Table};
+use crate::layout::{EXTENT_PAGES, EXTENT_TABLES, Extent, Place, Table};
 use crate::limits::Limits;
 
 #[derive(Debug)]
@@ -79,6 +79,24 @@ impl Space {
         }
     }
 
+    /// No extent is in two of the lists, which could give it to two users.
+    pub(crate) fn check_invariants(&self) {
+        let is_touched = |extent: &Extent| extent.number() < self.untouched.start;
+        assert!(self.free_extents.last().is_none_or(is_touched), "an extent is both free and untouched");
+        for extent in self.spares.iter().chain(self.table_counts.keys()) {
+            assert!(
+                is_touched(extent) && !self.free_extents.contains(extent),
+                "{extent:?} is taken and free"
+            );
+        }
+        let tables = self.table_counts.values().sum::<usize>() + self.free_tables.len();
+        assert_eq!(
+            tables,
+            self.table_counts.len() * EXTENT_TABLES as usize,
+            "a table is neither taken nor free"
+        );
+    }
+
     pub(crate) fn has(&self, extent: bool, table: bool) -> bool {
         let wanted = u64::from(extent) + u64::from(table && self.free_tables.is_empty());
         let free = (self.free_extents.len() + self.untouched.len() + self.spares.len()) as u64;
@@ -103,7 +121,7 @@ impl Space {
     }
 
     /// Gives up the spares once no shadow has wanted one for so long.
-    pub(crate) fn lapse(&mut self, now: Time, patience: Duration) {
+    pub(crate) fn expire(&mut self, now: Time, patience: Duration) {
         match self.demand {
             Demand::Now => self.demand = Demand::At(now),
             Demand::At(then) if then + patience <= now => self.give_up_spares(),

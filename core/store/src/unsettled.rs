@@ -43,6 +43,14 @@ impl Unsettled {
         self.writes.range(objects).flat_map(|(_, writes)| writes).map(|write| write.difference).sum()
     }
 
+    /// Every change belongs to a commit after `durable`, and no later than `latest`.
+    pub(crate) fn check_invariants(&self, durable: u64, latest: u64) {
+        let writes = self.writes.values().flatten().map(|write| write.sequence);
+        for sequence in writes.chain(self.removals.values().copied()) {
+            assert!(durable < sequence && sequence <= latest, "commit {sequence} is not pending");
+        }
+    }
+
     pub(crate) fn settle(&mut self, durable: u64) {
         self.removals.retain(|_, sequence| *sequence > durable);
         self.writes.retain(|_, writes| {

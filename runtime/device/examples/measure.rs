@@ -13,8 +13,9 @@ use std::{env, fs};
 use bytes::Bytes;
 use common::{Loop, settings, write};
 use fastrand::Rng;
-use paddock_device::Engine;
-use paddock_store::{Op, Settings};
+use paddock_device::Backend;
+use paddock_store::Settings;
+use paddock_store_api::{BlockStore, Op};
 use paddock_types::{BlockRange, LayerId, ObjectId, ObjectIndex, SlotId};
 
 const CAPACITY: u64 = 10 << 40;
@@ -24,12 +25,12 @@ fn main() {
     let arguments: Vec<_> = env::args().skip(1).collect();
     let [folder, scenario, rest @ ..] = &arguments[..] else { panic!("name a folder and a scenario") };
     let count = rest.first().map(|count| count.parse().expect("COUNT is a number of objects"));
-    let engine = rest.get(1).map(|_| Engine::Threads);
+    let backend = rest.get(1).map(|_| Backend::Threads);
     let file = tempfile::NamedTempFile::new_in(folder).unwrap();
     // A full node's cache holds next to none of its tables.
     let cache_bytes = if scenario == "cold" { 0 } else { settings(CAPACITY).cache_bytes };
-    let node = Loop::open(file.path(), Settings { cache_bytes, ..settings(CAPACITY) }, engine);
-    println!("{:?} engine; empty: {}", node.driver.engine(), footprint(file.path()));
+    let node = Loop::open(file.path(), Settings { cache_bytes, ..settings(CAPACITY) }, backend);
+    println!("{:?} backend; empty: {}", node.driver.backend(), footprint(file.path()));
     match scenario.as_str() {
         "mixed" => mixed(node, count.unwrap_or(512), file.path()),
         "io" | "cold" => io(node, count.unwrap_or(512)),

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
-use paddock_store::{Action, Io, IoId, Outcome, Store};
+use paddock_store_api::{Action, BlockStore, Io, IoId, Outcome};
 
 use crate::StoreFile;
 
@@ -50,7 +50,7 @@ impl Batch {
 }
 
 impl Outcomes {
-    pub fn hand_to(self, store: &mut Store) {
+    pub fn hand_to(self, store: &mut impl BlockStore) {
         self.0.into_iter().for_each(|(id, outcome)| store.complete(id, outcome));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_store::{Io, IoId, Settings, Store};
+use paddock_store_api::{BlockStore, Io, IoId};
 use rustc_hash::FxHashMap;
 
 use crate::pool::Pool;
@@ -28,7 +28,7 @@ const INLINE_DEPTH: u64 = 32;
 /// Connects a store to its file. After any error, both must be given up.
 pub struct Driver {
     file: Arc<StoreFile>,
-    engine: Engine,
+    backend: Backend,
     /// None if operations are done inline.
     queue: Option<Box<dyn Queue>>,
     /// What the queue has, and since when.
@@ -54,7 +54,7 @@ impl Slice {
 
 /// How operations are carried out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Engine {
+pub enum Backend {
     /// By the caller, in a [`Batch`]: right for a file in memory, where waking another thread costs more.
     Inline,
     /// By io_uring, with direct I/O.
@@ -65,31 +65,32 @@ pub enum Engine {
 
 impl Driver {
     /// Locks the file and recovers the store in it. A missing or blank file is formatted.
-    pub fn open(path: &Path, settings: Settings) -> Result<(Self, Store), FileError> {
+    pub fn open<S: BlockStore>(path: &Path, settings: S::Settings) -> Result<(Self, S), FileError> {
         Self::open_with(path, settings, None)
     }
 
-    /// Like [`Self::open`], with a choice of engine. If the ring is refused, threads take its place.
-    pub fn open_with(
+    /// Like [`Self::open`], with a choice of backend. If the ring is refused, threads take its place.
+    pub fn open_with<S: BlockStore>(
         path: &Path,
-        settings: Settings,
-        engine: Option<Engine>,
-    ) -> Result<(Self, Store), FileError> {
+        settings: S::Settings,
+        backend: Option<Backend>,
+    ) -> Result<(Self, S), FileError> {
         let mut file = StoreFile::open(path)?;
-        let wanted = engine.unwrap_or(if file.is_in_memory() { Engine::Inline } else { Engine::Ring });
-        let checkpoint_depth =
-            if wanted == Engine::Inline { INLINE_DEPTH } else { settings.checkpoint_depth };
-        let mut store = Store::open(&mut file, Settings { checkpoint_depth, ..settings })
-            .map_err(|cause| FileError::Refused { path: path.into(), cause })?;
+        let wanted = backend.unwrap_or(if file.is_in_memory() { Backend::Inline } else { Backend::Ring });
+        let mut store =
+            S::open(&mut file, settings).map_err(|cause| FileError::Refused { path: path.into(), cause })?;
+        if wanted == Backend::Inline {
+            store.set_background_depth(INLINE_DEPTH);
+        }
         let file = Arc::new(file);
         let failed = |cause| FileError::Io { path: path.into(), cause };
-        let (engine, queue) = start(wanted, &file).map_err(failed)?;
+        let (backend, queue) = start(wanted, &file).map_err(failed)?;
         let mut room = Room::new().map_err(failed)?;
         room.look(&file, &mut store).map_err(failed)?;
         Ok((
             Self {
                 file,
-                engine,
+                backend,
                 queue,
                 pending: FxHashMap::default(),
                 written_bytes: 0,
@@ -100,8 +101,8 @@ impl Driver {
         ))
     }
 
-    pub fn engine(&self) -> Engine {
-        self.engine
+    pub fn backend(&self) -> Backend {
+        self.backend
     }
 
     /// For heartbeats and metrics. A batch that hangs shows in the thread that performs it instead.
@@ -123,9 +124,9 @@ impl Driver {
 
     /// Starts what submitted operations wait for, and hands the store what has finished.
     /// Operations that are done inline come back as a batch.
-    pub fn drive(&mut self, store: &mut Store) -> io::Result<Option<Batch>> {
+    pub fn drive<S: BlockStore>(&mut self, store: &mut S) -> io::Result<Option<Batch>> {
         self.room.look(&self.file, store)?;
-        let batch = self.gather(store, Store::poll_io, BATCH_BYTES)?;
+        let batch = self.gather(store, S::poll_io, BATCH_BYTES)?;
         self.written_bytes += batch.as_ref().map_or(0, Batch::written_bytes);
         Ok(batch)
     }
@@ -139,17 +140,21 @@ impl Driver {
     }
 
     /// Like [`Self::drive`], but with background work too, for as long as the slice lasts.
-    pub fn tend(&mut self, store: &mut Store, slice: &mut Slice) -> io::Result<Option<Batch>> {
-        let poll = |store: &mut Store| store.poll_io().or_else(|| store.poll_background_io());
+    pub fn drive_background<S: BlockStore>(
+        &mut self,
+        store: &mut S,
+        slice: &mut Slice,
+    ) -> io::Result<Option<Batch>> {
+        let poll = |store: &mut S| store.poll_io().or_else(|| store.poll_background_io());
         let batch = self.gather(store, poll, slice.bytes_left.min(BATCH_BYTES))?;
         slice.bytes_left = slice.bytes_left.saturating_sub(batch.as_ref().map_or(0, Batch::cost_bytes));
         Ok(batch)
     }
 
-    fn gather(
+    fn gather<S: BlockStore>(
         &mut self,
-        store: &mut Store,
-        poll: impl Fn(&mut Store) -> Option<Io>,
+        store: &mut S,
+        poll: impl Fn(&mut S) -> Option<Io>,
         most_bytes: u64,
     ) -> io::Result<Option<Batch>> {
         if self.queue.is_some() {
@@ -158,7 +163,11 @@ impl Driver {
         Ok(Batch::gather(&self.file, most_bytes, || poll(store)))
     }
 
-    fn exchange(&mut self, store: &mut Store, poll: impl Fn(&mut Store) -> Option<Io>) -> io::Result<()> {
+    fn exchange<S: BlockStore>(
+        &mut self,
+        store: &mut S,
+        poll: impl Fn(&mut S) -> Option<Io>,
+    ) -> io::Result<()> {
         let Some(queue) = &mut self.queue else { return Ok(()) };
         let (mut wait_begins, now) = (self.pending.is_empty(), Instant::now());
         while let Some((id, outcome)) = queue.pop()? {
@@ -180,13 +189,13 @@ impl Driver {
     }
 }
 
-fn start(wanted: Engine, file: &Arc<StoreFile>) -> io::Result<(Engine, Option<Box<dyn Queue>>)> {
+fn start(wanted: Backend, file: &Arc<StoreFile>) -> io::Result<(Backend, Option<Box<dyn Queue>>)> {
     Ok(match wanted {
-        Engine::Inline => (wanted, None),
-        Engine::Ring => match Ring::new(Arc::clone(file)) {
+        Backend::Inline => (wanted, None),
+        Backend::Ring => match Ring::new(Arc::clone(file)) {
             Ok(ring) => (wanted, Some(Box::new(ring))),
-            Err(_) => return start(Engine::Threads, file),
+            Err(_) => return start(Backend::Threads, file),
         },
-        Engine::Threads => (wanted, Some(Box::new(Pool::new(file)?))),
+        Backend::Threads => (wanted, Some(Box::new(Pool::new(file)?))),
     })
 }

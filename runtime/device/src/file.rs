@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use paddock_durable::sync_name;
-use paddock_store::{Action, Device, OpenError, Outcome};
+use paddock_store_api::{Action, Device, OpenError, Outcome};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, FallocateFlags, FsWord, OFlags};
 use rustix::io::Errno;

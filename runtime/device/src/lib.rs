@@ -1,7 +1,7 @@
 //! Carries out a store's device operations on a file or block device, from its owner's event loop.
 //!
 //! Each turn of the loop submits operations, calls [`Driver::drive`], sends the replies, and calls
-//! [`Driver::tend`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
+//! [`Driver::drive_background`] just before it sleeps. It performs each [`Batch`] that they return, and calls them again.
 
 mod batch;
 mod candidate;
@@ -17,7 +17,7 @@ mod timings;
 
 pub use batch::{Batch, Outcomes};
 pub use candidate::{Candidate, CandidateError};
-pub use driver::{Driver, Engine, Slice};
+pub use driver::{Backend, Driver, Slice};
 pub use file::{FileError, StoreFile, is_no_space};
 pub use progress::Progress;
 pub use timings::{Timing, Timings};

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::{io, thread};
 
-use paddock_store::{Io, IoId, Outcome};
+use paddock_store_api::{Io, IoId, Outcome};
 use rustix::event::{EventfdFlags, eventfd};
 
 use crate::StoreFile;

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::RawFd;
 
-use paddock_store::{Io, IoId, Outcome};
+use paddock_store_api::{Io, IoId, Outcome};
 
 pub(crate) trait Queue: Send {
     fn push(&mut self, io: Io);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, Probe, opcode, squeue};
-use paddock_store::{Action, Io, IoId, Outcome};
+use paddock_store_api::{Action, Io, IoId, Outcome};
 use rustix::io::Errno;
 use slab::Slab;
 

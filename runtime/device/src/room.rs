@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::{Duration, Instant};
 
-use paddock_store::Store;
+use paddock_store_api::BlockStore;
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
 use crate::{StoreFile, is_no_space};
@@ -40,7 +40,7 @@ impl Room {
     }
 
     /// Tends the overflow area and tells the store how much its file may still grow, unless that has just been done.
-    pub(crate) fn look(&mut self, file: &StoreFile, store: &mut Store) -> io::Result<()> {
+    pub(crate) fn look(&mut self, file: &StoreFile, store: &mut impl BlockStore) -> io::Result<()> {
         let now = Instant::now();
         let is_due = now >= self.due;
         let has_grown = self.follow_backlog(now, store);
@@ -55,17 +55,20 @@ impl Room {
         }
         // A quota, or space that the file system has set aside, shows only when an allocation fails.
         // Any other failure, such as that of a file system that cannot allocate ahead, only leaves the area smaller.
-        let resized = file.resize_overflow(store.wanted_ballast_bytes() + self.peak.0);
+        let resized = file.resize_overflow(store.wanted_overflow_bytes() + self.peak.0);
         let is_full = resized.is_err_and(|error| is_no_space(&error)) || file.is_overflowing();
         let free_bytes = if is_full { 0 } else { free_bytes(file) };
-        store.set_room(paddock_store::Room { free_bytes, ballast_bytes: file.free_overflow_bytes() });
+        store.set_file_system_space(paddock_store_api::FileSystemSpace {
+            free_bytes,
+            overflow_bytes: file.free_overflow_bytes(),
+        });
         Ok(())
     }
 
     /// Says whether the area must grow. If the file system filled while the backlog was larger than the area, the
     /// store could never finish its checkpoint, and the node could not start again.
-    fn follow_backlog(&mut self, now: Instant, store: &Store) -> bool {
-        let bytes = store.unplaced_bytes() / BACKLOG_STEP_BYTES * BACKLOG_STEP_BYTES;
+    fn follow_backlog(&mut self, now: Instant, store: &impl BlockStore) -> bool {
+        let bytes = store.backlog_bytes() / BACKLOG_STEP_BYTES * BACKLOG_STEP_BYTES;
         let (peak_bytes, seen_at) = self.peak;
         if bytes >= peak_bytes || now - seen_at > BACKLOG_MEMORY {
             self.peak = (bytes, now);

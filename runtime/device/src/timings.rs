@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use paddock_store::Action;
+use paddock_store_api::Action;
 
 /// The first bucket ends here, and each of the others at four times the one before. The last has no end.
 const FIRST_END: Duration = Duration::from_micros(250);

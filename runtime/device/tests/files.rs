@@ -1,4 +1,4 @@
-//! The store on real files, with each engine.
+//! The store on real files, with each backend.
 
 mod common;
 
@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use common::{Loop, settings, write};
-use paddock_device::{Driver, Engine, FileError, StoreFile};
-use paddock_store::{Done, Inspection, Op};
+use paddock_device::{Backend, Driver, FileError, StoreFile};
+use paddock_store::{Inspection, Store};
+use paddock_store_api::{BlockStore, Done, Op};
 use paddock_types::{BlockRange, Content, LayerId, Losses, ObjectId, ObjectIndex, SlotId};
 
-const ENGINES: [Engine; 3] = [Engine::Inline, Engine::Ring, Engine::Threads];
+const BACKENDS: [Backend; 3] = [Backend::Inline, Backend::Ring, Backend::Threads];
 const CAPACITY: u64 = 1 << 30;
 /// Long enough that a lost wake-up fails the test.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -54,14 +55,14 @@ fn run(node: &mut Loop, ops: impl IntoIterator<Item = Op>) -> Vec<Done> {
 fn what_one_engine_wrote_the_next_reads_back() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("store");
-    for (round, engine) in (1..).zip(ENGINES.into_iter().chain([Engine::Ring])) {
-        let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+    for (round, backend) in (1..).zip(BACKENDS.into_iter().chain([Backend::Ring])) {
+        let mut node = Loop::open(&path, settings(CAPACITY), Some(backend));
         let new = (round - 1) * 150..round * 150;
         run(&mut node, new.clone().map(|index| write(object(index), range(index), 1, data(index))));
         for (index, done) in (0..).zip(run(&mut node, (0..new.end).map(read))) {
             assert!(
                 matches!(done, Done::Blocks(blocks) if blocks.data == data(index)),
-                "{engine:?}, object {index}"
+                "{backend:?}, object {index}"
             );
         }
     }
@@ -69,17 +70,17 @@ fn what_one_engine_wrote_the_next_reads_back() {
 
 #[test]
 fn deleted_data_returns_to_the_file_system_and_the_driver_comes_to_rest() {
-    for engine in ENGINES {
+    for backend in BACKENDS {
         let file = tempfile::NamedTempFile::new().unwrap();
         let taken_bytes = || file.as_file().metadata().unwrap().blocks() * 512;
-        let mut node = Loop::open(file.path(), settings(CAPACITY), Some(engine));
+        let mut node = Loop::open(file.path(), settings(CAPACITY), Some(backend));
         run(&mut node, (0..8).map(|index| write(object(index), range(0), 1, data(0))));
         assert!(taken_bytes() >= 8 << 20);
 
         run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
         let began = Instant::now();
         while taken_bytes() > 1 << 20 || node.driver.progress().stalled_for() > Duration::ZERO {
-            assert!(began.elapsed() < PATIENCE, "{engine:?} keeps {} bytes", taken_bytes());
+            assert!(began.elapsed() < PATIENCE, "{backend:?} keeps {} bytes", taken_bytes());
             node.turn(Duration::from_millis(10), |_, _| {});
         }
     }
@@ -88,7 +89,7 @@ fn deleted_data_returns_to_the_file_system_and_the_driver_comes_to_rest() {
 #[test]
 fn an_operation_that_never_finishes_shows_as_a_stall() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Engine::Threads));
+    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Backend::Threads));
     let progress = node.driver.progress();
     assert_eq!(progress.stalled_for(), Duration::ZERO);
     node.store.submit(0, write(object(1), range(1), 1, data(1)));
@@ -100,7 +101,7 @@ fn an_operation_that_never_finishes_shows_as_a_stall() {
 #[test]
 fn a_write_that_takes_long_is_timed_apart_from_its_sync() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Engine::Threads));
+    let mut node = Loop::open(file.path(), settings(CAPACITY), Some(Backend::Threads));
     node.store.submit(0, write(object(1), range(1), 1, data(1)));
     node.driver.drive(&mut node.store).unwrap();
     std::thread::sleep(Duration::from_millis(20));
@@ -122,13 +123,13 @@ fn a_write_that_takes_long_is_timed_apart_from_its_sync() {
 #[test]
 fn a_store_in_use_or_a_foreign_file_is_refused_untouched() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let first = Driver::open(file.path(), settings(CAPACITY)).unwrap();
-    assert!(matches!(Driver::open(file.path(), settings(CAPACITY)), Err(FileError::InUse { .. })));
+    let first = Driver::open::<Store>(file.path(), settings(CAPACITY)).unwrap();
+    assert!(matches!(Driver::open::<Store>(file.path(), settings(CAPACITY)), Err(FileError::InUse { .. })));
     assert!(matches!(StoreFile::open_read_only(file.path()), Err(FileError::InUse { .. })));
     drop(first);
 
     fs::write(file.path(), "somebody's thesis").unwrap();
-    assert!(matches!(Driver::open(file.path(), settings(CAPACITY)), Err(FileError::Refused { .. })));
+    assert!(matches!(Driver::open::<Store>(file.path(), settings(CAPACITY)), Err(FileError::Refused { .. })));
     assert_eq!(fs::read_to_string(file.path()).unwrap(), "somebody's thesis");
 }
 
@@ -187,9 +188,9 @@ impl Drop for Mount {
 }
 
 /// Leaves a stopped store with writes that it accepted just as its file system filled.
-fn overflowed(mount: &Mount, engine: Engine) -> PathBuf {
+fn overflowed(mount: &Mount, backend: Backend) -> PathBuf {
     let path = mount.0.path().join("store");
-    let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+    let mut node = Loop::open(&path, settings(CAPACITY), Some(backend));
     run(&mut node, (0..60).map(|index| write(object(index), range(index), 1, data(index))));
     run(&mut node, (0..60).map(read));
     for index in 60..120 {
@@ -205,16 +206,16 @@ fn overflowed(mount: &Mount, engine: Engine) -> PathBuf {
 
 #[test]
 fn every_engine_starts_reads_and_deletes_on_a_file_system_with_no_free_block_as_root() {
-    for engine in ENGINES {
+    for backend in BACKENDS {
         let mount = Mount::new();
-        let path = overflowed(&mount, engine);
+        let path = overflowed(&mount, backend);
         for _ in 0..3 {
-            let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+            let mut node = Loop::open(&path, settings(CAPACITY), Some(backend));
             for (index, done) in (0..).zip(run(&mut node, (0..120).map(read))) {
-                assert!(matches!(done, Done::Blocks(blocks) if blocks.data == data(index)), "{engine:?}");
+                assert!(matches!(done, Done::Blocks(blocks) if blocks.data == data(index)), "{backend:?}");
             }
         }
-        let mut node = Loop::open(&path, settings(CAPACITY), Some(engine));
+        let mut node = Loop::open(&path, settings(CAPACITY), Some(backend));
         run(&mut node, [Op::DropLayer { slot: SlotId(0), layer: LayerId(0) }]);
         drop(node);
         assert_eq!(Inspection::open(StoreFile::open_read_only(&path).unwrap()).unwrap().data_bytes(), 0);
@@ -225,7 +226,7 @@ fn every_engine_starts_reads_and_deletes_on_a_file_system_with_no_free_block_as_
 fn a_lost_overflow_file_shows_as_damage_or_as_an_old_drive_as_root() {
     for has_restarted in [false, true] {
         let mount = Mount::new();
-        let path = overflowed(&mount, Engine::Inline);
+        let path = overflowed(&mount, Backend::Inline);
         if has_restarted {
             drop(Loop::open(&path, settings(CAPACITY), None));
         }

@@ -11,7 +11,8 @@ use paddock_membership::{
     ProposalId, Session, State, View,
 };
 use paddock_replica::{self as replica, Caller, Replica};
-use paddock_store::{MemoryDevice, Owner, Store};
+use paddock_store::Store;
+use paddock_store_api::{BlockStore, Identity, MemoryDevice};
 use paddock_types::{
     BLOCK_BYTES, DiskId, GatewayId, Losses, NodeId, OBJECT_BYTES, Peer, StoreId, Time, Watermark,
 };
@@ -61,7 +62,7 @@ pub(crate) struct Cluster {
 struct Node {
     id: NodeId,
     device: MemoryDevice,
-    replica: Replica,
+    replica: Replica<Store>,
     session: Session,
 }
 
@@ -241,7 +242,7 @@ impl Cluster {
 
     fn start_node(&mut self, index: usize, mut device: MemoryDevice) {
         let (id, session) = (NodeId::of(NODES[index]), Session(self.next_number()));
-        let owner = Owner { cluster: 1, node: id };
+        let owner = Identity { cluster: 1, node: id };
         let settings = paddock_store::Settings::new(owner, StoreId(id.0.into()), 1 << 30).tiny();
         let store = Store::open(&mut device, settings).expect("the store is sound");
         let mut replica = Replica::new(id, store, self.view.clone(), self.now, replica::Tuning::default());
@@ -321,10 +322,10 @@ impl Cluster {
             }
             replica::Output::Propose(event) => self.events.push_back(event),
             replica::Output::Behind(_) => {}
-            replica::Output::Return { found, lost } => {
+            replica::Output::Rejoin { found, lost } => {
                 let session = self.nodes[index].session;
                 self.must_order(arrival(&self.view, NODES[index], session, found, lost));
-                self.nodes[index].replica.returned(now, self.view.epoch(), &[]);
+                self.nodes[index].replica.rejoined(now, self.view.epoch(), &[]);
             }
         }
     }

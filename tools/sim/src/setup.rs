@@ -120,7 +120,7 @@ impl Setup {
     fn widen(&mut self) {
         let Tunings { replica, gateway, .. } = &mut self.tunings;
         (replica.page_blocks, replica.busy_bytes_per_second) = (128, 96 << 20);
-        (replica.hold_bytes, gateway.window_bytes) = (64 << 20, 32 << 20);
+        (replica.max_held_bytes, gateway.window_bytes) = (64 << 20, 32 << 20);
         self.sectors = Sectors::whole_blocks();
     }
 
@@ -167,19 +167,19 @@ impl Tunings {
             ..Default::default()
         };
         let replica = paddock_replica::Tuning {
-            hold: lease / rng.pick(&[2, 10]),
-            hold_bytes: rng.pick(&[16 << 10, 64 << 20, 64 << 20]),
-            promise: lease * 2,
+            hold_timeout: lease / rng.pick(&[2, 10]),
+            max_held_bytes: rng.pick(&[16 << 10, 64 << 20, 64 << 20]),
+            reservation_timeout: lease * 2,
             survey_objects: rng.pick(&[1, 3, 256]),
             summary_parts: rng.pick(&[2, 3, 48]),
             page_blocks: rng.pick(&[1, 4, 32]),
-            passes: rng.pick(&[1, 2, 8]),
-            steps_per_pass: rng.pick(&[1, 2, 8]),
-            late: lease / rng.pick(&[10, 50]),
-            retry: lease / rng.pick(&[5, 20]),
-            resend: lease / rng.pick(&[1, 3]),
+            max_sessions: rng.pick(&[1, 2, 8]),
+            max_steps_per_session: rng.pick(&[1, 2, 8]),
+            late_after: lease / rng.pick(&[10, 50]),
+            retry_delay: lease / rng.pick(&[5, 20]),
+            resend_interval: lease / rng.pick(&[1, 3]),
             busy_bytes_per_second: rng.pick(&[1 << 20, 96 << 20]),
-            notice_delay: lease / rng.pick(&[4, 100]),
+            report_delay: lease / rng.pick(&[4, 100]),
             anti_entropy_step: lease / 2,
             anti_entropy_rest: lease * rng.pick(&[2, 8]),
             scrub_rest: lease * rng.pick(&[5, 1000, 1000]),

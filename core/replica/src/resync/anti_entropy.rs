@@ -2,6 +2,7 @@
 //!
 //! It visits one peer at a time, so that a node of a large cluster has few links open.
 
+use paddock_store_api::BlockStore;
 use paddock_types::{NodeId, SlotId, Time};
 
 use crate::context::Context;
@@ -16,7 +17,7 @@ pub(super) struct AntiEntropy {
 }
 
 impl AntiEntropy {
-    pub(super) fn new(cx: &Context) -> Self {
+    pub(super) fn new(cx: &Context<impl BlockStore>) -> Self {
         Self { route: Vec::new(), due: cx.now + cx.tuning.anti_entropy_rest }
     }
 
@@ -24,7 +25,7 @@ impl AntiEntropy {
         self.route.is_empty()
     }
 
-    pub(super) fn visit(&mut self, cx: &Context) -> Vec<(NodeId, SlotId)> {
+    pub(super) fn visit(&mut self, cx: &Context<impl BlockStore>) -> Vec<(NodeId, SlotId)> {
         if self.is_between_rounds() {
             self.plan(cx);
         }
@@ -37,7 +38,7 @@ impl AntiEntropy {
         visit
     }
 
-    fn plan(&mut self, cx: &Context) {
+    fn plan(&mut self, cx: &Context<impl BlockStore>) {
         for slot in cx.view.slots_of(cx.me) {
             let replicas = cx.view.slot(slot).into_iter().flat_map(|slot| slot.old_replicas());
             self.route.extend(replicas.filter(|&peer| peer != cx.me).map(|peer| (peer, slot)));

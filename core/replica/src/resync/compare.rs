@@ -5,13 +5,13 @@
 use std::iter;
 use std::ops::RangeInclusive;
 
-use paddock_store::Store;
+use paddock_store_api::BlockStore;
 use paddock_types::{
     BlockRange, Blocks, BlocksBuilder, Digest, OBJECT_BLOCKS, ObjectId, Version, whole_slot,
 };
 use paddock_wire::{Part, RUN_BLOCKS, RUNS, Summary};
 
-pub(crate) fn digest(store: &Store, objects: RangeInclusive<ObjectId>) -> Digest {
+pub(crate) fn digest(store: &impl BlockStore, objects: RangeInclusive<ObjectId>) -> Digest {
     let slot = objects.start().slot;
     if objects == whole_slot(slot) {
         return store.slot_digest(slot);
@@ -20,7 +20,7 @@ pub(crate) fn digest(store: &Store, objects: RangeInclusive<ObjectId>) -> Digest
 }
 
 pub(crate) fn summarise(
-    store: &Store,
+    store: &impl BlockStore,
     range: RangeInclusive<ObjectId>,
     theirs: Digest,
     most_parts: usize,

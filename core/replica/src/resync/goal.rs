@@ -1,6 +1,7 @@
 //! How many sources each aim takes, and which is asked next (catch-up, rejoin and joint-quorum rules).
 
 use paddock_membership::{MemberState, ReplicaSet, Slot};
+use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, NodeId, SlotId};
 use smallvec::SmallVec;
 
@@ -77,7 +78,7 @@ impl Goal {
     ///
     /// An unverified copy may itself have had the stamp that its verifier shows, and lost it in a rollback (rejoin rule).
     /// So may a copy whose rollback nobody noticed, if the write is known to have been acknowledged.
-    pub(super) fn damage_to_copy(&self, cx: &Context, id: SlotId) -> CopiedDamage {
+    pub(super) fn damage_to_copy(&self, cx: &Context<impl BlockStore>, id: SlotId) -> CopiedDamage {
         let may_have_had_it = || cx.view.verifiers(cx.me, id).any(|node| self.damaged.contains(&node));
         let unknown = match self.aim {
             Aim::Fill | Aim::Rebuild => ReplicaSet::COPIES.saturating_sub(self.resynced.len()),
@@ -102,7 +103,7 @@ impl Goal {
     /// newest, and waits for the replica that has its data.
     ///
     /// Any other rebuild waits for room, because the stamps could take the place of older data that is still of use.
-    pub(super) fn may_leave_data(&self, cx: &Context, id: SlotId) -> bool {
+    pub(super) fn may_leave_data(&self, cx: &Context<impl BlockStore>, id: SlotId) -> bool {
         let is_awaited = self.has_waiting_read || cx.view.is_verifier(cx.me, id);
         let is_accepted = cx.view.slot(id).is_some_and(|slot| slot.loss_accepted);
         !self.leaves_data && self.aim == Aim::Rebuild && (is_accepted || is_awaited && !self.has_all_stamps)
@@ -110,7 +111,13 @@ impl Goal {
 
     /// Sources are resynced one after another, so that each block comes from one of them. Only when one
     /// is late does the next start beside it.
-    pub(super) fn next(&self, cx: &Context, id: SlotId, slot: Slot, sources: &Sources) -> Next {
+    pub(super) fn next(
+        &self,
+        cx: &Context<impl BlockStore>,
+        id: SlotId,
+        slot: Slot,
+        sources: &Sources,
+    ) -> Next {
         let eligible = |node: NodeId| match self.aim {
             Aim::AntiEntropy(peer) => node == peer && cx.view.is_source(node, id),
             Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),

@@ -18,6 +18,7 @@ mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paddock_store_api::BlockStore;
 use paddock_types::{
     Blocks, Content, Epoch, LayerId, NodeId, ObjectId, ObjectIndex, SlotId, Time, whole_slot,
 };
@@ -58,7 +59,7 @@ pub(crate) enum Readiness {
 }
 
 impl Resync {
-    pub(crate) fn new(cx: &mut Context, rejoin_epoch: Epoch) -> Self {
+    pub(crate) fn new(cx: &mut Context<impl BlockStore>, rejoin_epoch: Epoch) -> Self {
         // The gateways have yet to link to a node that has just returned, so their silence shows nothing.
         cx.guest_seen = Some(cx.now);
         let (behind, ahead, uncompared, work, notices) = Default::default();
@@ -85,7 +86,7 @@ impl Resync {
     }
 
     /// Takes up the rebuilds and moves that the view gives this node.
-    pub(crate) fn install(&mut self, cx: &mut Context) {
+    pub(crate) fn install(&mut self, cx: &mut Context<impl BlockStore>) {
         self.notices.review(cx);
         if self.reviewed.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
             // A node that is only now given its first slots has had no chance to see a guest.
@@ -115,7 +116,7 @@ impl Resync {
     }
 
     /// Whether this copy has every acknowledged write that either other replica had when this node returned or was filled.
-    pub(crate) fn is_compared(&mut self, cx: &Context, id: SlotId) -> bool {
+    pub(crate) fn is_compared(&mut self, cx: &Context<impl BlockStore>, id: SlotId) -> bool {
         if !self.uncompared.contains(&id) {
             return true;
         }
@@ -131,7 +132,7 @@ impl Resync {
     /// How far this node is from vouching for the object. If it has not tried to resync it, it starts at once.
     pub(crate) fn catch_up(
         &mut self,
-        cx: &Context,
+        cx: &Context<impl BlockStore>,
         slot: SlotId,
         layers: &[LayerId],
         index: ObjectIndex,
@@ -154,7 +155,7 @@ impl Resync {
         self.work.note_waiting_read(slot);
     }
 
-    pub(crate) fn repair(&mut self, cx: &Context, slot: SlotId) {
+    pub(crate) fn repair(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         self.work.repair(cx, slot);
     }
 
@@ -162,7 +163,7 @@ impl Resync {
     /// in `since` or later. It repairs the rest.
     pub(crate) fn resynced_from(
         &mut self,
-        cx: &Context,
+        cx: &Context<impl BlockStore>,
         source: NodeId,
         since: Epoch,
         held_at: Epoch,
@@ -185,7 +186,7 @@ impl Resync {
     }
 
     /// Looks for a good copy of any of these blocks that is damaged, and says how many are.
-    pub(crate) fn mend(&mut self, cx: &mut Context, slot: SlotId, blocks: &Blocks) -> u64 {
+    pub(crate) fn mend(&mut self, cx: &mut Context<impl BlockStore>, slot: SlotId, blocks: &Blocks) -> u64 {
         let damaged = blocks.spans.iter().filter(|span| span.version.content == Content::Damaged);
         let count = damaged.map(|span| u64::from(span.count)).sum();
         if count > 0 {
@@ -195,20 +196,25 @@ impl Resync {
         count
     }
 
-    pub(crate) fn reply(&mut self, cx: &mut Context, from: NodeId, reply: Reply) {
+    pub(crate) fn reply(&mut self, cx: &mut Context<impl BlockStore>, from: NodeId, reply: Reply) {
         self.work.reply(cx, from, reply);
     }
 
-    pub(crate) fn disconnected(&mut self, cx: &Context, node: NodeId) {
+    pub(crate) fn disconnected(&mut self, cx: &Context<impl BlockStore>, node: NodeId) {
         self.work.disconnected(cx, node);
     }
 
-    pub(crate) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
+    pub(crate) fn store_done(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        local: Local,
+        result: StoreResult,
+    ) {
         self.work.store_done(cx, local, result);
     }
 
     /// Does all that is due. Says whether this node can now vouch for more than before.
-    pub(crate) fn run(&mut self, cx: &mut Context) -> bool {
+    pub(crate) fn run(&mut self, cx: &mut Context<impl BlockStore>) -> bool {
         if self.anti_entropy.due <= cx.now && self.work.has_queued_anti_entropy() {
             // One visit at a time, so that few links are open.
             self.anti_entropy.due = cx.now + cx.tuning.anti_entropy_step;
@@ -228,7 +234,7 @@ impl Resync {
         vouches_for_more
     }
 
-    pub(crate) fn deadline(&self, cx: &Context) -> Time {
+    pub(crate) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
         self.work.deadline(cx).min(self.notices.deadline()).min(self.anti_entropy.due)
     }
 
@@ -237,7 +243,11 @@ impl Resync {
         self.work.slots_short_of_a_copy()
     }
 
-    fn conclude(&mut self, cx: &Context, Ended { scope, aim, assignment, outcome }: Ended) -> bool {
+    fn conclude(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        Ended { scope, aim, assignment, outcome }: Ended,
+    ) -> bool {
         let (slot, reached) = (scope.slot(), outcome == Outcome::Reached);
         match (scope, aim) {
             (Scope::Object(object), _) if outcome != Outcome::AssignmentOver && self.is_behind(slot) => {
@@ -271,7 +281,7 @@ impl Resync {
     }
 
     /// A slot that has too few trusted copies left to catch up from does not keep the node from `Up` (catch-up rule).
-    fn review_catch_up(&mut self, cx: &Context) {
+    fn review_catch_up(&mut self, cx: &Context<impl BlockStore>) {
         if self.behind.iter().all(|&slot| cx.view.is_lost(slot)) {
             self.notices.caught_up(cx);
         }

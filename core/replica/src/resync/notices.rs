@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use paddock_membership::{Event, MemberState};
+use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, SlotId, Time};
 
 use crate::context::Context;
@@ -26,25 +27,25 @@ pub(super) struct Notices {
 }
 
 impl Notices {
-    pub(super) fn rebuilt(&mut self, cx: &Context, slot: SlotId) {
+    pub(super) fn rebuilt(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         self.rebuilt.insert(slot);
         self.unsaid.insert(slot);
         self.soon(cx);
     }
 
-    pub(super) fn rebuilt_stamps(&mut self, cx: &Context, slot: SlotId) {
+    pub(super) fn rebuilt_stamps(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         self.rebuilt_stamps.insert(slot);
         self.unsaid.insert(slot);
         self.soon(cx);
     }
 
-    pub(super) fn filled(&mut self, cx: &Context, slot: SlotId, move_epoch: Epoch) {
+    pub(super) fn filled(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
         self.filled.insert(slot, move_epoch);
         self.unsaid.insert(slot);
         self.soon(cx);
     }
 
-    pub(super) fn caught_up(&mut self, cx: &Context) {
+    pub(super) fn caught_up(&mut self, cx: &Context<impl BlockStore>) {
         if !self.caught_up {
             self.caught_up = true;
             self.soon(cx);
@@ -60,7 +61,7 @@ impl Notices {
     }
 
     /// Drops what the view shows, or has overtaken.
-    pub(super) fn review(&mut self, cx: &Context) {
+    pub(super) fn review(&mut self, cx: &Context<impl BlockStore>) {
         self.rebuilt.retain(|&slot| !(cx.view.trusts(cx.me, slot) && cx.view.is_verified(cx.me, slot)));
         self.rebuilt_stamps.retain(|&slot| !cx.view.trusts(cx.me, slot));
         self.filled.retain(|&slot, &mut epoch| {
@@ -71,7 +72,7 @@ impl Notices {
         });
     }
 
-    pub(super) fn tick(&mut self, cx: &mut Context, rejoin_epoch: Epoch) {
+    pub(super) fn tick(&mut self, cx: &mut Context<impl BlockStore>, rejoin_epoch: Epoch) {
         if cx.now < self.deadline() {
             return;
         }
@@ -104,7 +105,7 @@ impl Notices {
             });
         }
         self.due = None;
-        self.repeat_at = self.repeat_at.or((!events.is_empty()).then(|| cx.now + cx.tuning.resend));
+        self.repeat_at = self.repeat_at.or((!events.is_empty()).then(|| cx.now + cx.tuning.resend_interval));
         events.into_iter().for_each(|event| cx.propose(event));
     }
 
@@ -112,7 +113,7 @@ impl Notices {
         self.due.into_iter().chain(self.repeat_at).min().unwrap_or(Time::NEVER)
     }
 
-    pub(super) fn soon(&mut self, cx: &Context) {
-        self.due.get_or_insert(cx.now + cx.tuning.notice_delay);
+    pub(super) fn soon(&mut self, cx: &Context<impl BlockStore>) {
+        self.due.get_or_insert(cx.now + cx.tuning.report_delay);
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, NodeId, Time};
 use paddock_wire::Query;
 
@@ -43,7 +44,7 @@ struct Rate {
 
 impl Pace {
     /// When the next query of this urgency may go.
-    pub(super) fn ready_at(&self, cx: &Context, urgency: Urgency) -> Time {
+    pub(super) fn ready_at(&self, cx: &Context<impl BlockStore>, urgency: Urgency) -> Time {
         match urgency {
             Urgency::Read => Time::ZERO,
             Urgency::Copy => self.copies.free_at,
@@ -53,7 +54,13 @@ impl Pace {
         }
     }
 
-    pub(super) fn answered(&mut self, cx: &Context, urgency: Urgency, by: NodeId, took: Duration) {
+    pub(super) fn answered(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        urgency: Urgency,
+        by: NodeId,
+        took: Duration,
+    ) {
         let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
         match urgency {
             Urgency::Read => {}
@@ -63,13 +70,13 @@ impl Pace {
     }
 
     /// Moves do not listen to the store, whose prompt answers would outvote the sources' slow ones.
-    pub(super) fn stored(&mut self, cx: &Context, urgency: Urgency, took: Duration) {
+    pub(super) fn stored(&mut self, cx: &Context<impl BlockStore>, urgency: Urgency, took: Duration) {
         if urgency == Urgency::Copy {
             self.answered(cx, urgency, cx.me, took);
         }
     }
 
-    pub(super) fn charge(&mut self, cx: &Context, urgency: Urgency, query: Query) {
+    pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, urgency: Urgency, query: Query) {
         if self.cap != cap(cx) {
             (self.cap, self.moves.free_at) = (cap(cx), Time::ZERO);
         }
@@ -104,22 +111,22 @@ impl Rate {
     }
 }
 
-fn cap(cx: &Context) -> Option<u64> {
+fn cap(cx: &Context<impl BlockStore>) -> Option<u64> {
     cx.view.settings().recovery.cap_bytes_per_second
 }
 
 /// Twice that of moves, at both ends.
-fn copy_range(cx: &Context) -> RangeInclusive<u64> {
-    busy_or_idle(cx, 2 * cx.tuning.slowest_bytes_per_second..=2 * cx.tuning.busy_bytes_per_second)
+fn copy_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
+    busy_or_idle(cx, 2 * cx.tuning.min_bytes_per_second..=2 * cx.tuning.busy_bytes_per_second)
 }
 
-fn move_range(cx: &Context) -> RangeInclusive<u64> {
-    busy_or_idle(cx, cx.tuning.slowest_bytes_per_second..=cx.tuning.busy_bytes_per_second)
+fn move_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
+    busy_or_idle(cx, cx.tuning.min_bytes_per_second..=cx.tuning.busy_bytes_per_second)
 }
 
 /// With no guest of its own, a node may still be slowing its sources' guests. But then it keeps a
 /// brisker pace, since its device may simply be slow.
-fn busy_or_idle(cx: &Context, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
+fn busy_or_idle(cx: &Context<impl BlockStore>, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
     if cx.has_guests() { busy } else { *busy.end()..=cx.tuning.idle_bytes_per_second }
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_store::{Done, Op, OpError};
+use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Time, Version};
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 
@@ -48,7 +48,7 @@ pub(super) enum Failure {
 
 impl Pass {
     pub(super) fn begin(
-        cx: &mut Context,
+        cx: &mut Context<impl BlockStore>,
         id: PassId,
         scope: Scope,
         aim: Aim,
@@ -83,7 +83,7 @@ impl Pass {
         self.busy == 0 && self.queries.is_empty()
     }
 
-    pub(super) fn check(&self, cx: &Context) -> Result<(), Failure> {
+    pub(super) fn check(&self, cx: &Context<impl BlockStore>) -> Result<(), Failure> {
         let source = cx.view.member(self.source).filter(|member| member.state.is_present());
         let same_source = source.is_some_and(|member| Some(member.rejoin_epoch) == self.source_rejoin);
         let slot = cx.view.slot(self.scope.slot());
@@ -93,8 +93,8 @@ impl Pass {
         (same_source && same_slot).then_some(()).ok_or(Failure::Void)
     }
 
-    pub(super) fn wants_to_ask(&self, cx: &Context) -> bool {
-        !self.queries.is_empty() && self.busy < cx.tuning.steps_per_pass
+    pub(super) fn wants_to_ask(&self, cx: &Context<impl BlockStore>) -> bool {
+        !self.queries.is_empty() && self.busy < cx.tuning.max_steps_per_session
     }
 
     pub(super) fn next_query(&mut self) -> Query {
@@ -108,7 +108,12 @@ impl Pass {
         self.queries.push(query);
     }
 
-    pub(super) fn answered(&mut self, cx: &mut Context, query: Query, reply: Reply) -> Result<(), Failure> {
+    pub(super) fn answered(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        query: Query,
+        reply: Reply,
+    ) -> Result<(), Failure> {
         self.check(cx)?;
         // A page of an older epoch could carry a write that the replicas of this one have ruled out (fencing rule).
         if reply.epoch != cx.view.epoch() || matches!(reply.answer, ReplyBody::Refused(Refusal::Stale(_))) {
@@ -148,7 +153,7 @@ impl Pass {
 
     pub(super) fn store_done(
         &mut self,
-        cx: &mut Context,
+        cx: &mut Context<impl BlockStore>,
         local: Local,
         result: StoreResult,
     ) -> Result<(), Failure> {
@@ -184,7 +189,7 @@ impl Pass {
 
     fn narrow(
         &mut self,
-        cx: &Context,
+        cx: &Context<impl BlockStore>,
         asked: RangeInclusive<ObjectId>,
         summary: Summary,
     ) -> Result<(), Failure> {
@@ -217,14 +222,19 @@ impl Pass {
         Ok(())
     }
 
-    fn compare_objects(&mut self, cx: &Context, objects: RangeInclusive<ObjectId>, theirs: Option<Digest>) {
+    fn compare_objects(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        objects: RangeInclusive<ObjectId>,
+        theirs: Option<Digest>,
+    ) {
         let digest = compare::digest(&cx.store, objects.clone());
         if theirs != Some(digest) {
             self.queries.push(Query::Summary { first: *objects.start(), last: *objects.end(), digest });
         }
     }
 
-    fn store(&mut self, cx: &mut Context, object: ObjectId, mut blocks: Blocks) {
+    fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
             let is_acknowledged = cx.view.is_acknowledged(object.layer, span.version.stamp);
@@ -249,7 +259,7 @@ impl Pass {
         }
     }
 
-    fn submit(&mut self, cx: &mut Context, step: Step, op: Op) {
+    fn submit(&mut self, cx: &mut Context<impl BlockStore>, step: Step, op: Op) {
         self.busy += 1;
         cx.submit(Job::Resync(Local { pass: self.id, step }), op);
     }

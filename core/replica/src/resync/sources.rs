@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use paddock_store_api::BlockStore;
 use paddock_types::{NodeId, Time};
 use paddock_wire::{Query, Request, RequestBody, RequestId};
 
@@ -37,7 +38,14 @@ pub(super) struct Asked {
 }
 
 impl Sources {
-    pub(super) fn ask(&mut self, cx: &mut Context, source: NodeId, pass: PassId, aim: Aim, query: Query) {
+    pub(super) fn ask(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        source: NodeId,
+        pass: PassId,
+        aim: Aim,
+        query: Query,
+    ) {
         let state = self.sources.entry(source).or_default();
         if state.owes == 0 {
             (state.heard_at, state.known_late) = (cx.now, false);
@@ -54,7 +62,12 @@ impl Sources {
         cx.out.push_back(Output::Request { to: source, request });
     }
 
-    pub(super) fn answered(&mut self, cx: &Context, source: NodeId, id: RequestId) -> Option<Asked> {
+    pub(super) fn answered(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        source: NodeId,
+        id: RequestId,
+    ) -> Option<Asked> {
         self.asked.get(&id).filter(|asked| asked.source == source)?;
         let state = self.sources.entry(source).or_default();
         (state.heard_at, state.known_late) = (cx.now, false);
@@ -62,41 +75,43 @@ impl Sources {
     }
 
     /// The queries that were lost with the link to `source`.
-    pub(super) fn disconnect(&mut self, cx: &Context, source: NodeId) -> Vec<Asked> {
+    pub(super) fn disconnect(&mut self, cx: &Context<impl BlockStore>, source: NodeId) -> Vec<Asked> {
         let lost: Vec<_> =
             self.asked.iter().filter(|(_, asked)| asked.source == source).map(|(&id, _)| id).collect();
         lost.into_iter().filter_map(|id| self.take(cx, id)).collect()
     }
 
-    pub(super) fn shun(&mut self, cx: &Context, source: NodeId) {
-        self.sources.entry(source).or_default().shunned_until = cx.now + cx.tuning.retry;
+    pub(super) fn shun(&mut self, cx: &Context<impl BlockStore>, source: NodeId) {
+        self.sources.entry(source).or_default().shunned_until = cx.now + cx.tuning.retry_delay;
     }
 
     /// A query that has gone unanswered for so long that it is taken for lost.
-    pub(super) fn expire_one(&mut self, cx: &Context) -> Option<Asked> {
-        let (&id, _) =
-            self.asked.first_key_value().filter(|(_, asked)| asked.at + cx.tuning.resend <= cx.now)?;
+    pub(super) fn expire_one(&mut self, cx: &Context<impl BlockStore>) -> Option<Asked> {
+        let (&id, _) = self
+            .asked
+            .first_key_value()
+            .filter(|(_, asked)| asked.at + cx.tuning.resend_interval <= cx.now)?;
         self.take(cx, id)
     }
 
     /// Whether any source has become late since this was last asked.
-    pub(super) fn newly_late(&mut self, cx: &Context) -> bool {
+    pub(super) fn newly_late(&mut self, cx: &Context<impl BlockStore>) -> bool {
         let late =
             self.sources.values_mut().filter(|source| source.late_at(cx).is_some_and(|at| at <= cx.now));
         late.map(|source| source.known_late = true).count() > 0
     }
 
-    pub(super) fn deadline(&self, cx: &Context) -> Time {
-        let lost = self.asked.first_key_value().map(|(_, asked)| asked.at + cx.tuning.resend);
+    pub(super) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
+        let lost = self.asked.first_key_value().map(|(_, asked)| asked.at + cx.tuning.resend_interval);
         self.sources.values().filter_map(|source| source.late_at(cx)).chain(lost).min().unwrap_or(Time::NEVER)
     }
 
-    pub(super) fn is_late(&self, cx: &Context, node: NodeId) -> bool {
+    pub(super) fn is_late(&self, cx: &Context<impl BlockStore>, node: NodeId) -> bool {
         self.is_shunned(cx, node)
             || self.sources.get(&node).is_some_and(|source| source.owes > 0 && source.known_late)
     }
 
-    pub(super) fn is_shunned(&self, cx: &Context, node: NodeId) -> bool {
+    pub(super) fn is_shunned(&self, cx: &Context<impl BlockStore>, node: NodeId) -> bool {
         self.sources.get(&node).is_some_and(|source| cx.now < source.shunned_until)
     }
 
@@ -104,7 +119,7 @@ impl Sources {
         self.sources.get(&node).map_or(0, |source| source.owes)
     }
 
-    fn take(&mut self, cx: &Context, id: RequestId) -> Option<Asked> {
+    fn take(&mut self, cx: &Context<impl BlockStore>, id: RequestId) -> Option<Asked> {
         let asked = self.asked.remove(&id)?;
         self.sources.entry(asked.source).or_default().owes -= 1;
         self.sources.retain(|_, source| source.owes > 0 || cx.now < source.shunned_until);
@@ -113,7 +128,7 @@ impl Sources {
 }
 
 impl Source {
-    fn late_at(&self, cx: &Context) -> Option<Time> {
-        (self.owes > 0 && !self.known_late).then(|| self.heard_at + cx.tuning.late)
+    fn late_at(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
+        (self.owes > 0 && !self.known_late).then(|| self.heard_at + cx.tuning.late_after)
     }
 }

@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Bound;
 use std::time::Duration;
 
-use paddock_store::OpError;
+use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
@@ -70,7 +70,7 @@ pub(super) enum Outcome {
 
 impl Work {
     /// Makes `aim` the scope's goal, unless it already is.
-    pub(super) fn set(&mut self, cx: &Context, scope: Scope, aim: Aim) {
+    pub(super) fn set(&mut self, cx: &Context<impl BlockStore>, scope: Scope, aim: Aim) {
         let Some(assignment) = cx.assignment(scope.slot()) else { return };
         if self.goals.get(&scope).is_none_or(|goal| (goal.aim, goal.assignment) != (aim, assignment)) {
             let earlier = self.remove(scope);
@@ -85,7 +85,7 @@ impl Work {
         }
     }
 
-    pub(super) fn repair(&mut self, cx: &Context, slot: SlotId) {
+    pub(super) fn repair(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         match self.goals.get_mut(&Scope::Slot(slot)).filter(|goal| !matches!(goal.aim, Aim::AntiEntropy(_))) {
             Some(goal) => goal.repair_after |= !goal.resynced.is_empty() || !goal.running.is_empty(),
             None => self.set(cx, Scope::Slot(slot), Aim::Repair),
@@ -98,7 +98,7 @@ impl Work {
         }
     }
 
-    pub(super) fn anti_entropy(&mut self, cx: &Context, slot: SlotId, peer: NodeId) {
+    pub(super) fn anti_entropy(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, peer: NodeId) {
         match self.goals.get_mut(&Scope::Slot(slot)) {
             Some(goal) if goal.aim == Aim::AntiEntropy(peer) => {}
             Some(goal) => goal.anti_entropy_after = Some(peer),
@@ -106,7 +106,13 @@ impl Work {
         }
     }
 
-    pub(super) fn has_resynced(&self, cx: &Context, slot: SlotId, source: NodeId, since: Epoch) -> bool {
+    pub(super) fn has_resynced(
+        &self,
+        cx: &Context<impl BlockStore>,
+        slot: SlotId,
+        source: NodeId,
+        since: Epoch,
+    ) -> bool {
         let (Some(pass), Some(assignment)) = (self.completed.get(&(slot, source)), cx.assignment(slot))
         else {
             return false;
@@ -122,7 +128,7 @@ impl Work {
     }
 
     /// Since when this node has resynced every one of its slots from both other replicas. It goes through all of them.
-    pub(super) fn all_resynced_since(&self, cx: &Context) -> Option<Time> {
+    pub(super) fn all_resynced_since(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
         let mut since = cx.now;
         for slot in cx.view.slots_of(cx.me) {
             for source in cx.view.slot(slot)?.old_replicas().into_iter().filter(|&node| node != cx.me) {
@@ -144,14 +150,14 @@ impl Work {
         self.queued.iter().any(|(queue, scopes)| queue.is_anti_entropy && !scopes.is_empty())
     }
 
-    pub(super) fn enter_epoch(&mut self, cx: &Context) {
+    pub(super) fn enter_epoch(&mut self, cx: &Context<impl BlockStore>) {
         let void: Vec<_> =
             self.passes.iter().filter(|(_, pass)| pass.check(cx).is_err()).map(|(&id, _)| id).collect();
         void.into_iter().for_each(|id| self.settle(cx, id, Err(Failure::Void)));
         self.unpark();
     }
 
-    pub(super) fn reply(&mut self, cx: &mut Context, from: NodeId, reply: Reply) {
+    pub(super) fn reply(&mut self, cx: &mut Context<impl BlockStore>, from: NodeId, reply: Reply) {
         let Some(asked) = self.sources.answered(cx, from, reply.id) else { return };
         let received = &mut cx.counters.resync_received_bytes;
         *match asked.aim {
@@ -163,19 +169,24 @@ impl Work {
         self.take_reply(cx, asked, reply);
     }
 
-    pub(super) fn release_replies(&mut self, cx: &mut Context) {
+    pub(super) fn release_replies(&mut self, cx: &mut Context<impl BlockStore>) {
         for (asked, reply) in mem::take(&mut self.early) {
             self.take_reply(cx, asked, reply);
         }
     }
 
-    pub(super) fn disconnected(&mut self, cx: &Context, node: NodeId) {
+    pub(super) fn disconnected(&mut self, cx: &Context<impl BlockStore>, node: NodeId) {
         for asked in self.sources.disconnect(cx, node) {
             self.settle(cx, asked.pass, Err(Failure::Source));
         }
     }
 
-    pub(super) fn store_done(&mut self, cx: &mut Context, local: Local, result: StoreResult) {
+    pub(super) fn store_done(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        local: Local,
+        result: StoreResult,
+    ) {
         let id = local.pass;
         if let (Step::Store { since }, Some(pass)) = (&local.step, self.passes.get(&id)) {
             self.pace.stored(cx, pass.aim.urgency(), cx.now - *since);
@@ -186,7 +197,7 @@ impl Work {
     }
 
     /// Does what is due, until a goal ends or nothing is.
-    pub(super) fn run(&mut self, cx: &mut Context) -> Option<Ended> {
+    pub(super) fn run(&mut self, cx: &mut Context<impl BlockStore>) -> Option<Ended> {
         while let Some(Asked { pass, query, .. }) = self.sources.expire_one(cx) {
             self.passes.get_mut(&pass).into_iter().for_each(|pass| pass.ask_again(query));
         }
@@ -207,7 +218,7 @@ impl Work {
         })
     }
 
-    pub(super) fn deadline(&self, cx: &Context) -> Time {
+    pub(super) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
         let asking = self.passes.values().filter(|pass| pass.wants_to_ask(cx));
         let paced = asking.map(|pass| self.pace.ready_at(cx, pass.aim.urgency()));
         paced.chain(self.unpark_at).fold(self.sources.deadline(cx), Time::min)
@@ -220,7 +231,7 @@ impl Work {
             .count()
     }
 
-    fn take_reply(&mut self, cx: &mut Context, asked: Asked, reply: Reply) {
+    fn take_reply(&mut self, cx: &mut Context<impl BlockStore>, asked: Asked, reply: Reply) {
         let Some(pass) = self.passes.get_mut(&asked.pass) else { return };
         if reply.position > cx.view.position() {
             cx.fall_behind(reply.position);
@@ -232,7 +243,7 @@ impl Work {
     }
 
     /// Ends a pass if it has failed or is complete, and tells its goal.
-    fn settle(&mut self, cx: &Context, id: PassId, result: Result<(), Failure>) {
+    fn settle(&mut self, cx: &Context<impl BlockStore>, id: PassId, result: Result<(), Failure>) {
         if result.is_ok() && self.passes.get(&id).is_some_and(|pass| !pass.is_complete()) {
             return;
         }
@@ -261,17 +272,17 @@ impl Work {
                 // The data is fetched once there is room, and until then status shows that it is missing.
                 (goal.leaves_data, goal.repair_after) = (true, true);
             }
-            Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend),
+            Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend_interval),
             Err(Failure::Void) => {}
         }
         self.stirred.insert(pass.scope);
     }
 
-    fn dequeue(&mut self, cx: &Context) -> Option<Scope> {
+    fn dequeue(&mut self, cx: &Context<impl BlockStore>) -> Option<Scope> {
         let has_room = |urgency: Urgency| {
             let running = || self.passes.values().filter(|pass| pass.aim.urgency() == urgency);
-            running().filter(|pass| !self.sources.is_late(cx, pass.source)).count() < cx.tuning.passes
-                && running().count() < cx.tuning.passes * LATE_PASS_FACTOR
+            running().filter(|pass| !self.sources.is_late(cx, pass.source)).count() < cx.tuning.max_sessions
+                && running().count() < cx.tuning.max_sessions * LATE_PASS_FACTOR
         };
         let (queue, scopes) =
             self.queued.iter_mut().find(|(queue, scopes)| !scopes.is_empty() && has_room(queue.urgency))?;
@@ -283,7 +294,7 @@ impl Work {
         scopes.take(&scope)
     }
 
-    fn pursue(&mut self, cx: &mut Context, scope: Scope) {
+    fn pursue(&mut self, cx: &mut Context<impl BlockStore>, scope: Scope) {
         let Some(goal) = self.goals.get_mut(&scope) else { return };
         let slot = cx.view.slot(scope.slot()).filter(|slot| slot.assignment(cx.me) == Some(goal.assignment));
         match slot.map(|slot| goal.next(cx, scope.slot(), slot, &self.sources)) {
@@ -310,10 +321,10 @@ impl Work {
                 self.ended.push_back(Ended::of(scope, goal, Outcome::StampsOnly));
                 goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
                 *goal = Goal { has_all_stamps: true, ..Goal::new(goal.aim, goal.assignment) };
-                self.park(cx, scope, cx.tuning.resend);
+                self.park(cx, scope, cx.tuning.resend_interval);
             }
             Some(Next::AwaitPass) => {}
-            Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry),
+            Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry_delay),
             next @ (Some(Next::Reached) | None) => {
                 let goal = self.remove(scope).expect("the goal was just looked at");
                 let outcome = if next.is_some() { Outcome::Reached } else { Outcome::AssignmentOver };
@@ -328,7 +339,7 @@ impl Work {
         }
     }
 
-    fn ask(&mut self, cx: &mut Context) {
+    fn ask(&mut self, cx: &mut Context<impl BlockStore>) {
         for urgency in [Urgency::Read, Urgency::Copy, Urgency::Move] {
             for (&id, pass) in self.passes.iter_mut().filter(|(_, pass)| pass.aim.urgency() == urgency) {
                 while pass.wants_to_ask(cx) && self.pace.ready_at(cx, urgency) <= cx.now {
@@ -340,7 +351,7 @@ impl Work {
         }
     }
 
-    fn park(&mut self, cx: &Context, scope: Scope, wait: Duration) {
+    fn park(&mut self, cx: &Context<impl BlockStore>, scope: Scope, wait: Duration) {
         self.parked.insert(scope);
         self.unpark_at = Some(self.unpark_at.unwrap_or(Time::NEVER).min(cx.now + wait));
     }

@@ -1,7 +1,7 @@
 //! The way in: whether a request may be served now, and what the store must do for it.
 
 use paddock_membership::Slot;
-use paddock_store::{Op, Writer};
+use paddock_store_api::{BlockStore, Op, Requester};
 use paddock_types::{
     Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Stamp, Version,
 };
@@ -22,7 +22,7 @@ const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
 
 /// Hands the request to the store, or answers it at once.
 pub(super) fn admit(
-    Parts { cx, standing, resync }: &mut Parts,
+    Parts { cx, standing, resync }: &mut Parts<impl BlockStore>,
     caller: Caller,
     request: &Request,
 ) -> Result<(), Halt> {
@@ -63,10 +63,10 @@ pub(super) fn admit(
         }
         &RequestBody::Room { fence, index, ref versions, kind, allowance } => {
             let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
-            let (versions, until) = (versions.clone(), cx.now + cx.tuning.promise);
+            let (versions, until) = (versions.clone(), cx.now + cx.tuning.reservation_timeout);
             let op = match allowance {
                 None => Op::Release { object, versions },
-                Some(allowance) => Op::Promise { object, versions, allowance, until },
+                Some(allowance) => Op::Reserve { object, versions, allowance, until },
             };
             Plan { slot: object.slot, fence: Some(fence), shape: Shape::Room, op }
         }
@@ -105,12 +105,17 @@ pub(super) fn admit(
     cx.counters.snapshot_reads +=
         u64::from(matches!(request.ask, RequestBody::Read { target: Target::Sealed(_), .. }));
     let job = Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape });
-    cx.submit_for(Writer::Gateway(caller.peer), job, op);
+    cx.submit_for(Requester::Gateway(caller.peer), job, op);
     Ok(())
 }
 
 /// Whether this node can take one more request from the peer now.
-fn check_capacity(cx: &mut Context, standing: &Standing, peer: Peer, ask: &RequestBody) -> Result<(), Halt> {
+fn check_capacity(
+    cx: &mut Context<impl BlockStore>,
+    standing: &Standing,
+    peer: Peer,
+    ask: &RequestBody,
+) -> Result<(), Halt> {
     if !standing.has_lease(cx) {
         return Err(Halt::Refuse(Refusal::NotServing));
     }
@@ -136,7 +141,7 @@ struct Plan {
 
 /// The object that a write goes to, if its sender may write there.
 fn destination(
-    cx: &Context,
+    cx: &Context<impl BlockStore>,
     caller: Caller,
     sender: Position,
     (fence, index, blocks): (FencingToken, ObjectIndex, &Blocks),
@@ -165,7 +170,7 @@ fn destination(
 }
 
 fn plan_read(
-    cx: &mut Context,
+    cx: &mut Context<impl BlockStore>,
     resync: &mut Resync,
     sender: Position,
     target: Target,
@@ -201,7 +206,7 @@ fn plan_read(
 }
 
 /// A source is a trusted old replica. It need not have caught up, so two returning nodes can help each other.
-fn plan_query(cx: &Context, query: Query) -> Result<Plan, Halt> {
+fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Halt> {
     let (id, slot) = (query.slot(), holding(cx, query.slot())?);
     if !slot.is_old_replica(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
         return Err(NOT_READY);
@@ -215,10 +220,10 @@ fn plan_query(cx: &Context, query: Query) -> Result<Plan, Halt> {
 }
 
 /// An incoming replica may always say what it has: its answer never counts among the two old ones.
-fn may_vouch(cx: &Context, slot: SlotId) -> Result<bool, Halt> {
+fn may_vouch(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<bool, Halt> {
     Ok(!holding(cx, slot)?.is_old_replica(cx.me) || cx.view.trusts(cx.me, slot))
 }
 
-fn holding(cx: &Context, slot: SlotId) -> Result<Slot, Halt> {
+fn holding(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<Slot, Halt> {
     cx.view.slot(slot).filter(|slot| slot.assignment(cx.me).is_some()).ok_or(NOT_READY)
 }

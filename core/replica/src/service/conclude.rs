@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use paddock_store::{Done, OpError};
+use paddock_store_api::{BlockStore, Done, OpError};
 use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId, whole_layer};
 use paddock_wire::{IndexPage, ObjectPage, Query, Refusal, ReplyBody};
 
@@ -13,7 +13,7 @@ use crate::job::{Admitted, Shape};
 use crate::resync::compare;
 
 pub(super) fn conclude(
-    Parts { cx, resync, .. }: &mut Parts,
+    Parts { cx, resync, .. }: &mut Parts<impl BlockStore>,
     admitted: &Admitted,
     result: StoreResult,
 ) -> Result<ReplyBody, Halt> {
@@ -61,14 +61,19 @@ pub(super) fn conclude(
     })
 }
 
-fn survey(cx: &Context, slot: SlotId, layer: LayerId, from: ObjectIndex) -> ObjectPage {
+fn survey(cx: &Context<impl BlockStore>, slot: SlotId, layer: LayerId, from: ObjectIndex) -> ObjectPage {
     let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
     let mut objects = cx.store.objects(range).map(|(object, digest)| (object.index, digest));
     let page = objects.by_ref().take(cx.tuning.survey_objects).collect();
     ObjectPage { objects: page, next: objects.next().map(|(index, _)| index) }
 }
 
-fn list(cx: &Context, slot: SlotId, layers: impl Iterator<Item = LayerId>, from: ObjectIndex) -> IndexPage {
+fn list(
+    cx: &Context<impl BlockStore>,
+    slot: SlotId,
+    layers: impl Iterator<Item = LayerId>,
+    from: ObjectIndex,
+) -> IndexPage {
     let mut found = BTreeSet::new();
     for layer in layers {
         let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();

@@ -11,6 +11,7 @@ use std::mem;
 use std::sync::Arc;
 
 use paddock_membership::Entry;
+use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, Peer, Position, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody};
 
@@ -52,21 +53,21 @@ struct Held {
 }
 
 /// The rest of the replica, as far as answering needs it.
-pub(crate) struct Parts<'a> {
-    pub cx: &'a mut Context,
+pub(crate) struct Parts<'a, S> {
+    pub cx: &'a mut Context<S>,
     pub standing: &'a Standing,
     /// `None` unless the node has returned.
     pub resync: Option<&'a mut Resync>,
 }
 
 impl Service {
-    pub(crate) fn request(&mut self, parts: &mut Parts, caller: Caller, request: Request) {
-        let until = parts.cx.now + parts.cx.tuning.hold;
+    pub(crate) fn request(&mut self, parts: &mut Parts<impl BlockStore>, caller: Caller, request: Request) {
+        let until = parts.cx.now + parts.cx.tuning.hold_timeout;
         self.try_request(parts, Held { caller, request, until });
     }
 
     /// Tries every held request again, after something that it may have waited for.
-    pub(crate) fn release(&mut self, parts: &mut Parts) {
+    pub(crate) fn release(&mut self, parts: &mut Parts<impl BlockStore>) {
         self.held_bytes = Shares::default();
         for held in mem::take(&mut self.held) {
             self.try_request(parts, held);
@@ -77,7 +78,7 @@ impl Service {
         self.informed.clear();
     }
 
-    pub(crate) fn expire(&mut self, cx: &mut Context) {
+    pub(crate) fn expire(&mut self, cx: &mut Context<impl BlockStore>) {
         while let Some(Held { caller, request, .. }) = self.held.pop_front_if(|held| held.until <= cx.now) {
             self.held_bytes.remove(caller.peer, weight(&request));
             self.refuse(cx, Address::of(caller, &request), Halt::Wait);
@@ -88,20 +89,25 @@ impl Service {
         self.held.front().map_or(Time::NEVER, |held| held.until)
     }
 
-    pub(crate) fn store_done(&mut self, parts: &mut Parts, admitted: &Admitted, result: StoreResult) {
+    pub(crate) fn store_done(
+        &mut self,
+        parts: &mut Parts<impl BlockStore>,
+        admitted: &Admitted,
+        result: StoreResult,
+    ) {
         match conclude(parts, admitted, result) {
             Ok(answer) => reply(parts.cx, admitted.to, admitted.epoch, answer),
             Err(halt) => self.refuse(parts.cx, admitted.to, halt),
         }
     }
 
-    fn try_request(&mut self, parts: &mut Parts, held: Held) {
+    fn try_request(&mut self, parts: &mut Parts<impl BlockStore>, held: Held) {
         let Err(halt) = admit(parts, held.caller, &held.request) else { return };
         if let Halt::Behind = halt {
             parts.cx.fall_behind(held.request.position);
         }
         if matches!(halt, Halt::Behind | Halt::Wait)
-            && self.held_bytes.has_room_for(held.caller.peer, parts.cx.tuning.hold_bytes)
+            && self.held_bytes.has_room_for(held.caller.peer, parts.cx.tuning.max_held_bytes)
         {
             self.held_bytes.add(held.caller.peer, weight(&held.request));
             self.held.push_back(held);
@@ -111,7 +117,7 @@ impl Service {
         }
     }
 
-    fn refuse(&mut self, cx: &mut Context, to: Address, halt: Halt) {
+    fn refuse(&mut self, cx: &mut Context<impl BlockStore>, to: Address, halt: Halt) {
         let refusal = match halt {
             Halt::Stale => Refusal::Stale(self.news_for(cx, to)),
             Halt::Behind | Halt::Wait => Refusal::NotReady,
@@ -120,7 +126,7 @@ impl Service {
         reply(cx, to, cx.view.epoch(), ReplyBody::Refused(refusal));
     }
 
-    fn news_for(&mut self, cx: &Context, to: Address) -> Vec<Arc<Entry>> {
+    fn news_for(&mut self, cx: &Context<impl BlockStore>, to: Address) -> Vec<Arc<Entry>> {
         let Some(position) = to.position else { return Vec::new() };
         if self.informed.insert(to.link, cx.view.position()) == Some(cx.view.position()) {
             return Vec::new();
@@ -141,7 +147,7 @@ impl Address {
     }
 }
 
-fn reply(cx: &mut Context, to: Address, epoch: Epoch, answer: ReplyBody) {
+fn reply(cx: &mut Context<impl BlockStore>, to: Address, epoch: Epoch, answer: ReplyBody) {
     let reply =
         Reply { id: to.id, epoch, position: cx.view.position(), answer, watermark: cx.store.watermark() };
     cx.out.push_back(Output::Reply { link: to.link, reply });

@@ -3,7 +3,8 @@
 //! A gateway says which of its writes may use the reserve, and a store cannot check that claim. So it counts what
 //! each gateway has drawn from the reserve, and makes each leave a quarter of what it found there.
 
-use paddock_types::{Allowance, Peer};
+use paddock_store_api::Requester;
+use paddock_types::Allowance;
 
 use super::Store;
 use crate::limits::Amount;
@@ -12,15 +13,6 @@ use crate::limits::Amount;
 const MOST_HELD_BYTES: u64 = 32 << 20;
 /// The bounds on one gateway are never below this, or a very small store could not admit even one write.
 const LEAST_SHARE_BYTES: u64 = 64 << 10;
-
-/// On whose behalf an operation is submitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Writer {
-    /// The node itself, as when it resyncs.
-    Local,
-    /// A gateway, which may run on a node.
-    Gateway(Peer),
-}
 
 /// Where the room for a write comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,25 +23,20 @@ pub(super) enum Admission {
 }
 
 impl Store {
-    /// How much more a writer without promises could write.
-    pub fn free_bytes(&self, allowance: Allowance) -> u64 {
-        if self.space.has(true, true) { self.space.limits.free_bytes(self.taken(None), allowance) } else { 0 }
-    }
-
-    pub(super) fn admission(&self, writer: Writer, added: Amount, allowance: Allowance) -> Admission {
+    pub(super) fn admission(&self, requester: Requester, added: Amount, allowance: Allowance) -> Admission {
         if added == Amount::default() {
             return Admission::Ordinary;
         }
-        let (limits, taken) = (&self.space.limits, self.taken(Some(writer)));
+        let (limits, taken) = (&self.space.limits, self.taken(Some(requester)));
         if limits.admits(taken, added, Allowance::Ordinary) {
             return Admission::Ordinary;
         }
         let left = |taken| limits.free_bytes(taken, Allowance::WholeReserve);
         let bytes = left(taken) - left(taken + added);
-        let drawn = self.drawn.get(&writer).copied().unwrap_or(0) + bytes;
+        let drawn = self.drawn.get(&requester).copied().unwrap_or(0) + bytes;
         let least = LEAST_SHARE_BYTES.max(limits.amount(0, (1, 1), (0, 0)).data_bytes);
         let is_within_share =
-            writer == Writer::Local || bytes == 0 || drawn <= least.max(3 * left(taken + added));
+            requester == Requester::Local || bytes == 0 || drawn <= least.max(3 * left(taken + added));
         if is_within_share && limits.admits(taken, added, allowance) {
             Admission::Reserve { bytes }
         } else {
@@ -69,12 +56,12 @@ impl Store {
     }
 
     /// What is stored, and the promises that this writer must respect.
-    fn taken(&self, writer: Option<Writer>) -> Amount {
+    pub(super) fn taken(&self, requester: Option<Requester>) -> Amount {
         let stored = self.stored();
         let bound_bytes = || {
             let free = self.space.limits.free_bytes(stored, Allowance::Ordinary);
             (free / 4).clamp(LEAST_SHARE_BYTES, MOST_HELD_BYTES)
         };
-        stored + self.promises.held_against(writer, bound_bytes)
+        stored + self.promises.held_against(requester, bound_bytes)
     }
 }

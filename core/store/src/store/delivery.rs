@@ -1,13 +1,13 @@
 //! Brings the data of the versions that a read has found, and checks what comes from the device.
 
 use bytes::Bytes;
+use paddock_store_api::{Done, Requester};
 use paddock_types::{Blocks, BlocksBuilder, Content, Version};
 use smallvec::SmallVec;
 
+use super::Store;
 use super::queue::Job;
 use super::read::{Finding, Winner};
-use super::{Store, Writer};
-use crate::Done;
 use crate::contents::Pending;
 use crate::table::checksum;
 
@@ -29,7 +29,7 @@ pub(super) struct Wanted {
 }
 
 impl Store {
-    pub(super) fn deliver(&mut self, token: u64, reader: Writer, finding: Finding, with_data: bool) {
+    pub(super) fn deliver(&mut self, token: u64, reader: Requester, finding: Finding, with_data: bool) {
         let mut delivery = Delivery { token, finding, pieces: SmallVec::new(), missing: 0 };
         let wanted = if with_data { self.gather(&mut delivery) } else { SmallVec::new() };
         if wanted.is_empty() {

@@ -2,16 +2,17 @@
 
 use std::collections::VecDeque;
 
+use paddock_store_api::{Action, Io, IoId, OpError, Outcome, Requester};
 use paddock_types::ObjectId;
 use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use super::delivery::Wanted;
+use super::Store;
+use super::delivery::{Delivery, Wanted};
 use super::read_queue::ReadQueue;
-use super::{Store, Writer};
 use crate::checkpoint::{Checkpoint, Saving};
 use crate::layout::{PAGE, Place};
-use crate::{Action, Io, IoId, OpError, Outcome};
+use crate::pages;
 
 const MOST_LOADS: usize = 256;
 
@@ -32,7 +33,7 @@ pub(super) struct Ios {
 #[derive(Debug)]
 enum Purpose {
     Load { object: ObjectId, page: u64, round: u64 },
-    Read { reader: Writer, delivery: usize, wanted: Wanted, round: u64 },
+    Read { reader: Requester, delivery: usize, wanted: Wanted, round: u64 },
     Commit,
     Seal,
     Checkpoint(Saving),
@@ -44,7 +45,7 @@ impl Ios {
     pub(super) fn load(&mut self, object: ObjectId, page: u64, round: u64) {
         if self.loading.len() < MOST_LOADS && self.loading.insert(page) {
             *self.reads_of(round) += 1;
-            self.push(Action::read(page, 1), Purpose::Load { object, page, round });
+            self.push(pages::read(page, 1), Purpose::Load { object, page, round });
         }
     }
 
@@ -54,6 +55,26 @@ impl Ios {
 
     pub(super) fn retry_refused(&mut self) {
         self.urgent.extend(self.refused.drain(..));
+    }
+
+    /// The counts that hold back a checkpoint, and the pages that are being loaded, match the I/O in flight.
+    pub(super) fn check_invariants(&self, deliveries: &Slab<Delivery>) {
+        let (mut loads, mut data_reads) = (0, 0);
+        for (_, purpose) in &self.purposes {
+            match purpose {
+                Purpose::Load { page, .. } => {
+                    assert!(self.loading.contains(page), "table page {page} could be loaded twice");
+                    loads += 1;
+                }
+                Purpose::Read { delivery, .. } => {
+                    assert!(deliveries.contains(*delivery), "data is being read for no operation");
+                    data_reads += 1;
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(loads, self.loading.len());
+        assert_eq!(loads + data_reads, self.reads[0] + self.reads[1]);
     }
 
     fn reads_of(&mut self, round: u64) -> &mut usize {
@@ -71,17 +92,16 @@ impl Ios {
 }
 
 impl Store {
-    pub(super) fn read_piece(&mut self, reader: Writer, delivery: usize, wanted: Wanted) {
+    pub(super) fn read_piece(&mut self, reader: Requester, delivery: usize, wanted: Wanted) {
         let round = self.journal.round;
         *self.ios.reads_of(round) += 1;
         let purpose = Purpose::Read { reader, delivery, wanted, round };
-        let io = self.ios.begin(Action::read(wanted.page, wanted.count), purpose);
+        let io = self.ios.begin(pages::read(wanted.page, wanted.count), purpose);
         self.ios.data_reads.push(reader, io, wanted.count, self.settings.read_depth_bytes.div_ceil(PAGE));
     }
 
-    /// The next device operation that a submitted operation waits for.
-    /// Call it until None after every batch of submissions and outcomes.
-    pub fn poll_io(&mut self) -> Option<Io> {
+    /// Retries the waiting jobs, and starts a commit or a checkpoint if one is due, until there is I/O to do.
+    pub(super) fn next_urgent_io(&mut self) -> Option<Io> {
         while self.ios.urgent.is_empty() {
             self.retry_waiting();
             if !self.ios.urgent.is_empty() {
@@ -100,24 +120,17 @@ impl Store {
         self.ios.urgent.pop_front().or_else(|| self.ios.data_reads.pop())
     }
 
-    /// The next device operation that may wait a little. The driver must get to them all in the end,
-    /// and call [`Store::poll_io`] after their outcomes too.
-    pub fn poll_background_io(&mut self) -> Option<Io> {
+    /// Commit markers go first, then the checkpoint's writes, then discards of freed space.
+    pub(super) fn next_background_io(&mut self) -> Option<Io> {
         let seal = self.journal.start_seal().map(|action| (action, Purpose::Seal));
         let (action, purpose) = seal.or_else(|| self.next_of_checkpoint()).or_else(|| {
-            self.space.next_discard().map(|place| (Action::discard(place.pages()), Purpose::Discard(place)))
+            self.space.next_discard().map(|place| (pages::discard(place.pages()), Purpose::Discard(place)))
         })?;
         Some(self.ios.begin(action, purpose))
     }
 
-    /// Whether the file system has refused a write, and the store waits to try it again.
-    pub fn waits_for_space(&self) -> bool {
-        self.ios.waits_for_space()
-    }
-
-    /// Fails the chosen operations with [`OpError::AwaitsSpace`] if their results wait for room in the file system.
-    /// That wait may have no end. What they changed stays in its commit, and is not shown before that is durable.
-    pub fn fail_those_awaiting_space(&mut self, is_chosen: impl Fn(u64) -> bool) {
+    /// Only the replies are withdrawn. The changes stay in their commit, which goes on waiting for space.
+    pub(super) fn withdraw_ops_awaiting_space(&mut self, is_chosen: impl Fn(u64) -> bool) {
         if !self.ios.waits_for_space() {
             return;
         }
@@ -128,7 +141,7 @@ impl Store {
         self.done.extend(tokens.into_iter().map(|token| (token, Err(OpError::AwaitsSpace))));
     }
 
-    pub fn complete(&mut self, id: IoId, outcome: Outcome) {
+    pub(super) fn finish_io(&mut self, id: IoId, outcome: Outcome) {
         if let Outcome::NoSpace(action) = outcome {
             // To the journal and the checkpoint, the write is merely slow.
             self.ios.refused.push(Io { id, action });
@@ -139,7 +152,7 @@ impl Store {
             Purpose::Load { object, page, round } => {
                 *self.ios.reads_of(round) -= 1;
                 self.ios.loading.remove(&page);
-                self.contents.loaded(object, page, &outcome.into_pages(1));
+                self.contents.loaded(object, page, &pages::from_outcome(outcome, 1));
                 self.queue.stirred = true;
             }
             Purpose::Read { reader, delivery, wanted, round } => {
@@ -149,7 +162,7 @@ impl Store {
                     wanted.count,
                     self.settings.read_depth_bytes.div_ceil(PAGE),
                 );
-                self.piece_read(delivery, wanted.piece, outcome.into_pages(wanted.count));
+                self.piece_read(delivery, wanted.piece, pages::from_outcome(outcome, wanted.count));
             }
             Purpose::Commit => self.commit_advanced(),
             Purpose::Seal => self.journal.seal_finished(),
@@ -181,14 +194,6 @@ impl Store {
         if is_due && self.checkpoint.is_none() && !self.journal.is_gathering() {
             self.begin_checkpoint();
         }
-    }
-
-    /// Forgets the tables that were used last, and has the journal's writes, the shadows and the notes put in
-    /// their places soon. While these are read from memory, nothing would notice if they rotted on the device.
-    pub fn prepare_scrub(&mut self) {
-        self.contents.tables.trim(0);
-        self.contents.fold_shadows();
-        self.is_hastened = true;
     }
 
     pub(super) fn begin_checkpoint(&mut self) {

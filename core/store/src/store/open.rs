@@ -4,32 +4,30 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use bytes::BytesMut;
+use paddock_store_api::{BlockStore, Device, OpenError};
 use paddock_types::StoreId;
 use slab::Slab;
 
 use super::promises::Promises;
 use super::{Ios, Queue, Store};
+use crate::Settings;
 use crate::chain_cache::ChainCache;
 use crate::journal::Journal;
 use crate::label::Label;
 use crate::layout::{PAGE, Place};
 use crate::limits::Limits;
+use crate::pages;
 use crate::recovery::Recovered;
 use crate::space::Space;
 use crate::unsettled::Unsettled;
-use crate::{Action, Device, OpenError, Settings};
 
 impl Store {
-    /// Recovers the store on the device, or formats the device if it is blank.
-    ///
-    /// A store that is ruined beyond what its second copies can mend starts again, empty and under a fresh id.
-    /// The id tells the cluster of the loss, once, as it does after a wipe. A list of lost slots would tell it again
-    /// at every start before the first commit, and after a blackout that second loss would need an operator (rejoin rule).
-    pub fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
+    /// Recovers or formats the device. See [`BlockStore::open`](paddock_store_api::BlockStore::open).
+    pub(super) fn recover(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
         let (label, recovered) = find(device, &settings)?;
         let limits = Limits::new(&label, &settings)?;
         for (page, bytes) in &recovered.repairs {
-            device.perform(&Action::write(*page, bytes.clone()))?;
+            device.perform(&pages::write(*page, bytes.clone()))?;
         }
         // This syncs, so what a killed process left in the page cache is durable before it is relied on.
         label.write(device)?;
@@ -78,7 +76,7 @@ impl Store {
         if self.space.limits.sparse {
             // The last process may have died before it gave these back.
             for run in self.space.free_runs() {
-                device.perform(&Action::discard(run))?;
+                device.perform(&pages::discard(run))?;
             }
         }
         Ok(())
@@ -91,9 +89,9 @@ fn find(device: &mut dyn Device, settings: &Settings) -> Result<(Label, Recovere
         Err(OpenError::Blank) => return Ok((fresh, Recovered::empty(&fresh))),
         found => found?,
     };
-    label.check(settings.owner, device.fixed_bytes())?;
+    label.check(settings.identity, device.fixed_bytes())?;
     match Recovered::read(device, &label) {
-        Err(OpenError::Ruined) => {
+        Err(OpenError::Unrecoverable) => {
             // Every checksum depends on the id, so a new one voids all that the old store wrote.
             if fresh.store == label.store {
                 fresh.store = StoreId(label.store.0.wrapping_add(1));

@@ -11,9 +11,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use paddock_store_api::Requester;
 use paddock_types::{BlockRange, Blocks, ObjectId, Stamp, Time};
 
-use super::Writer;
 use crate::limits::Amount;
 
 /// Bounds the memory that one gateway's promises take. It is more than a gateway has writes in flight.
@@ -23,15 +23,15 @@ const MOST_PROMISES_PER_WRITER: usize = 1 << 15;
 pub(super) struct Promises {
     open: BTreeMap<Key, Open>,
     by_expiry: BTreeSet<(Time, Key)>,
-    totals: BTreeMap<Writer, Total>,
+    totals: BTreeMap<Requester, Total>,
 }
 
 /// The writer, the object and the first block. One writer's promises never overlap.
-type Key = (Writer, ObjectId, u16);
+type Key = (Requester, ObjectId, u16);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Promise {
-    pub(super) writer: Writer,
+    pub(super) requester: Requester,
     pub(super) amount: Amount,
     pub(super) until: Time,
 }
@@ -45,7 +45,7 @@ struct Open {
     stamp: Stamp,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct Total {
     promises: usize,
     amount: Amount,
@@ -53,18 +53,22 @@ struct Total {
 
 impl Promises {
     /// What a write must leave alone: all that is promised to its own writer, and up to a bound for each other.
-    pub(super) fn held_against(&self, writer: Option<Writer>, bound_bytes: impl FnOnce() -> u64) -> Amount {
+    pub(super) fn held_against(
+        &self,
+        requester: Option<Requester>,
+        bound_bytes: impl FnOnce() -> u64,
+    ) -> Amount {
         if self.totals.is_empty() {
             return Amount::default();
         }
         let bound_bytes = bound_bytes();
-        self.totals.iter().fold(Amount::default(), |sum, (&owner, total)| {
-            sum + if Some(owner) == writer { total.amount } else { total.amount.at_most(bound_bytes) }
+        self.totals.iter().fold(Amount::default(), |sum, (&identity, total)| {
+            sum + if Some(identity) == requester { total.amount } else { total.amount.at_most(bound_bytes) }
         })
     }
 
-    pub(super) fn has_too_many(&self, writer: Writer) -> bool {
-        self.totals.get(&writer).is_some_and(|total| total.promises >= MOST_PROMISES_PER_WRITER)
+    pub(super) fn has_too_many(&self, requester: Requester) -> bool {
+        self.totals.get(&requester).is_some_and(|total| total.promises >= MOST_PROMISES_PER_WRITER)
     }
 
     /// The writer's earlier promises for these blocks must have been ended, with [`Self::end_all`].
@@ -72,54 +76,66 @@ impl Promises {
         if promise.amount == Amount::default() {
             return;
         }
-        let key = (promise.writer, object, write.start);
+        let key = (promise.requester, object, write.start);
         self.open.insert(key, Open { promise, end: write.range().end, stamp: write.highest_stamp() });
         self.by_expiry.insert((promise.until, key));
-        let total = self.totals.entry(promise.writer).or_default();
+        let total = self.totals.entry(promise.requester).or_default();
         *total = Total { promises: total.promises + 1, amount: total.amount + promise.amount };
     }
 
     /// Ends the promise to this write, and those to older writes that it overlaps. A newer write keeps its promise.
-    pub(super) fn end(&mut self, writer: Writer, object: ObjectId, write: &Blocks) {
+    pub(super) fn end(&mut self, requester: Requester, object: ObjectId, write: &Blocks) {
         if !self.open.is_empty() {
             let stamp = write.highest_stamp();
-            self.end_overlapping(writer, object, write.range(), |open| open.stamp <= stamp);
+            self.end_overlapping(requester, object, write.range(), |open| open.stamp <= stamp);
         }
     }
 
     /// Ends every promise to this writer that overlaps the range.
-    pub(super) fn end_all(&mut self, writer: Writer, object: ObjectId, range: BlockRange) {
-        self.end_overlapping(writer, object, range, |_| true);
+    pub(super) fn end_all(&mut self, requester: Requester, object: ObjectId, range: BlockRange) {
+        self.end_overlapping(requester, object, range, |_| true);
     }
 
     fn end_overlapping(
         &mut self,
-        writer: Writer,
+        requester: Requester,
         object: ObjectId,
         range: BlockRange,
         is_over: impl Fn(&Open) -> bool,
     ) {
-        let before_end = self.open.range((writer, object, 0)..(writer, object, range.end)).rev();
+        let before_end = self.open.range((requester, object, 0)..(requester, object, range.end)).rev();
         let overlapping = before_end.take_while(|(_, open)| open.end > range.start);
         for key in Vec::from_iter(overlapping.filter(|(_, open)| is_over(open)).map(|(&key, _)| key)) {
             self.remove(key);
         }
     }
 
-    pub(super) fn lapse(&mut self, now: Time) {
+    pub(super) fn expire(&mut self, now: Time) {
         while let Some(&(_, key)) = self.by_expiry.first().filter(|&&(until, _)| until <= now) {
             self.remove(key);
         }
     }
 
+    /// The index by expiry and the totals agree with the open reservations.
+    pub(super) fn check_invariants(&self) {
+        let mut totals = BTreeMap::<Requester, Total>::new();
+        for (&key, Open { promise, .. }) in &self.open {
+            assert!(self.by_expiry.contains(&(promise.until, key)), "a space reservation would never expire");
+            let total = totals.entry(promise.requester).or_default();
+            *total = Total { promises: total.promises + 1, amount: total.amount + promise.amount };
+        }
+        assert_eq!(self.by_expiry.len(), self.open.len());
+        assert_eq!(self.totals, totals);
+    }
+
     fn remove(&mut self, key: Key) {
         let Some(open) = self.open.remove(&key) else { return };
-        let Promise { writer, amount, until } = open.promise;
+        let Promise { requester, amount, until } = open.promise;
         self.by_expiry.remove(&(until, key));
-        let total = self.totals.get_mut(&writer).expect("every promise is in its writer's total");
+        let total = self.totals.get_mut(&requester).expect("every promise is in its requester's total");
         *total = Total { promises: total.promises - 1, amount: total.amount - amount };
         if total.promises == 0 {
-            self.totals.remove(&writer);
+            self.totals.remove(&requester);
         }
     }
 }

@@ -6,17 +6,17 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
+use paddock_store_api::{BlockStore, Done, Op, OpError, Requester};
 use paddock_types::{BlockRange, Blocks, Epoch, Losses, ObjectId, SlotId, Stamp, whole_layer, whole_slot};
 use rustc_hash::FxHashSet;
 
 use super::read::Read;
-use super::{Attempt, Store, Writer};
+use super::{Attempt, Store};
 use crate::commit::Item;
 use crate::index::{Change, Record};
 use crate::layout::PAGE;
 use crate::limits::SHORT_BACKLOG_PAGES;
 use crate::table_cache::Presence;
-use crate::{Done, Op, OpError};
 
 /// Tables are fetched ahead for this many operations that wait behind another.
 const LOOK_AHEAD: usize = 256;
@@ -34,7 +34,7 @@ pub(super) struct Queue {
 
 #[derive(Debug)]
 pub(super) enum Job {
-    Op(Op, Writer),
+    Op(Op, Requester),
     /// Records that a block failed its checksum. It has no reply.
     Condemn {
         object: ObjectId,
@@ -57,6 +57,18 @@ impl Job {
 }
 
 impl Queue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(super) fn check_invariants(&self) {
+        for slot in self.waiting.iter().filter_map(|(_, job)| job.slot()) {
+            assert!(self.slots.contains(&slot), "a new job could overtake one that waits in slot {slot}");
+        }
+        let boots = self.waiting.iter().filter(|(_, job)| matches!(job, Job::Op(Op::Boot { .. }, _)));
+        assert_eq!(boots.count(), self.losses_since_boots.len());
+    }
+
     /// Takes out the chosen barriers, and gives their tokens. No other job depends on a barrier.
     pub(super) fn withdraw_barriers(&mut self, is_chosen: impl Fn(u64) -> bool) -> Vec<u64> {
         let mut tokens = Vec::new();
@@ -72,18 +84,12 @@ impl Queue {
 }
 
 impl Store {
-    /// Starts an operation. Its result comes out of [`Store::poll_done`] with the same token.
-    pub fn submit(&mut self, token: u64, op: Op) {
-        self.submit_for(Writer::Local, token, op);
-    }
-
-    /// Like [`Self::submit`], with the room or the reads that the operation takes counted against this writer.
-    pub fn submit_for(&mut self, writer: Writer, token: u64, mut op: Op) {
+    pub(super) fn accept(&mut self, requester: Requester, token: u64, mut op: Op) {
         match op {
             Op::Write { ref blocks, .. } => {
                 assert!(blocks.is_valid() && blocks.is_complete(), "a write was not vetted")
             }
-            Op::Promise { ref versions, .. } => assert!(versions.is_valid(), "a promise was not vetted"),
+            Op::Reserve { ref versions, .. } => assert!(versions.is_valid(), "a promise was not vetted"),
             Op::Read { range, .. } => assert!(range.is_valid(), "a read was not vetted"),
             Op::BeginAssignment { slot, assignment } => _ = self.assignments.insert(slot, assignment),
             Op::DropSlot { slot, assignment } if self.assignment(slot) == Some(assignment) => {
@@ -93,7 +99,7 @@ impl Store {
             Op::Boot { .. } => self.queue.losses_since_boots.push_back(Losses::None),
             Op::Release { .. } | Op::DropLayer { .. } | Op::Barrier => {}
         }
-        self.enqueue(token, Job::Op(op, writer));
+        self.enqueue(token, Job::Op(op, requester));
     }
 
     pub(super) fn enqueue(&mut self, token: u64, job: Job) {
@@ -133,7 +139,7 @@ impl Store {
     fn fetch_ahead(&mut self, job: &Job) {
         match *job {
             Job::Op(
-                Op::Write { object, ref blocks, .. } | Op::Promise { object, versions: ref blocks, .. },
+                Op::Write { object, ref blocks, .. } | Op::Reserve { object, versions: ref blocks, .. },
                 _,
             ) => _ = self.fetch(object, blocks.range()),
             Job::Op(Op::Read { slot, ref layers, index, range, .. }, _) => {
@@ -145,27 +151,27 @@ impl Store {
 
     fn attempt(&mut self, token: u64, job: &Job) -> Attempt {
         match job {
-            Job::Op(op, writer) => self.attempt_op(token, op, *writer),
+            Job::Op(op, requester) => self.attempt_op(token, op, *requester),
             Job::Condemn { object, block, stamp } => self.condemn(*object, *block, *stamp),
             Job::Answer(blocks) => self.answer_when_durable(token, Done::Blocks(blocks.clone())),
         }
     }
 
-    fn attempt_op(&mut self, token: u64, op: &Op, writer: Writer) -> Attempt {
+    fn attempt_op(&mut self, token: u64, op: &Op, requester: Requester) -> Attempt {
         match *op {
             Op::Write { object, ref blocks, allowance } => {
-                return self.write(token, writer, (object, blocks), allowance);
+                return self.write(token, requester, (object, blocks), allowance);
             }
-            Op::Promise { object, ref versions, allowance, until } => {
-                return self.promise(token, writer, (object, versions), allowance, until);
+            Op::Reserve { object, ref versions, allowance, until } => {
+                return self.promise(token, requester, (object, versions), allowance, until);
             }
             Op::Release { object, ref versions } => {
-                self.promises.end(writer, object, versions);
+                self.promises.end(requester, object, versions);
                 self.done.push_back((token, Ok(Done::Ok)));
                 return Attempt::Over;
             }
             Op::Read { slot, ref layers, index, range, with_data } => {
-                return self.read(token, writer, &Read { slot, layers, index, range }, with_data);
+                return self.read(token, requester, &Read { slot, layers, index, range }, with_data);
             }
             Op::Barrier => {}
             _ if !self.has_room() => return Attempt::Later,

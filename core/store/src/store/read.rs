@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use paddock_store_api::{OpError, Requester};
 use paddock_types::{BlockRange, Digest, LayerId, ObjectId, ObjectIndex, SlotId, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Attempt, Store, Writer};
-use crate::OpError;
+use super::{Attempt, Store};
 use crate::chain_cache::{Below, Runs};
 use crate::index::Record;
 use crate::layout::Extent;
@@ -54,7 +54,7 @@ impl Read<'_> {
 }
 
 impl Store {
-    pub(super) fn read(&mut self, token: u64, reader: Writer, read: &Read, with_data: bool) -> Attempt {
+    pub(super) fn read(&mut self, token: u64, reader: Requester, read: &Read, with_data: bool) -> Attempt {
         if self.contents.index.losses.contains(read.slot) {
             self.done.push_back((token, Err(OpError::LostStamps)));
             return Attempt::Over;

@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Writer;
-use crate::Io;
+use paddock_store_api::{Io, Requester};
 
 /// A drive takes about as long for a smaller read as for one of this many pages.
 const LEAST_COST_PAGES: u64 = 4;
@@ -12,7 +11,7 @@ const LEAST_COST_PAGES: u64 = 4;
 pub(super) struct ReadQueue {
     /// Reads that the driver may take.
     ready: VecDeque<Io>,
-    shares: BTreeMap<Writer, Share>,
+    shares: BTreeMap<Requester, Share>,
 }
 
 #[derive(Debug, Default)]
@@ -24,7 +23,7 @@ struct Share {
 }
 
 impl ReadQueue {
-    pub(super) fn push(&mut self, reader: Writer, io: Io, pages: usize, most_pages: u64) {
+    pub(super) fn push(&mut self, reader: Requester, io: Io, pages: usize, most_pages: u64) {
         let share = self.shares.entry(reader).or_default();
         if share.started_pages < most_pages {
             share.started_pages += cost(pages);
@@ -38,7 +37,7 @@ impl ReadQueue {
         self.ready.pop_front()
     }
 
-    pub(super) fn finish(&mut self, reader: Writer, pages: usize, most_pages: u64) {
+    pub(super) fn finish(&mut self, reader: Requester, pages: usize, most_pages: u64) {
         let share = self.shares.get_mut(&reader).expect("a read that has started has a share");
         share.started_pages -= cost(pages);
         while share.started_pages < most_pages

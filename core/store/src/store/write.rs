@@ -1,6 +1,7 @@
 //! Works out which blocks a write replaces, finds space for them, and journals them.
 
 use bytes::{Bytes, BytesMut};
+use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, OBJECT_BLOCKS, ObjectId, Stamp, Time,
     Version,
@@ -9,14 +10,13 @@ use smallvec::SmallVec;
 
 use super::admission::Admission;
 use super::promises::Promise;
-use super::{Attempt, Store, Writer};
+use super::{Attempt, Store};
 use crate::commit::{Item, Run, Written};
 use crate::index::{Change, Record};
 use crate::layout::{Extent, blocks_of};
 use crate::limits::Amount;
 use crate::table::part_of;
 use crate::table_cache::Presence;
-use crate::{Done, OpError};
 
 /// Shorter data is copied: it waits for a checkpoint, and must not pin the large buffer it came in.
 const SHORTEST_KEPT_BYTES: usize = 64 << 10;
@@ -70,7 +70,7 @@ impl Store {
     pub(super) fn write(
         &mut self,
         token: u64,
-        writer: Writer,
+        requester: Requester,
         (object, blocks): (ObjectId, &Blocks),
         allowance: Allowance,
     ) -> Attempt {
@@ -82,23 +82,23 @@ impl Store {
             (old, Presence::Present) if self.ios.waits_for_space() => {
                 let plan = self.plan(object, old.unwrap_or_default(), blocks);
                 if !plan.runs.is_empty() {
-                    self.done.push_back((token, Err(self.refusal(writer, blocks))));
+                    self.done.push_back((token, Err(self.refusal(requester, blocks))));
                     return Attempt::Over;
                 }
                 plan
             }
             _ => return Attempt::Later,
         };
-        self.promises.end(writer, object, blocks);
-        let admission = self.admission(writer, self.added(&plan), allowance);
+        self.promises.end(requester, object, blocks);
+        let admission = self.admission(requester, self.added(&plan), allowance);
         if plan.runs.is_empty() {
             // The versions that beat it may not be durable themselves.
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
         } else if admission == Admission::Refused {
-            self.done.push_back((token, Err(self.refusal(writer, blocks))));
+            self.done.push_back((token, Err(self.refusal(requester, blocks))));
         } else if self.space.has(plan.needs_extent(), plan.needs_table()) {
             if let Admission::Reserve { bytes } = admission {
-                *self.drawn.entry(writer).or_default() += bytes;
+                *self.drawn.entry(requester).or_default() += bytes;
             }
             self.carry_out(plan, range, &blocks.data);
             self.reply_after(self.journal.next_sequence(), token, Ok(Done::Ok));
@@ -115,7 +115,7 @@ impl Store {
     pub(super) fn promise(
         &mut self,
         token: u64,
-        writer: Writer,
+        requester: Requester,
         (object, versions): (ObjectId, &Blocks),
         allowance: Allowance,
         until: Time,
@@ -125,22 +125,23 @@ impl Store {
             (_, Presence::Rotten) => return self.lose(object, Some(token)),
             (_, Presence::Absent) => return Attempt::Later,
         };
-        self.promises.end_all(writer, object, versions.range());
+        self.promises.end_all(requester, object, versions.range());
         let has_places = self.space.has(plan.needs_extent(), plan.needs_table()) || self.is_freeing_space();
         let amount = self.added(&plan);
         let fits = has_places
-            && !self.promises.has_too_many(writer)
-            && self.admission(writer, amount, allowance) != Admission::Refused;
+            && !self.promises.has_too_many(requester)
+            && self.admission(requester, amount, allowance) != Admission::Refused;
         if fits {
-            self.promises.make(object, versions, Promise { writer, amount, until });
+            self.promises.make(object, versions, Promise { requester, amount, until });
         }
-        self.done.push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(writer, versions)) }));
+        self.done
+            .push_back((token, if fits { Ok(Done::Ok) } else { Err(self.refusal(requester, versions)) }));
         Attempt::Over
     }
 
     /// A guest discards in order to free space, so a discard that lacks only the ballast waits and does not fail.
-    fn refusal(&self, writer: Writer, blocks: &Blocks) -> OpError {
-        let is_discard = writer != Writer::Local && !blocks.versions().any(Version::has_data);
+    fn refusal(&self, requester: Requester, blocks: &Blocks) -> OpError {
+        let is_discard = requester != Requester::Local && !blocks.versions().any(Version::has_data);
         if is_discard && (self.ios.waits_for_space() || self.space.limits.lacks_ballast(self.stored())) {
             OpError::AwaitsSpace
         } else {

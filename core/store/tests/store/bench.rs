@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store::{Done, Inspection, MemoryDevice, Op, OpError, Owner, Settings, Store};
+use paddock_store::{Inspection, Settings, Store};
+use paddock_store_api::{BlockStore, Done, Identity, MemoryDevice, Op, OpError};
 use paddock_types::{
     Allowance, BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, SlotId, Stamp, StoreId,
     Time, Version,
@@ -12,7 +13,7 @@ use crate::model::{SlotModel, build, object};
 
 pub(crate) const MIB: u64 = 1 << 20;
 pub(crate) const FIRST: BlockRange = BlockRange { start: 0, end: 1 };
-pub(crate) const OWNER: Owner = Owner { cluster: 7, node: NodeId(1) };
+pub(crate) const IDENTITY: Identity = Identity { cluster: 7, node: NodeId(1) };
 
 pub(crate) struct Bench {
     pub(crate) store: Store,
@@ -21,7 +22,7 @@ pub(crate) struct Bench {
 }
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
-    Settings::new(OWNER, StoreId(99), capacity_bytes)
+    Settings::new(IDENTITY, StoreId(99), capacity_bytes)
 }
 
 pub(crate) fn version(sequence: u64, content: Content) -> Version {

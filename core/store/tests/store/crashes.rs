@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, HashSet};
 use std::io;
 
-use paddock_store::{Action, Device, Done, Inspection, MemoryDevice, Op, OpError, Outcome, Store};
+use paddock_store::{Inspection, Store};
+use paddock_store_api::{Action, BlockStore, Device, Done, MemoryDevice, Op, OpError, Outcome};
 use paddock_types::{BlockRange, Content, Digest, Losses, ObjectId, SlotId};
 
 use crate::for_each_seed;

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use paddock_store::{Done, Op, OpError, Room, Settings, Writer};
+use paddock_store::Settings;
+use paddock_store_api::{BlockStore, Done, FileSystemSpace, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
 use paddock_types::{Allowance, BlockRange, Blocks, GatewayId, LayerId, Peer, SlotId, Time};
 
@@ -10,7 +11,7 @@ use crate::bench::{Bench, FIRST, MIB, settings, version, write};
 use crate::model::{build, object};
 
 fn attempt_for(bench: &mut Bench, gateway: &str, op: Op) -> Result<Done, OpError> {
-    bench.store.submit_for(Writer::Gateway(Peer::Gateway(GatewayId::of(gateway))), 0, op);
+    bench.store.submit_for(Requester::Gateway(Peer::Gateway(GatewayId::of(gateway))), 0, op);
     bench.settle();
     bench.store.poll_done().expect("the operation finishes").1
 }
@@ -39,7 +40,10 @@ fn stamps_without_data_count_against_the_file_system() {
     let mut bench = Bench::new(settings(1024 * MIB).tiny());
     let size = 32 * MIB;
     let stored = scatter_zeroes(&mut bench, |bench| {
-        bench.store.set_room(Room { free_bytes: size - bench.device_bytes(), ballast_bytes: 0 });
+        bench.store.set_file_system_space(FileSystemSpace {
+            free_bytes: size - bench.device_bytes(),
+            overflow_bytes: 0,
+        });
     });
     assert!(stored > 1000 && bench.device_bytes() < size && bench.store.fill().file_system > 95);
 }
@@ -48,8 +52,9 @@ fn stamps_without_data_count_against_the_file_system() {
 fn a_store_that_is_short_of_room_refills_what_it_has_deleted_if_that_is_still_free() {
     let mut bench = Bench::new(Settings { backlog_bytes: 64 * MIB, ..settings(1024 * MIB) });
     let whole = |index| write(object(0, 0, index), 0..1024, version(1, Data));
-    let leave =
-        |bench: &mut Bench, free_bytes| bench.store.set_room(Room { free_bytes, ballast_bytes: 16 * MIB });
+    let leave = |bench: &mut Bench, free_bytes| {
+        bench.store.set_file_system_space(FileSystemSpace { free_bytes, overflow_bytes: 16 * MIB })
+    };
     (0..4).for_each(|index| bench.apply(whole(index)));
     leave(&mut bench, 64 * MIB);
     assert_eq!(bench.attempt(whole(4)), Err(OpError::Full));
@@ -63,7 +68,7 @@ fn a_store_that_is_short_of_room_refills_what_it_has_deleted_if_that_is_still_fr
 
 #[test]
 fn the_limit_on_objects_shows_and_keeps_a_reserve() {
-    let mut bench = Bench::new(Settings { most_objects: 320, ..settings(1024 * MIB) });
+    let mut bench = Bench::new(Settings { max_objects: 320, ..settings(1024 * MIB) });
     let small = |index| write(object(0, 0, index), 0..1, version(1, Data));
     assert_eq!((0..).find(|&index| bench.attempt(small(index)).is_err()), Some(310));
     assert_eq!((bench.store.fill().objects, bench.store.free_bytes(Allowance::Ordinary)), (97, 0));
@@ -75,7 +80,7 @@ fn the_limit_on_objects_shows_and_keeps_a_reserve() {
 #[test]
 fn a_gateway_s_promises_leave_most_of_the_free_space_to_the_others() {
     let mut bench = Bench::new(settings(64 * MIB));
-    let promise = |index| Op::Promise {
+    let promise = |index| Op::Reserve {
         object: object(0, 0, index),
         versions: build(BlockRange::OBJECT, false, |_| version(1, Data)),
         allowance: Allowance::WholeReserve,
@@ -92,7 +97,7 @@ fn a_gateway_s_promises_leave_most_of_the_free_space_to_the_others() {
 fn abandoned_writes_reserve_room_for_their_blocks_only_once() {
     let mut bench = Bench::new(settings(64 * MIB));
     for attempt in 1..200 {
-        let promise = Op::Promise {
+        let promise = Op::Reserve {
             object: object(0, 0, 0),
             versions: build(BlockRange::new(attempt, attempt + 256), false, |_| {
                 version(attempt.into(), Data)
@@ -125,7 +130,7 @@ fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it() {
 fn heavy_overwriting_on_a_full_file_system_leaves_enough_ballast_to_delete() {
     let mut bench = Bench::new(settings(1024 * MIB));
     (0..16).for_each(|index| bench.apply(write(object(0, 0, index), 0..1024, version(1, Data))));
-    let left = Room { free_bytes: 0, ballast_bytes: bench.store.wanted_ballast_bytes() };
+    let left = FileSystemSpace { free_bytes: 0, overflow_bytes: bench.store.wanted_overflow_bytes() };
     bench.device.fill_file_system(Time::ZERO, left, Duration::ZERO);
     bench.lose_power();
     // `Driver::open` tells the store about its file system before any write. This device does so at its first step.
@@ -149,7 +154,7 @@ fn a_store_whose_checkpoint_finds_no_space_refuses_writes_serves_reads_and_goes_
     let overwrite = |sequence| write(object(0, 0, 0), 0..1, version(sequence, Data));
     // The journal gets enough pages, so that only the catalogue needs new ones.
     (1..400).for_each(|sequence| bench.apply(overwrite(sequence)));
-    bench.device.fill_file_system(Time::ZERO, Room::default(), Duration::from_secs(1));
+    bench.device.fill_file_system(Time::ZERO, FileSystemSpace::default(), Duration::from_secs(1));
     bench.device.run(Time::ZERO + Duration::from_secs(1), &mut bench.store).unwrap();
     let refused = (400..1000).find(|&sequence| bench.attempt(overwrite(sequence)) == Err(OpError::Full));
     let last = version(refused.expect("the writes are refused at last") - 1, Data);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_store::Op;
+use paddock_store_api::Op;
 use paddock_types::{
     BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Digest, Epoch, LayerId, ObjectId, SlotId, Stamp, Version,
 };
@@ -65,7 +65,7 @@ impl SlotModel {
 pub(crate) fn slot_of(op: &Op) -> Option<SlotId> {
     match *op {
         Op::Write { object: ObjectId { slot, .. }, .. }
-        | Op::Promise { object: ObjectId { slot, .. }, .. }
+        | Op::Reserve { object: ObjectId { slot, .. }, .. }
         | Op::Release { object: ObjectId { slot, .. }, .. }
         | Op::Read { slot, .. }
         | Op::BeginAssignment { slot, .. }

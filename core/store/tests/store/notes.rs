@@ -1,7 +1,8 @@
 //! Small writes leave their table pages alone, and nothing is the worse for it.
 
 use fastrand::Rng;
-use paddock_store::{Action, Op, Settings};
+use paddock_store::Settings;
+use paddock_store_api::{Action, BlockStore, Op};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, Epoch, Losses, SlotId};
 
@@ -37,7 +38,7 @@ fn scatter(bench: &mut Bench, objects: u32, writes: u64) -> usize {
             }
             bench
                 .store
-                .complete(io.id, paddock_store::Device::perform(&mut bench.device, &io.action).unwrap());
+                .complete(io.id, paddock_store_api::Device::perform(&mut bench.device, &io.action).unwrap());
         }
         bench.store.poll_done().unwrap().1.unwrap();
     }

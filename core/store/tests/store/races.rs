@@ -2,7 +2,8 @@
 
 use std::io;
 
-use paddock_store::{Action, Device, Done, Inspection, Io, MemoryDevice, Op, OpError, Outcome, Store};
+use paddock_store::{Inspection, Store};
+use paddock_store_api::{Action, BlockStore, Device, Done, Io, MemoryDevice, Op, OpError, Outcome};
 use paddock_types::Content::{Data, Zero};
 use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time};
 

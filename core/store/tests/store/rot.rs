@@ -1,7 +1,8 @@
 //! Damage anywhere on the device is mended, shown as a damaged block, or listed as a loss.
 
 use fastrand::Rng;
-use paddock_store::{Action, Device, MemoryDevice, Op, OpError, OpenError, Outcome, Store};
+use paddock_store::Store;
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError, OpenError, Outcome};
 use paddock_types::{Content, Epoch, Losses, StoreId, Version};
 
 use crate::bench::{Bench, version, write};
@@ -93,7 +94,7 @@ fn rot_under_a_running_store_never_reaches_a_reader() {
         }
         workload.settle();
         for (_, result) in &workload.history {
-            let Some(Ok(paddock_store::Done::Blocks(blocks))) = result else { continue };
+            let Some(Ok(paddock_store_api::Done::Blocks(blocks))) = result else { continue };
             for (block, version, data) in blocks.iter() {
                 assert!(data.is_none_or(|data| data == crate::model::data_of(version.stamp, block)));
             }

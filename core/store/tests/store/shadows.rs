@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use paddock_store::{Action, Device, MemoryDevice, Op, OpError};
+use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{BlockRange, LayerId, SlotId, Time};
 
@@ -81,7 +81,7 @@ fn the_shadow_of_a_writer_that_stops_is_folded_and_of_one_that_goes_on_is_not() 
     let (home, mut now) = (bench.offset_of(object(0, 0, 0)), Time::ZERO);
     let mut wait = |bench: &mut Bench| {
         now += Duration::from_millis(600);
-        bench.store.lapse(now);
+        bench.store.expire(now);
         checkpoint(bench);
         bench.offset_of(object(0, 0, 0)) == home
     };
@@ -99,7 +99,7 @@ fn the_space_that_shadows_took_is_given_back_once_no_more_begin() {
     overwrite(&mut bench, 0..4, 0..1024, 2);
     overwrite(&mut bench, 0..1, 0..512, 3);
     let taken = [0, 4, 5].map(|seconds| {
-        bench.store.lapse(Time::ZERO + Duration::from_secs(seconds));
+        bench.store.expire(Time::ZERO + Duration::from_secs(seconds));
         bench.settle();
         bench.device_bytes() / MIB
     });

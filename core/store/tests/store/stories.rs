@@ -2,15 +2,17 @@
 
 use std::collections::VecDeque;
 
-use paddock_store::{
-    Action, Device, Done, MemoryDevice, Op, OpError, OpenError, Owner, Room, Settings, Store, Writer,
+use paddock_store::{Settings, Store};
+use paddock_store_api::{
+    Action, BlockStore, Device, Done, FileSystemSpace, Identity, MemoryDevice, Op, OpError, OpenError,
+    Requester,
 };
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{
     Allowance, BlockRange, Epoch, GatewayId, LayerId, Losses, NodeId, ObjectIndex, Peer, SlotId, Time,
 };
 
-use crate::bench::{Bench, FIRST, MIB, OWNER, read, settings, version, write};
+use crate::bench::{Bench, FIRST, IDENTITY, MIB, read, settings, version, write};
 use crate::crashes::Dying;
 use crate::model::{build, object};
 
@@ -103,7 +105,7 @@ fn room_that_is_promised_goes_to_no_other_write_until_it_is_released_or_lapses()
     let mut bench = Bench::new(settings(64 * MIB));
     let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
     let (versions, until) = (build(BlockRange::OBJECT, false, |_| version(1, Data)), Time::from_micros(9));
-    let promise = |index| Op::Promise {
+    let promise = |index| Op::Reserve {
         object: object(0, 0, index),
         versions: versions.clone(),
         allowance: Allowance::Ordinary,
@@ -116,7 +118,7 @@ fn room_that_is_promised_goes_to_no_other_write_until_it_is_released_or_lapses()
     bench.apply(Op::Release { object: object(0, 0, 1), versions: versions.clone() });
     bench.apply(fill(15));
     assert_eq!(bench.attempt(fill(16)), Err(OpError::Full));
-    bench.store.lapse(until);
+    bench.store.expire(until);
     bench.apply(fill(16));
 }
 
@@ -126,9 +128,10 @@ fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it() {
     let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
     let mut refused_at = |file_system_bytes: u64, from| {
         let refused = (from..).find(|&index| {
-            bench
-                .store
-                .set_room(Room { free_bytes: file_system_bytes - bench.device_bytes(), ballast_bytes: 0 });
+            bench.store.set_file_system_space(FileSystemSpace {
+                free_bytes: file_system_bytes - bench.device_bytes(),
+                overflow_bytes: 0,
+            });
             bench.attempt(fill(index)) == Err(OpError::Full)
         });
         assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");
@@ -252,7 +255,7 @@ fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() 
     bench.apply(write(object, 0..1, version(2, Data)));
     bench.reopen();
     bench.reopen();
-    let paddock_store::Outcome::Read(stale) = stale else { panic!("not read") };
+    let paddock_store_api::Outcome::Read(stale) = stale else { panic!("not read") };
     bench.device.perform(&Action::Write { offset, parts: [stale].into() }).unwrap();
 
     assert_eq!(bench.read(object, BlockRange::OBJECT), Err(OpError::LostStamps));
@@ -268,23 +271,23 @@ fn a_table_page_that_the_device_failed_to_write_is_a_loss_until_the_next_boot() 
 
 #[test]
 fn what_is_not_ours_is_refused_untouched() {
-    let refusal = |device: &MemoryDevice, owner| {
+    let refusal = |device: &MemoryDevice, identity| {
         let mut read_only = Dying { device: &mut device.clone(), changes_left: 0 };
-        Store::open(&mut read_only, Settings { owner, ..settings(64 * MIB) }).unwrap_err()
+        Store::open(&mut read_only, Settings { identity, ..settings(64 * MIB) }).unwrap_err()
     };
     let ours = Bench::new(settings(64 * MIB)).device;
-    assert!(matches!(refusal(&ours, Owner { cluster: 8, ..OWNER }), OpenError::OtherCluster { .. }));
-    assert!(matches!(refusal(&ours, Owner { node: NodeId(2), ..OWNER }), OpenError::OtherNode { .. }));
-    assert!(matches!(refusal(&MemoryDevice::fixed(1, 8 * MIB), OWNER), OpenError::TooSmall { .. }));
+    assert!(matches!(refusal(&ours, Identity { cluster: 8, ..IDENTITY }), OpenError::OtherCluster { .. }));
+    assert!(matches!(refusal(&ours, Identity { node: NodeId(2), ..IDENTITY }), OpenError::OtherNode { .. }));
+    assert!(matches!(refusal(&MemoryDevice::fixed(1, 8 * MIB), IDENTITY), OpenError::TooSmall { .. }));
 
     let mut ext4 = MemoryDevice::new(1);
     ext4.damage(1080, &[0x53, 0xEF]);
-    assert!(matches!(refusal(&ext4, OWNER), OpenError::Foreign));
+    assert!(matches!(refusal(&ext4, IDENTITY), OpenError::Foreign));
 
     let mut newer = MemoryDevice::new(1);
     let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&[4], u64::from_le_bytes(*b"PDCKlabl"));
     newer.damage(0, &[b"PDCK", &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), &[4]].concat());
-    assert!(matches!(refusal(&newer, OWNER), OpenError::NewerFormat { found: 4, known: 1 }));
+    assert!(matches!(refusal(&newer, IDENTITY), OpenError::NewerFormat { found: 4, known: 1 }));
 }
 
 #[test]
@@ -305,7 +308,7 @@ fn a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read
     bench.apply(write(flooded, 0..256, version(1, Data)));
     bench.apply(write(quiet, 0..1, version(1, Data)));
     bench.reopen();
-    let gateway = |name| Writer::Gateway(Peer::Gateway(GatewayId::of(name)));
+    let gateway = |name| Requester::Gateway(Peer::Gateway(GatewayId::of(name)));
     // The tables are then in memory, and the data is not.
     bench.read(flooded, BlockRange::new(0, 256)).unwrap();
     bench.read(quiet, FIRST).unwrap();

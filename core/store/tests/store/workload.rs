@@ -1,7 +1,8 @@
 //! Random operations that collide often, with a record of what became of each.
 
 use fastrand::Rng;
-use paddock_store::{Done, MemoryDevice, Op, OpError, Settings};
+use paddock_store::Settings;
+use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError};
 use paddock_types::{
     Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
 };
@@ -75,7 +76,7 @@ impl Workload {
         if self.random.u8(..64) == 0 {
             self.bench.store.prepare_scrub();
         }
-        self.bench.store.lapse(Time::from_micros(self.counter * 100_000));
+        self.bench.store.expire(Time::from_micros(self.counter * 100_000));
         let slot = self.random.usize(..self.streams.len());
         let object = object(SLOTS[slot].0, 0, 0);
         let start = match self.random.u8(..32) {

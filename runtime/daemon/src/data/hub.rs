@@ -22,7 +22,7 @@ use crate::shared::{DataPath, FIRST, MOST_THREADS};
 pub(super) struct Hub {
     handle: Handle,
     data: Arc<DataPath>,
-    pub(super) replica: ReplicaTask,
+    pub(super) replica: ReplicaTask<Store>,
     pub(super) driver: Driver,
     views: Subscription,
     posts: [Unsent<Post>; MOST_THREADS],

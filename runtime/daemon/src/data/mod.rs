@@ -14,7 +14,8 @@ use mio::Token;
 use paddock_credentials::Credential;
 use paddock_device::Driver;
 use paddock_event_loop::Turns;
-use paddock_store::{Owner, Settings, Store};
+use paddock_store::{Settings, Store};
+use paddock_store_api::Identity;
 use paddock_types::{NodeId, StoreId};
 
 use self::hub::Hub;
@@ -39,7 +40,7 @@ impl OpenStore {
         clock: Clock,
     ) -> Result<(Self, Arc<DataPath>), DaemonError> {
         let cluster = u64::from_le_bytes(*credential.authority().0.first_chunk().expect("it has 32 bytes"));
-        let owner = Owner { cluster, node: NodeId::of(&credential.identity().name) };
+        let owner = Identity { cluster, node: NodeId::of(&credential.identity().name) };
         let settings = Settings::new(owner, StoreId(rand::random()), node.capacity_bytes);
         let (driver, store) = Driver::open(&store_path(node), settings)?;
         let turns = Turns::new(clock)?;

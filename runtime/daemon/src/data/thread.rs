@@ -12,6 +12,7 @@ use paddock_net::{Lane, LinkEvent, Links};
 use paddock_process::ToReplica;
 use paddock_replica::Caller;
 use paddock_store::Store;
+use paddock_store_api::BlockStore;
 use paddock_types::{Peer, Time};
 use paddock_wire::{Reply, Request};
 use tracing::{debug, warn};
@@ -166,7 +167,8 @@ impl DataThread<'_> {
         let mut hub = self.common.hold();
         let (mut slice, mut performed) = (hub.driver.slice(), true);
         while performed {
-            (hub, performed) = self.common.step(hub, |driver, store| driver.tend(store, &mut slice))?;
+            (hub, performed) =
+                self.common.step(hub, |driver, store| driver.drive_background(store, &mut slice))?;
         }
         if !slice.is_spent() {
             return Ok(if hub.replica.machine().store().has_done() {

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use paddock_store::Outcome;
+use paddock_store_api::Outcome;
 
 use self::medium::{Medium, PAGE, PAGE_BYTES, Page};
 use self::table::{GROUP_BYTES, GROUP_SLOTS};

@@ -6,7 +6,7 @@ use std::io;
 use std::rc::Rc;
 
 use fastrand::Rng;
-use paddock_store::Outcome;
+use paddock_store_api::Outcome;
 
 use super::medium::{Medium, PAGE, PAGE_BYTES, Page};
 use super::table::{GROUP_BYTES, copies_of};

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token};
-use paddock_device::{Driver, Engine};
-use paddock_store::{Done, Op, Owner, Settings, Store};
+use paddock_device::{Backend, Driver};
+use paddock_store::{Settings, Store};
+use paddock_store_api::{BlockStore, Done, Identity, Op};
 use paddock_types::{
     Allowance, BlockRange, Blocks, Content, Generation, NodeId, ObjectId, Stamp, StoreId, Version,
 };
@@ -20,7 +21,7 @@ pub(crate) struct Loop {
 }
 
 pub(crate) fn settings(capacity_bytes: u64) -> Settings {
-    Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(1), capacity_bytes)
+    Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(1), capacity_bytes)
 }
 
 /// Zeroes the blocks if there is no data.
@@ -31,8 +32,8 @@ pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: By
 }
 
 impl Loop {
-    pub(crate) fn open(path: &Path, settings: Settings, engine: Option<Engine>) -> Self {
-        let (driver, store) = Driver::open_with(path, settings, engine).unwrap();
+    pub(crate) fn open(path: &Path, settings: Settings, backend: Option<Backend>) -> Self {
+        let (driver, store) = Driver::open_with(path, settings, backend).unwrap();
         let poll = Poll::new().unwrap();
         driver.register(poll.registry(), Token(0)).unwrap();
         Self { driver, store, poll, events: Events::with_capacity(4) }
@@ -48,7 +49,7 @@ impl Loop {
             finished(token, result.unwrap());
         }
         let mut slice = self.driver.slice();
-        while let Some(batch) = self.driver.tend(&mut self.store, &mut slice).unwrap() {
+        while let Some(batch) = self.driver.drive_background(&mut self.store, &mut slice).unwrap() {
             batch.perform().unwrap().hand_to(&mut self.store);
         }
         if !(had_results || slice.is_spent() || self.store.has_done()) {

@@ -9,7 +9,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_store::{Device, Done, Inspection, MemoryDevice, Op, OpError, Owner, Room, Settings, Store};
+use paddock_store::{Inspection, Settings, Store};
+use paddock_store_api::{BlockStore, Device, Done, FileSystemSpace, Identity, MemoryDevice, Op, OpError};
 use paddock_types::{
     Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId,
     OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, StoreId, Time, Version,
@@ -58,9 +59,9 @@ pub fn run(bytes: &[u8]) -> Reached {
             0..144 => bench.write(input),
             144..192 => bench.run(usize::MAX),
             192..196 if bench.device.fixed_bytes().is_none() => {
-                let left = Room {
+                let left = FileSystemSpace {
                     free_bytes: u64::from(input.byte()) << 12,
-                    ballast_bytes: bench.store.wanted_ballast_bytes(),
+                    overflow_bytes: bench.store.wanted_overflow_bytes(),
                 };
                 bench.device.fill_file_system(bench.now, left, TICK * 4);
             }
@@ -92,7 +93,7 @@ pub fn run(bytes: &[u8]) -> Reached {
 
 /// `start` differs each time, as the id that a node draws does.
 fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
-    let settings = Settings::new(Owner { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
+    let settings = Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
     Store::open(device, settings).ok()
 }
 
@@ -175,7 +176,7 @@ impl Bench {
     /// Lets the drive finish so many operations.
     fn run(&mut self, operations: usize) {
         self.now += TICK;
-        self.store.lapse(self.now);
+        self.store.expire(self.now);
         let mut step = || self.device.step(self.now, &mut self.store).expect("no sync fails");
         _ = (0..operations).all(|_| step());
         while let Some((token, result)) = self.store.poll_done() {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use paddock_membership::{AssignedReplica, Disk};
+use paddock_store_api::BlockStore;
 use paddock_types::{Blocks, Content, DiskId, ObjectId, Version};
 
 use super::Violation;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use paddock_consensus::Write;
 use paddock_membership::Disk;
-use paddock_store::{Done, InspectedBlock, MemoryDevice, Op, OpenError, Settings, Store};
+use paddock_store::{InspectedBlock, Settings, Store};
+use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpenError};
 use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BLOCKS, ObjectId, ObjectIndex, Time, Version};
 
 use crate::rng::Rng;
@@ -75,7 +76,7 @@ impl Inspection {
     pub(crate) fn of(device: &MemoryDevice, settings: Settings) -> Result<Self, OpenError> {
         let mut device = device.clone();
         device.lose_power();
-        device.sync_soundly();
+        device.cancel_sync_failure();
         device.free_file_system();
         device.set_delay(Duration::ZERO);
         Ok(Self { store: Store::open(&mut device, settings)?, device })

@@ -12,7 +12,8 @@ use paddock_process::{
     ReplicaEffect, ReplicaTask, Reports, Unsent,
 };
 use paddock_replica::Replica;
-use paddock_store::{MemoryDevice, Store};
+use paddock_store::Store;
+use paddock_store_api::{BlockStore, MemoryDevice};
 use paddock_types::{
     Allowance, DiskId, GatewayId, Generation, NodeId, OBJECT_BYTES, Peer, Position, Time, Watermark,
 };
@@ -38,7 +39,7 @@ pub(crate) struct Process {
     node: Option<NodeId>,
     /// The store, until the first view lets a replica take it.
     store: Option<Store>,
-    replica: Option<ReplicaTask>,
+    replica: Option<ReplicaTask<Store>>,
     /// The latest lease to have reached the data thread.
     replica_lease: Time,
     pub(crate) gateway: Option<Gateway>,
@@ -135,7 +136,7 @@ impl Process {
     }
 
     /// `None` on a gateway, and until the process has a view.
-    pub(crate) fn replica(&self) -> Option<&Replica> {
+    pub(crate) fn replica(&self) -> Option<&Replica<Store>> {
         self.replica.as_ref().map(ReplicaTask::machine)
     }
 

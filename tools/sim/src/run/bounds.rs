@@ -17,12 +17,12 @@ impl Setup {
 
     /// What each batch waits for besides: the incoming replica gathers its notices, and the leader spaces epochs out.
     pub(super) fn time_to_hand_over(&self, batches: u64) -> Duration {
-        times(self.tunings.replica.notice_delay + self.tunings.group.epoch_gap, batches)
+        times(self.tunings.replica.report_delay + self.tunings.group.epoch_gap, batches)
     }
 
     /// A resync has only so many pages under way at a time.
     pub(super) fn time_to_copy(&self, pages: u64) -> Duration {
-        times(self.round_trip(), pages / self.tunings.replica.steps_per_pass as u64)
+        times(self.round_trip(), pages / self.tunings.replica.max_steps_per_session as u64)
     }
 
     /// A gateway has one slice of a disk under way, or as many blocks as its scheduler and its links both allow.

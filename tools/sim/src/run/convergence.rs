@@ -2,6 +2,7 @@
 
 use paddock_membership::{Intent, MemberState};
 use paddock_replica::Replica;
+use paddock_store_api::BlockStore;
 use paddock_types::{NodeId, SlotId};
 
 use crate::world::World;

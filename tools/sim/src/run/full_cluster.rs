@@ -3,6 +3,7 @@
 use std::iter;
 
 use paddock_membership::Disk;
+use paddock_store_api::BlockStore;
 use paddock_types::{Allowance, BLOCK_BYTES, NodeId};
 
 use super::Run;

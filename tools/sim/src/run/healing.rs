@@ -86,7 +86,7 @@ impl Run {
         world.interceptors.clear();
 
         for host in world.all() {
-            world.hosts[host.0].media.device.sync_soundly();
+            world.hosts[host.0].media.device.cancel_sync_failure();
             world.start(host)?;
             world.suspend(host, Thread::ALL, world.now());
             world.hang_drive(host, world.now());

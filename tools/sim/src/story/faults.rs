@@ -1,5 +1,6 @@
 //! What can be done to the cluster of a story.
 
+use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
 
 use super::{Block, Cluster, Ending, HostId, Thread, Traffic};
@@ -97,7 +98,7 @@ impl Cluster {
 
     pub fn takes_requests(&self, node: HostId) -> bool {
         let process = self.world.host(node).process.as_ref();
-        process.and_then(|process| process.replica()).is_some_and(|replica| replica.is_admitted())
+        process.and_then(|process| process.replica()).is_some_and(|replica| replica.has_rejoined())
     }
 
     /// As [`Self::launch`], with a store of this size.

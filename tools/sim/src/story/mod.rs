@@ -28,6 +28,7 @@ use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
 use paddock_membership::{Command, Disk, Health, Heard, Member, Slot, State};
 use paddock_replica::Counters;
+use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
 
 pub use self::faults::{Backup, Interception};

@@ -4,7 +4,8 @@ use std::io::ErrorKind;
 
 use paddock_consensus::Config;
 use paddock_membership::Session;
-use paddock_store::{OpenError, Owner, Room, Settings, Store};
+use paddock_store::{Settings, Store};
+use paddock_store_api::{BlockStore, FileSystemSpace, Identity, OpenError};
 use paddock_types::{BLOCK_BYTES, NodeId, StoreId, Time};
 
 use super::{Observation, World};
@@ -110,12 +111,12 @@ impl World {
     pub(crate) fn fill_drive(&mut self, host: HostId, fault: Fault, free_blocks: u64) {
         trace!(self, Events, "the file system of {} fills: {fault:?}", self.host(host).name);
         let replica = self.host(host).process.as_ref().and_then(|process| process.replica());
-        let ballast_bytes = match fault {
+        let overflow_bytes = match fault {
             Fault::ExhaustedDrive => 0,
-            _ => replica.map_or(Store::LEAST_BALLAST_BYTES, |replica| replica.store().wanted_ballast_bytes()),
+            _ => replica.map_or(Store::MIN_OVERFLOW_BYTES, |replica| replica.store().wanted_overflow_bytes()),
         };
         let (now, period) = (self.now(), self.lease() / 4);
-        let left = Room { free_bytes: free_blocks * BLOCK_BYTES as u64, ballast_bytes };
+        let left = FileSystemSpace { free_bytes: free_blocks * BLOCK_BYTES as u64, overflow_bytes };
         self.hosts[host.0].media.device.fill_file_system(now, left, period);
     }
 
@@ -131,7 +132,7 @@ impl World {
     pub(crate) fn inspect_device(
         &self,
         host: HostId,
-        device: &paddock_store::MemoryDevice,
+        device: &paddock_store_api::MemoryDevice,
     ) -> Result<Inspection, OpenError> {
         let node = self.host(host).node().expect("only nodes have stores");
         Inspection::of(device, self.store_settings(host, node, StoreId::default()))
@@ -172,7 +173,7 @@ impl World {
 
     fn store_settings(&self, host: HostId, node: NodeId, fresh_id: StoreId) -> Settings {
         let capacity_bytes = self.setup.capacity_bytes * self.setup.sizes[host.0 % self.setup.sizes.len()];
-        let settings = Settings::new(Owner { cluster: 1, node }, fresh_id, capacity_bytes);
+        let settings = Settings::new(Identity { cluster: 1, node }, fresh_id, capacity_bytes);
         if self.setup.tiny_stores { settings.tiny() } else { settings }
     }
 }

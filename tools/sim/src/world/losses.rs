@@ -7,7 +7,7 @@ use std::iter;
 
 use bytes::Bytes;
 use paddock_membership::{BlockId, Disk, Member, MemberState, State, View};
-use paddock_store::MemoryDevice;
+use paddock_store_api::{BlockStore, MemoryDevice};
 use paddock_types::{
     BLOCK_BYTES, Content, Losses, NodeId, OBJECT_BYTES, ObjectId, ObjectIndex, SlotId, Time, Watermark,
 };

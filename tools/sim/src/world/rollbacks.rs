@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::iter;
 
 use paddock_membership::{AssignedReplica, Disk, State};
+use paddock_store_api::BlockStore;
 use paddock_types::{DiskId, Epoch, Generation, Lineage, NodeId, ObjectId, SlotId, Stamp, Time, Version};
 
 use super::World;

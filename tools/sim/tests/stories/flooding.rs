@@ -9,7 +9,8 @@ use crate::{MOMENT, monday};
 
 #[test]
 fn a_gateway_that_fills_a_store_s_queue_leaves_capacity_for_another() {
-    let (mut cluster, guest, block) = monday(Sim::new().tune(|tuning| tuning.replica.store_bytes = 64 << 10));
+    let (mut cluster, guest, block) =
+        monday(Sim::new().tune(|tuning| tuning.replica.max_store_bytes = 64 << 10));
     let ([node, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
     // A ping is answered only after the writes before it, so each now stays in the queue.
@@ -27,7 +28,7 @@ fn a_gateway_that_fills_a_store_s_queue_leaves_capacity_for_another() {
 
 #[test]
 fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_capacity_for_another_s_to_wait() {
-    let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hold_bytes = 64 << 10));
+    let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.max_held_bytes = 64 << 10));
     let ([node, ..], next) = (cluster.replicas(block), cluster.state().epoch().next());
     let (honest, hostile) = (cluster.gateway(1), cluster.gateway(2));
     cluster.flood(hostile, node, next.next(), &RequestBody::Ping);

@@ -23,7 +23,7 @@ fn two_small_replicas(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
 /// Replicas that give no warning, as when something else fills their file systems at a stroke.
 fn without_warning() -> Sim {
     Sim::new().tune(|tunings| {
-        tunings.replica.plenty_bytes = 0;
+        tunings.replica.low_space_bytes = 0;
         // A read that finds a replica late leaves it out, and with it the write that these stories are about.
         tunings.gateway.hedge_min = tunings.gateway.hedge_max;
     })
@@ -175,7 +175,7 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
 
 #[test]
 fn a_write_that_fails_for_lack_of_space_is_resolved_by_the_next_read() {
-    let unwarned = Sim::new().tune(|tunings| tunings.replica.plenty_bytes = 0);
+    let unwarned = Sim::new().tune(|tunings| tunings.replica.low_space_bytes = 0);
     let (mut cluster, guest, block, [roomy, first, second]) = two_small_replicas(unwarned);
     cluster.intercept_all(Traffic::Resyncs);
     cluster.intercept_all(Traffic::ConsistencyChecks);

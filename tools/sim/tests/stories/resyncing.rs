@@ -9,7 +9,7 @@ use crate::{MOMENT, begin_move, minutes, monday, seven_nodes, strand_tuesday};
 
 #[test]
 fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
-    let patient = seven_nodes().tune(|tuning| tuning.replica.resend = minutes(5));
+    let patient = seven_nodes().tune(|tuning| tuning.replica.resend_interval = minutes(5));
     let (mut cluster, old, block) = monday(patient);
     let moving = begin_move(&mut cluster, block);
     moving.fill(&mut cluster);
@@ -141,7 +141,7 @@ fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_
     let mut cluster = Sim::new()
         .tune(|tunings| {
             let replica = &mut tunings.replica;
-            (replica.passes, replica.late, replica.retry) = (1, tick, tick / 5);
+            (replica.max_sessions, replica.late_after, replica.retry_delay) = (1, tick, tick / 5);
             (replica.anti_entropy_step, replica.anti_entropy_rest) = (tick, tick);
         })
         .start();
@@ -165,7 +165,7 @@ fn an_anti_entropy_pass_reaches_the_last_slot_although_its_peers_are_late_again_
 #[test]
 fn an_anti_entropy_pass_that_never_rests_does_not_hold_up_a_rebuild() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tunings| {
-        tunings.replica.passes = 1;
+        tunings.replica.max_sessions = 1;
         tunings.replica.anti_entropy_step = Duration::from_millis(2);
         tunings.replica.anti_entropy_rest = tunings.replica.anti_entropy_step;
     }));

@@ -709,7 +709,7 @@ fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
 /// Returns the block before those, and the first of them in which "wednesday" was refused.
 fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
     // Replicas that give no warning let a write reach the one that has room, and fail on the others.
-    let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.plenty_bytes = 0));
+    let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.low_space_bytes = 0));
     let [old, partner, behind] = cluster.replicas(first);
     let blocks = Vec::from_iter((1..=100).map(|number| first.plus(number)));
     cluster.run_for(cluster.lease() * 2);

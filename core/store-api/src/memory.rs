@@ -1,4 +1,6 @@
-//! A device in memory that does the worst that [`crate::Device`] allows, as chosen by a seed.
+//! A simulated device that misbehaves in every way that [`crate::Device`] allows, as chosen by a seed.
+//!
+//! It also plays the driver's part: it polls a store for I/O, and reports the file system's free space.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -8,21 +10,22 @@ use bytes::{Bytes, BytesMut};
 use fastrand::Rng;
 use paddock_types::Time;
 
-use crate::layout::{PAGE, PAGE_BYTES, SECTOR_BYTES};
-use crate::{Action, Device, Io, Outcome, Room, Store};
+use crate::{Action, BlockStore, Device, FileSystemSpace, Io, Outcome, PAGE_BYTES, SECTOR_BYTES};
+
+const PAGE: u64 = PAGE_BYTES as u64;
 
 static ZEROES: [u8; 1 << 18] = [0; 1 << 18];
 
-/// A clone shares its pages with the original, so it is a cheap way to roll a disk back.
+/// A clone shares its pages with the original, so cloning is a cheap way to simulate the rollback of a drive.
 #[derive(Clone, Debug)]
 pub struct MemoryDevice {
     random: Rng,
     fixed_bytes: Option<u64>,
-    longest_delay: Duration,
+    max_delay: Duration,
     fail_next_sync: bool,
     /// What reads see.
     current: Pages,
-    /// What is sure to outlast the power.
+    /// What is certain to survive a loss of power.
     durable: Pages,
     unsynced: VecDeque<Action>,
     /// How many writes and discards have left `unsynced`.
@@ -35,13 +38,13 @@ pub struct MemoryDevice {
 /// The file system under a sparse device, and the driver's part in watching it.
 #[derive(Clone, Copy, Debug)]
 struct FileSystem {
-    /// What other programs have left for the store's file and its ballast together.
+    /// What other programs have left for the store's file and its overflow area together.
     pages: u64,
-    /// The ballast is used up too.
+    /// The overflow area is used up too.
     is_exhausted: bool,
     /// How often the store is told of the free space, and when next.
     period: Duration,
-    next_look: Time,
+    next_report: Time,
 }
 
 #[derive(Clone, Debug)]
@@ -58,7 +61,7 @@ impl MemoryDevice {
         Self {
             random: Rng::with_seed(seed),
             fixed_bytes: None,
-            longest_delay: Duration::ZERO,
+            max_delay: Duration::ZERO,
             fail_next_sync: false,
             current: Pages::default(),
             durable: Pages::default(),
@@ -69,22 +72,22 @@ impl MemoryDevice {
         }
     }
 
-    /// One that behaves as a block device of this size.
+    /// A blank device that behaves as a block device of this size.
     pub fn fixed(seed: u64, bytes: u64) -> Self {
         Self { fixed_bytes: Some(bytes), ..Self::new(seed) }
     }
 
     /// From now on, each operation given to [`Self::run`] takes a random time up to this.
-    pub fn set_delay(&mut self, longest: Duration) {
-        self.longest_delay = longest;
+    pub fn set_delay(&mut self, max: Duration) {
+        self.max_delay = max;
     }
 
     /// Another program takes all of the file system but this much. The store hears of it within the period.
-    pub fn fill_file_system(&mut self, now: Time, left: Room, period: Duration) {
-        let pages = self.current.0.len() as u64 + (left.free_bytes + left.ballast_bytes) / PAGE;
-        let next_look = now + period.mul_f64(self.random.f64());
+    pub fn fill_file_system(&mut self, now: Time, left: FileSystemSpace, period: Duration) {
+        let pages = self.current.0.len() as u64 + (left.free_bytes + left.overflow_bytes) / PAGE;
+        let next_report = now + period.mul_f64(self.random.f64());
         self.file_system =
-            Some(FileSystem { pages, is_exhausted: left.ballast_bytes == 0, period, next_look });
+            Some(FileSystem { pages, is_exhausted: left.overflow_bytes == 0, period, next_report });
     }
 
     /// The other program deletes its files.
@@ -99,23 +102,24 @@ impl MemoryDevice {
         self.file_system.is_some_and(|file_system| file_system.pages < u64::MAX / PAGE)
     }
 
-    /// Whether another program has filled the file system, left no ballast, and not deleted its files since.
+    /// Whether another program has filled the file system, overflow area included, and not deleted its files
+    /// since.
     pub fn is_exhausted(&self) -> bool {
         self.file_system.is_some_and(|file_system| file_system.is_exhausted)
     }
 
     /// Takes the store's operations and finishes those that are due. Call it after every submission,
     /// and at [`Self::deadline`]. After an error the store must be dropped.
-    pub fn run(&mut self, now: Time, store: &mut Store) -> io::Result<()> {
+    pub fn run(&mut self, now: Time, store: &mut impl BlockStore) -> io::Result<()> {
         while self.step(now, store)? {}
         Ok(())
     }
 
     /// Like [`Self::run`], but finishes at most one operation, and says whether it did.
-    pub fn step(&mut self, now: Time, store: &mut Store) -> io::Result<bool> {
-        self.look(now, store);
+    pub fn step(&mut self, now: Time, store: &mut impl BlockStore) -> io::Result<bool> {
+        self.report_space(now, store);
         while let Some(io) = store.poll_io().or_else(|| store.poll_background_io()) {
-            let due = now + self.longest_delay.mul_f64(self.random.f64());
+            let due = now + self.max_delay.mul_f64(self.random.f64());
             self.in_flight.push(InFlight { io, due, covers: self.finished() });
         }
         let due: Vec<_> = (0..self.in_flight.len()).filter(|&at| self.in_flight[at].due <= now).collect();
@@ -126,15 +130,15 @@ impl MemoryDevice {
     }
 
     pub fn deadline(&self) -> Time {
-        let look = self.file_system.map(|file_system| file_system.next_look);
-        self.in_flight.iter().map(|flight| flight.due).chain(look).min().unwrap_or(Time::NEVER)
+        let report_space = self.file_system.map(|file_system| file_system.next_report);
+        self.in_flight.iter().map(|flight| flight.due).chain(report_space).min().unwrap_or(Time::NEVER)
     }
 
     /// The process dies but the machine stays up: what it had written is kept, though not yet durable.
     pub fn kill(&mut self) {
         if let Some(file_system) = &mut self.file_system {
-            // A driver looks as soon as it has opened the store.
-            file_system.next_look = Time::ZERO;
+            // A driver reports the free space as soon as it has opened the store.
+            file_system.next_report = Time::ZERO;
         }
         for InFlight { io, .. } in std::mem::take(&mut self.in_flight) {
             if matches!(io.action, Action::Write { .. } | Action::Discard { .. }) && self.random.bool() {
@@ -169,24 +173,26 @@ impl MemoryDevice {
     }
 
     /// Takes back [`Self::fail_next_sync`], if no sync has come since.
-    pub fn sync_soundly(&mut self) {
+    pub fn cancel_sync_failure(&mut self) {
         self.fail_next_sync = false;
     }
 
     /// Flips a random bit among all that is stored, and says in which byte.
-    pub fn rot(&mut self) -> Option<u64> {
+    pub fn flip_random_bit(&mut self) -> Option<u64> {
         let offset = self.random.choice(self.pages())? + self.random.u64(..PAGE);
         let bit = 1 << self.random.u8(..8);
         self.damage(offset, &[bit]);
         Some(offset)
     }
 
-    /// Flips the bits of the mask, which must lie within one page, behind the store's back.
+    /// Corrupts the device by flipping the bits of the mask, which must lie within one page.
     pub fn damage(&mut self, offset: u64, mask: &[u8]) {
         for pages in [&mut self.current, &mut self.durable] {
             pages.edit(offset / PAGE, |page| {
                 let bytes = page.iter_mut().skip((offset % PAGE) as usize);
-                bytes.zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+                for (byte, mask) in bytes.zip(mask) {
+                    *byte ^= mask;
+                }
             });
         }
     }
@@ -201,16 +207,20 @@ impl MemoryDevice {
         self.current.0.keys().map(|page| page * PAGE).collect()
     }
 
-    /// Refills the ballast, and tells the store what is left.
-    fn look(&mut self, now: Time, store: &mut Store) {
-        let Some(file_system) = self.file_system.as_mut().filter(|it| it.next_look <= now) else { return };
+    /// Refills the overflow area, and reports the remaining free space to the store.
+    fn report_space(&mut self, now: Time, store: &mut impl BlockStore) {
+        let Some(file_system) = self.file_system.as_mut().filter(|it| it.next_report <= now) else { return };
         let unused = file_system.pages.saturating_sub(self.current.0.len() as u64);
-        file_system.next_look = now + file_system.period;
-        let ballast_bytes = store.wanted_ballast_bytes().min(unused * PAGE);
-        store.set_room(Room { free_bytes: unused * PAGE - ballast_bytes, ballast_bytes });
+        file_system.next_report = now + file_system.period;
+        let overflow_bytes = store.wanted_overflow_bytes().min(unused * PAGE);
+        store.set_file_system_space(FileSystemSpace {
+            free_bytes: unused * PAGE - overflow_bytes,
+            overflow_bytes,
+        });
     }
 
-    /// The front of a write that does not fit even into the ballast. `None` if all of it fits.
+    /// The part of a write that fits, if the whole does not fit even into the overflow area. Otherwise
+    /// `None`.
     fn cut_short(&self, action: &Action) -> Option<Action> {
         let (Action::Write { offset, .. }, Some(file_system)) = (action, self.file_system) else {
             return None;

@@ -1,6 +1,17 @@
+//! Whose store it is, and the reasons why a store may refuse to open.
+
 use std::io;
 
-use crate::Owner;
+use paddock_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// The cluster and node that a store was formatted for. It opens for no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Any number that tells this cluster from others.
+    pub cluster: u64,
+    pub node: NodeId,
+}
 
 /// Why a store was not opened. Except after a device error, nothing has been written.
 #[derive(Debug, thiserror::Error)]
@@ -12,13 +23,13 @@ pub enum OpenError {
     #[error("its format is version {found}, and this program knows only {known}; upgrade Paddock")]
     NewerFormat { found: u32, known: u32 },
     #[error("it belongs to another cluster; use that cluster's credentials, or erase the store")]
-    OtherCluster { found: Owner },
+    OtherCluster { found: Identity },
     #[error("it belongs to another node (id {}); start it under that node's name, or erase it", found.node)]
-    OtherNode { found: Owner },
+    OtherNode { found: Identity },
     #[error("the device has {found} bytes, and the store needs {needed}")]
     TooSmall { found: u64, needed: u64 },
-    #[error("both copies of its index are damaged; a node started on it refills from the others")]
-    Ruined,
+    #[error("its metadata is corrupt beyond repair; a node started on it rebuilds from the other replicas")]
+    Unrecoverable,
     #[error("the device failed: {0}")]
     Device(#[from] io::Error),
 }

@@ -1,0 +1,76 @@
+//! The operations that a store asks of its device, and everything that it may assume about them.
+//!
+//! Operations in flight may finish in any order. A sync makes durable the writes that had finished when the
+//! sync was handed out. When the power fails, each sector of any other write may or may not have been stored.
+
+use std::io;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+/// The unit in which a device is read, written and allocated.
+pub const PAGE_BYTES: usize = 4096;
+/// The largest write that a loss of power cannot tear.
+pub const SECTOR_BYTES: usize = 512;
+
+/// One operation for the device. Offsets and lengths are multiples of 4 KiB.
+#[derive(Clone, Debug)]
+pub struct Io {
+    pub id: IoId,
+    pub action: Action,
+}
+
+/// Chosen by the store. Unique among the operations in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct IoId(pub usize);
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// What lies beyond the end of a file reads as zeroes.
+    Read {
+        offset: u64,
+        length: usize,
+    },
+    /// The parts are written one after another, without gaps.
+    Write {
+        offset: u64,
+        parts: SmallVec<[Bytes; 1]>,
+    },
+    /// The range is not needed any more, and may read as anything afterwards.
+    Discard {
+        offset: u64,
+        length: u64,
+    },
+    Sync,
+}
+
+/// How an operation ended. A failed sync has no outcome, and neither has a write that failed for any reason
+/// but space. Nobody can know what the device holds after such a failure, so the driver must drop the store.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    Done,
+    Read(Bytes),
+    /// The drive reported a media error. The store treats this like a failed checksum.
+    Unreadable,
+    /// The file system had no space for this write, and may have stored a part of it. The store hands the
+    /// write out again after the next [`set_file_system_space`](crate::BlockStore::set_file_system_space).
+    NoSpace(Action),
+}
+
+/// A device with blocking operations, as used while a store is opened or inspected.
+pub trait Device {
+    /// A write that finds no space is an error here, and not an outcome.
+    fn perform(&mut self, action: &Action) -> io::Result<Outcome>;
+
+    /// The size of a block device. A sparse file has none: it grows, and its holes cost nothing.
+    fn fixed_bytes(&self) -> Option<u64>;
+}
+
+/// What a driver knows about the file system under a store's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileSystemSpace {
+    /// How much the store's file may still grow.
+    pub free_bytes: u64,
+    /// The free part of the overflow area: space that the driver keeps allocated for writes that get `ENOSPC`.
+    pub overflow_bytes: u64,
+}

@@ -1,0 +1,84 @@
+//! The operations that a store can be asked to do, and their results.
+
+use paddock_types::{
+    Allowance, BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, Peer, SlotId, Time,
+};
+use smallvec::SmallVec;
+
+/// Operations on the same slot take effect in the order in which they were submitted.
+#[derive(Clone, Debug)]
+pub enum Op {
+    /// Keeps, for each block, the higher of the stored and the given version. Done once the result is
+    /// durable. The blocks must be valid, and must include all their data.
+    Write { object: ObjectId, blocks: Blocks, allowance: Allowance },
+    /// Reserves the space that a write of these versions would take, until that write arrives or the
+    /// reservation [expires](crate::BlockStore::expire). Fails if that write would fail.
+    Reserve { object: ObjectId, versions: Blocks, allowance: Allowance, until: Time },
+    /// Cancels a space reservation, because its write will not come.
+    Release { object: ObjectId, versions: Blocks },
+    /// Finds each block's highest version among the layers. Done once those versions are durable. A block
+    /// that fails its checksum is recorded as damaged, and returned as damaged.
+    Read {
+        slot: SlotId,
+        layers: SmallVec<[LayerId; 2]>,
+        index: ObjectIndex,
+        range: BlockRange,
+        with_data: bool,
+    },
+    /// Done once everything submitted before the barrier is durable and shows in the digests.
+    Barrier,
+    /// Empties the slot and records the assignment.
+    BeginAssignment { slot: SlotId, assignment: Epoch },
+    /// Empties and forgets the slot, if this is still its assignment.
+    DropSlot { slot: SlotId, assignment: Epoch },
+    /// Removes the slot's objects in one layer.
+    DropLayer { slot: SlotId, layer: LayerId },
+    /// Records the epoch of a rejoin in the watermark. Clears the losses that were listed when this operation
+    /// was submitted, because the rejoin has reported them to the cluster.
+    Boot { epoch: Epoch },
+}
+
+impl Op {
+    /// The slot that the operation affects. `None` if it is ordered against every slot.
+    pub fn slot(&self) -> Option<SlotId> {
+        match *self {
+            Self::Write { object, .. } | Self::Reserve { object, .. } | Self::Release { object, .. } => {
+                Some(object.slot)
+            }
+            Self::Read { slot, .. }
+            | Self::BeginAssignment { slot, .. }
+            | Self::DropSlot { slot, .. }
+            | Self::DropLayer { slot, .. } => Some(slot),
+            Self::Barrier | Self::Boot { .. } => None,
+        }
+    }
+}
+
+/// The result of a successful operation. Only a read returns blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Done {
+    Ok,
+    Blocks(Blocks),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpError {
+    /// Nothing was written.
+    #[error("the store is full")]
+    Full,
+    /// Reads of a slot fail for as long as the slot is listed as lost. So does the write that finds the loss.
+    #[error("the store has lost stamps of this slot")]
+    LostStamps,
+    /// The operation cannot finish until the file system has free space. A write may still take effect then.
+    #[error("the store waits for space in its file system")]
+    AwaitsSpace,
+}
+
+/// On whose behalf an operation is submitted. A store shares its space and its device among requesters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Requester {
+    /// The node itself, as when it resyncs.
+    Local,
+    /// A gateway, which may run on a node.
+    Gateway(Peer),
+}

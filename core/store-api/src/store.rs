@@ -1,0 +1,137 @@
+//! The interface between a store engine and its two users: the replica, and the driver of its device.
+
+use std::ops::RangeInclusive;
+
+use paddock_types::{Allowance, Digest, Epoch, Fill, Losses, ObjectId, SlotId, Time, Watermark};
+
+use crate::{Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, Requester};
+
+/// Blocks and their versions, kept on one device.
+///
+/// A store is a state machine that does no I/O after [`open`](Self::open). The replica
+/// [`submit`](Self::submit)s operations and collects their results from [`poll_done`](Self::poll_done).
+/// In between, a driver performs the device operations that [`poll_io`](Self::poll_io) and
+/// [`poll_background_io`](Self::poll_background_io) hand out, and passes each outcome to
+/// [`complete`](Self::complete).
+///
+/// Every engine must give these guarantees, which `paddock-store-conformance` checks:
+///
+/// - A block and its stamp change together or not at all, whenever the power fails.
+/// - After a crash, each slot is as some prefix of its operations left it, and that prefix includes every
+///   operation whose success was reported.
+/// - No result and no digest reveals a write before that write is durable.
+/// - Corruption on the device is repaired, or shows as a damaged block, or is listed in
+///   [`lost`](Self::lost). A read never returns data that its stamp does not stand for.
+/// - A full store still serves reads and accepts deletions.
+///
+/// The caller bounds the number of outstanding operations. The store bounds everything else.
+pub trait BlockStore: Sized {
+    /// The store's identity and capacity, and whatever else the engine can be configured with.
+    type Settings;
+
+    /// The value of [`Self::wanted_overflow_bytes`] for an empty store in a file.
+    const MIN_OVERFLOW_BYTES: u64;
+
+    /// Recovers the store on the device, or formats the device if it is blank.
+    ///
+    /// A store that is corrupt beyond repair starts again, empty and under a fresh id. The new id tells the
+    /// cluster of the loss exactly once, as it does after a wipe. A list of lost slots would report the loss
+    /// again at every start before the first commit, and after a blackout that second report would need an
+    /// operator (rejoin rule).
+    fn open(device: &mut impl Device, settings: Self::Settings) -> Result<Self, OpenError>;
+
+    /// Starts an operation. Its result comes out of [`Self::poll_done`] with the same token. The space and
+    /// the device reads that it takes are charged to `requester`.
+    fn submit_for(&mut self, requester: Requester, token: u64, op: Op);
+
+    /// Starts an operation on behalf of the node itself.
+    fn submit(&mut self, token: u64, op: Op) {
+        self.submit_for(Requester::Local, token, op);
+    }
+
+    /// The next finished operation, with the token that it was submitted under.
+    fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)>;
+
+    /// Whether [`Self::poll_done`] has a result to return.
+    fn has_done(&self) -> bool;
+
+    /// Fails the chosen operations with [`OpError::AwaitsSpace`] if their results are waiting for space in
+    /// the file system, because that wait may never end. A write that fails in this way can still take effect
+    /// later, but is not revealed before it is durable.
+    fn fail_ops_awaiting_space(&mut self, is_chosen: impl Fn(u64) -> bool);
+
+    /// Tells the store the time. It drops the space reservations that have expired, and may give back
+    /// resources that have been idle.
+    fn expire(&mut self, now: Time);
+
+    /// Called before a scrub. Corruption on the device goes unnoticed while reads are served from memory, so
+    /// the store drops its caches, and soon writes out whatever it is holding back.
+    fn prepare_scrub(&mut self);
+
+    /// The epoch since which the slot has been assigned to this store, as of the operations submitted so far.
+    fn assignment(&self, slot: SlotId) -> Option<Epoch>;
+
+    /// Every slot that has an assignment, in ascending order, as of the operations submitted so far.
+    fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)>;
+
+    /// The objects in the range and their digests, in ascending order, without reading the device.
+    /// A write shows only once it is durable. A removal may show earlier.
+    fn objects(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Digest)>;
+
+    /// The sum of the digests that [`Self::objects`] gives for the whole slot.
+    fn slot_digest(&self, slot: SlotId) -> Digest;
+
+    /// How far the store has durably come. Only submitted operations advance the watermark, never recovery or
+    /// background work, so a drive that was restored from an old copy cannot overtake its former self unused.
+    fn watermark(&self) -> Watermark;
+
+    /// The slots whose stamps are incomplete. A loss is listed from the moment it is found, across restarts,
+    /// until the next [`Op::Boot`].
+    fn lost(&self) -> Losses;
+
+    /// The space that holds data.
+    fn used_bytes(&self) -> u64;
+
+    /// The configured capacity, or less if metadata or the file system leaves no space for that much data.
+    fn capacity_bytes(&self) -> u64;
+
+    /// How close the store is to each of its limits.
+    fn fill(&self) -> Fill;
+
+    /// How much more data a requester that holds no space reservation could write.
+    fn free_bytes(&self, allowance: Allowance) -> u64;
+
+    /// The next device operation that a submitted operation is waiting for. Call this until it returns `None`
+    /// after every batch of submissions and outcomes. Writes that are submitted between two such rounds of
+    /// polling may share one sync.
+    fn poll_io(&mut self) -> Option<Io>;
+
+    /// The next device operation that can wait a little. The driver must perform all of these eventually, and
+    /// call [`Self::poll_io`] after their outcomes too.
+    fn poll_background_io(&mut self) -> Option<Io>;
+
+    /// Reports how a device operation ended.
+    fn complete(&mut self, id: IoId, outcome: Outcome);
+
+    /// Sets how many background operations the store keeps in flight while it is in no hurry. At least one.
+    fn set_background_depth(&mut self, depth: u64);
+
+    /// Reports the free space in the file system, and retries the writes for which there was none.
+    ///
+    /// A write that the store has accepted cannot be taken back, so the store must count as full before its
+    /// file system is.
+    fn set_file_system_space(&mut self, space: FileSystemSpace);
+
+    /// Whether the file system has refused a write, and the store is waiting to retry it.
+    fn waits_for_space(&self) -> bool;
+
+    /// How much the driver should keep allocated in the overflow area, for the writes that get `ENOSPC`.
+    fn wanted_overflow_bytes(&self) -> u64;
+
+    /// How much background work has yet to write. Recovery would have to write the same, so the driver keeps
+    /// this much allocated in addition to [`Self::wanted_overflow_bytes`].
+    fn backlog_bytes(&self) -> u64;
+
+    /// Panics if the engine's in-memory state contradicts itself. For tests and the simulator.
+    fn check_invariants(&self);
+}

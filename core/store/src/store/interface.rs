@@ -1,0 +1,156 @@
+//! Implements [`BlockStore`] for this engine. The trait documents each method.
+
+use std::ops::RangeInclusive;
+
+use paddock_store_api::{
+    BlockStore, Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, Requester,
+};
+use paddock_types::{Allowance, Digest, Epoch, Fill, Losses, ObjectId, SlotId, Time, Watermark, whole_slot};
+
+use super::Store;
+use crate::Settings;
+use crate::layout::PAGE;
+
+impl BlockStore for Store {
+    type Settings = Settings;
+
+    const MIN_OVERFLOW_BYTES: u64 = crate::limits::MIN_OVERFLOW_BYTES;
+
+    fn open(device: &mut impl Device, settings: Settings) -> Result<Self, OpenError> {
+        Self::recover(device, settings)
+    }
+
+    fn submit_for(&mut self, requester: Requester, token: u64, op: Op) {
+        self.accept(requester, token, op);
+    }
+
+    fn fail_ops_awaiting_space(&mut self, is_chosen: impl Fn(u64) -> bool) {
+        self.withdraw_ops_awaiting_space(is_chosen);
+    }
+
+    fn poll_done(&mut self) -> Option<(u64, Result<Done, OpError>)> {
+        self.done.pop_front()
+    }
+
+    fn has_done(&self) -> bool {
+        !self.done.is_empty()
+    }
+
+    fn assignment(&self, slot: SlotId) -> Option<Epoch> {
+        self.assignments.get(&slot).copied()
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (SlotId, Epoch)> {
+        self.assignments.iter().map(|(&slot, &assignment)| (slot, assignment))
+    }
+
+    fn objects(&self, range: RangeInclusive<ObjectId>) -> impl Iterator<Item = (ObjectId, Digest)> {
+        let records =
+            (!range.is_empty()).then(|| self.contents.index.objects.range(range)).into_iter().flatten();
+        records
+            .map(|(&object, record)| (object, record.digest - self.unsettled.difference(object..=object)))
+            .filter(|&(_, digest)| digest != Digest::EMPTY)
+    }
+
+    fn slot_digest(&self, slot: SlotId) -> Digest {
+        self.contents.index.slot_digest(slot) - self.unsettled.difference(whole_slot(slot))
+    }
+
+    fn watermark(&self) -> Watermark {
+        let durable = self.journal.durable;
+        Watermark { boot: durable.boot, commits: durable.sequence, store: self.label.store }
+    }
+
+    fn lost(&self) -> Losses {
+        self.contents.index.losses.clone()
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.stored().data_bytes
+    }
+
+    fn capacity_bytes(&self) -> u64 {
+        self.space.limits.capacity_bytes(self.stored())
+    }
+
+    fn fill(&self) -> Fill {
+        self.space.limits.fill(self.stored())
+    }
+
+    fn wanted_overflow_bytes(&self) -> u64 {
+        self.space.limits.overflow_bytes(self.stored())
+    }
+
+    fn backlog_bytes(&self) -> u64 {
+        if self.space.limits.sparse {
+            (self.backlog_pages() + self.contents.frozen_pages()) * PAGE
+        } else {
+            0
+        }
+    }
+
+    fn expire(&mut self, now: Time) {
+        self.promises.expire(now);
+        self.forget_drawings();
+        self.space.expire(now, self.settings.spare_extent_timeout);
+        while let Some(shadow) = self.contents.shadows.pop_idle(now, self.settings.shadow_idle_timeout) {
+            self.contents.fold(shadow);
+        }
+    }
+
+    fn set_file_system_space(&mut self, room: FileSystemSpace) {
+        self.space.limits.set_file_system_space(self.stored(), room);
+        self.ios.retry_refused();
+        self.queue.stirred = true;
+    }
+
+    fn free_bytes(&self, allowance: Allowance) -> u64 {
+        if self.space.has(true, true) { self.space.limits.free_bytes(self.taken(None), allowance) } else { 0 }
+    }
+
+    fn prepare_scrub(&mut self) {
+        self.contents.tables.trim(0);
+        self.contents.fold_shadows();
+        self.is_hastened = true;
+    }
+
+    fn waits_for_space(&self) -> bool {
+        self.ios.waits_for_space()
+    }
+
+    fn poll_io(&mut self) -> Option<Io> {
+        self.next_urgent_io()
+    }
+
+    fn poll_background_io(&mut self) -> Option<Io> {
+        self.next_background_io()
+    }
+
+    fn complete(&mut self, id: IoId, outcome: Outcome) {
+        self.finish_io(id, outcome);
+    }
+
+    fn set_background_depth(&mut self, depth: u64) {
+        self.settings.checkpoint_depth = depth;
+    }
+
+    fn check_invariants(&self) {
+        let durable = self.journal.durable.sequence;
+        self.unsettled.check_invariants(durable, self.journal.latest_sequence());
+        self.journal.check_invariants();
+        self.space.check_invariants();
+        self.promises.check_invariants();
+        self.queue.check_invariants();
+        self.ios.check_invariants(&self.deliveries);
+        if self.checkpoint.is_none() {
+            assert_eq!(
+                self.contents.frozen_pages(),
+                0,
+                "pages are frozen, but no checkpoint will write them"
+            );
+        }
+        if self.queue.is_empty() {
+            assert_eq!(self.assignments, self.contents.index.assignments, "an assignment never took effect");
+        }
+    }
+}
