@@ -8,7 +8,6 @@ mod history;
 mod host;
 mod images;
 mod inspect;
-mod load;
 mod maintenance;
 mod manual;
 mod node;
@@ -16,6 +15,7 @@ mod recovery;
 mod rescue;
 mod scrub;
 mod status;
+mod verify;
 mod web;
 
 use crate::context::{Context, Outcome};
@@ -51,8 +51,6 @@ pub(crate) enum Command {
     Inspect(inspect::Args),
     /// Load any NBD export and check every answer
     Verify(paddock_load::verify::Args),
-    /// Measure latency and throughput, in calm and through faults
-    Bench(paddock_bench::Args),
     /// Make a new cluster, with this host as its first node
     Init(host::Init),
     /// Set this host up as a node, gateway or admin of a cluster, with a token
@@ -92,8 +90,7 @@ impl Command {
             Self::Scrub(command) => command.run(context),
             Self::Inspect(command) => command.run(context),
             Self::Epochs(command) => command.run(context),
-            Self::Verify(arguments) => load::verify(&arguments, context),
-            Self::Bench(arguments) => load::bench(&arguments, context),
+            Self::Verify(arguments) => verify::run(&arguments, context),
             Self::Init(command) => command.run(context),
             Self::Join(command) => command.run(context),
             Self::Token(command) => command.run(context),

@@ -1,12 +1,31 @@
 //! The benchmarks run from start to finish, and their figures add up.
 
-use std::fs;
+use std::fs::{self, File};
 use std::process::Command;
+use std::sync::LazyLock;
 
 use serde_json::Value;
 
-use crate::rig::{PADDOCK, succeed};
+use crate::rig::{PADDOCK, succeed, until};
 use crate::scratch::Scratch;
+
+/// The path of `paddock-bench`. Cargo builds only this package's programs for its tests, so they build that one.
+static BENCH: LazyLock<String> = LazyLock::new(|| {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args("build --locked --package paddock-bench --message-format json".split(' '));
+    if !cfg!(debug_assertions) {
+        cargo.arg("--release");
+    }
+    // Some build scripts watch the variables that Cargo sets for a test, and would all be run again.
+    for (name, _) in std::env::vars() {
+        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") {
+            cargo.env_remove(name);
+        }
+    }
+    let executable =
+        |line| Some(serde_json::from_str::<Value>(line).ok()?["executable"].as_str()?.to_owned());
+    succeed(&mut cargo).lines().find_map(executable).expect("Cargo names what it built")
+});
 
 #[test]
 fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {
@@ -22,6 +41,14 @@ fn a_small_wave_reports_what_was_missed_and_plots_the_fault() {
     assert!(figure(kill, "catch_up_bytes") > 0.9 * figure(kill, "missed_bytes"), "{kill}");
     assert!(figure(kill, "moved_bytes") == 0.0, "{kill}");
     assert!(fs::read_to_string(scratch.path().join("out/latency.svg")).unwrap().contains("fault begins"));
+
+    // The suite reads what a wave has saved. Whether this small one met the goals is beside the point.
+    fs::create_dir(scratch.path().join("zone")).unwrap();
+    fs::rename(scratch.path().join("out"), scratch.path().join("zone/1")).unwrap();
+    let mut suite = Command::new(&*BENCH);
+    let tables =
+        suite.args(["suite", "zone", "--runs", "0", "--results"]).arg(scratch.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&tables.stdout).contains("\n| kill | "), "{tables:?}");
 }
 
 #[test]
@@ -60,10 +87,74 @@ fn a_small_month_loses_nothing_moves_nothing_needlessly_and_ends_on_one_history(
     }
 }
 
+#[test]
+fn the_steps_for_separate_hosts_make_a_cluster_whose_load_and_epochs_are_summed_up() {
+    let scratch = Scratch::new();
+    let (root, subnet) = (scratch.path(), rand::random::<u8>());
+    let step = |host: u8, line: &str| {
+        let mut command = Command::new(&*BENCH);
+        command.args(["host", "--program", PADDOCK]).args(line.split(' '));
+        // Development clusters keep out of 127.255/16.
+        command
+            .env("BENCH_HOST", host.to_string())
+            .env("BENCH_ADDRESS", format!("127.255.{subnet}.20{host}"));
+        command
+            .env("BENCH_DIR", root.join(format!("h{host}")))
+            .env("BENCH_LOGS", root.join(format!("logs/h{host}")));
+        command
+    };
+    let tokens = succeed(&mut step(0, "found"));
+    let token = |line: usize| {
+        fs::write(root.join("token"), tokens.lines().nth(line).unwrap()).unwrap();
+        File::open(root.join("token")).unwrap()
+    };
+    for host in [1, 2] {
+        succeed(step(host, "enrol 1 1").stdin(token(0)));
+        succeed(&mut step(host, "start 1 1"));
+    }
+    succeed(step(1, "gateway").stdin(token(1)));
+    let has_three_voters = || {
+        let status: Value = serde_json::from_str(&succeed(&mut step(0, "admin status --json"))).unwrap();
+        status["voters"].as_array().unwrap().len() == 3
+    };
+    until("three nodes vote", has_three_voters);
+    until("the gateway listens", || root.join("h1/g1/nbd.sock").exists());
+    for (host, line) in [
+        (0, "admin wait"),
+        (0, "disks 2 load-1-"),
+        (1, "load calm 2 --rate 200 --duration 1s"),
+        (2, "wave 1s 1 1"),
+        (0, "admin wait"),
+        (0, "cpu idle 200ms"),
+    ] {
+        succeed(&mut step(host, line));
+    }
+    let summary = succeed(Command::new(&*BENCH).arg("summary").arg(root.join("logs")));
+    for host in 0..3 {
+        succeed(&mut step(host, "clean"));
+    }
+
+    for expected in [
+        "calm: 1 hosts, ",
+        " 0 errors, 0 wrong answers",
+        "idle: the median host was ",
+        "h2: TERM",
+        " reached 3 nodes in ",
+        "; 1 catching up; ",
+        " after the first request",
+    ] {
+        assert!(summary.contains(expected), "no {expected:?} in\n{summary}");
+    }
+    assert!(!root.join("h2").exists());
+}
+
 fn bench(scratch: &Scratch, line: &str) -> Value {
     // It cleans up and ends with the test, even with one that is killed.
     let mut command = Command::new("setpriv");
-    command.args(["--pdeathsig", "TERM", PADDOCK, "--json", "bench"]).args(line.split(' '));
+    command
+        .args(["--pdeathsig", "TERM", &BENCH, "--json"])
+        .args(line.split(' '))
+        .args(["--program", PADDOCK]);
     let printed =
         succeed(command.arg("--dir").arg(scratch.path()).arg("--out").arg(scratch.path().join("out")));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 1, "more than the results is left behind");

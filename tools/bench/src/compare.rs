@@ -1,4 +1,4 @@
-//! `paddock bench compare`: the same fio jobs on Paddock, Ceph and the floor, back to back.
+//! `paddock-bench compare`: the same fio jobs on Paddock, Ceph and the floor, back to back.
 
 use std::fmt;
 use std::num::NonZeroUsize;
@@ -13,12 +13,12 @@ use serde::Serialize;
 use crate::device::DeviceWork;
 use crate::fio::{Figures, Job};
 use crate::system::{Ceph, Floor, Paddock, Role, Shape, Site, System, process};
-use crate::{Error, cores, interrupt, trace};
+use crate::{Error, Findings, cores, interrupt, trace};
 
 /// Run the same fio jobs on Paddock, on Ceph and on plain nbdkit, and count their CPU
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Examples:\n  paddock bench compare\n  paddock bench compare --quick --jobs write-peak,read-peak"
+    after_help = "Examples:\n  paddock-bench compare\n  paddock-bench compare --quick --jobs write-peak,read-peak"
 )]
 pub(crate) struct Args {
     /// Change the defaults to Paddock alone, small disks and one short run
@@ -175,6 +175,8 @@ impl Series {
         Some(worst.into_iter().chain(work).collect())
     }
 }
+
+impl Findings for Results {}
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

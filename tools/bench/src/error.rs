@@ -5,11 +5,13 @@ use std::process::ExitStatus;
 use paddock_load::Report;
 
 #[derive(Debug, thiserror::Error)]
-pub enum Error {
+pub(crate) enum Error {
     #[error("refused to overwrite the exports without confirmation\n  next:  add --yes if their data may go")]
     NotConfirmed,
     #[error("interrupted")]
     Interrupted,
+    #[error("there is no {}\n  next:  build it with `cargo build --release`, or name another with --program", .0.display())]
+    NoProgram(PathBuf),
     #[error("cannot {verb} {}: {source}", .path.display())]
     File { verb: &'static str, path: PathBuf, source: io::Error },
     #[error("cannot run {program}: {source}\n  next:  see docs/benchmarks.md for the packages to install")]

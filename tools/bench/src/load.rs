@@ -1,4 +1,4 @@
-//! `paddock bench load`: one steady load on exports that exist already.
+//! `paddock-bench load`: one steady load on exports that exist already.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,12 +9,12 @@ use serde::Serialize;
 
 use crate::plot::Panel;
 use crate::trace::{self, Trace};
-use crate::{Error, cores};
+use crate::{Error, Findings, cores};
 
 /// Load any NBD exports and check every answer. This destroys their data
-#[derive(Debug, clap::Args)]
+#[derive(Debug, clap::Parser)]
 #[command(
-    after_help = "Example:\n  paddock bench load nbd://localhost/vm-{1..64} --fill --rate 20000 --out results"
+    after_help = "Example:\n  paddock-bench load nbd://localhost/vm-{1..64} --fill --rate 20000 --out results"
 )]
 pub(crate) struct Args {
     /// nbd://HOST[:PORT]/EXPORT or nbd+unix:///EXPORT?socket=PATH, each a different disk
@@ -89,13 +89,16 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     trace::follow("loading", disks.start(&workload)?).map(Results)
 }
 
-impl Results {
-    pub(crate) fn is_clean(&self) -> bool {
+impl Findings for Results {
+    fn passed(&self) -> bool {
         self.0.report.is_clean()
     }
 
-    pub(crate) fn panel(&self) -> Panel<'_> {
-        Panel { title: "latency", traces: vec![(format!("{} ops/s", self.0.operations_per_second), &self.0)] }
+    fn panels(&self) -> Vec<Panel<'_>> {
+        vec![Panel {
+            title: "latency",
+            traces: vec![(format!("{} ops/s", self.0.operations_per_second), &self.0)],
+        }]
     }
 }
 

@@ -1,117 +1,141 @@
-//! `paddock bench`: what a guest sees of a storage system, at rest and while its nodes fail.
+//! `paddock-bench`: what a guest sees of a storage system, at rest and while its nodes fail.
 //!
 //! Everything is measured from outside, over NBD and through each system's own commands, so the same
-//! benchmark runs on any build of Paddock and on its peers.
+//! benchmark runs on different builds of Paddock and on Ceph. This program is not part of the package.
 
 mod compare;
 mod device;
 mod error;
 mod fio;
+mod hosts;
 mod interrupt;
+mod load;
 mod month;
 mod neighbours;
 mod plot;
 mod snapshots;
-mod steady;
+mod suite;
 mod system;
 mod trace;
 mod wave;
 
-use std::fmt;
-use std::path::PathBuf;
+use std::fmt::Display;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
+use clap::Parser;
 use serde::Serialize;
 
-pub use error::Error;
+use crate::error::{Error, cannot};
+use crate::plot::Panel;
+
+const RESULTS_FILE: &str = "results.json";
 
 /// Measure latency and throughput, in calm and through faults
-#[derive(Debug, clap::Args)]
-pub struct Args {
+#[derive(Debug, Parser)]
+#[command(name = "paddock-bench", version, max_term_width = 100)]
+struct Cli {
     #[command(subcommand)]
     benchmark: Benchmark,
+    /// Print every figure, as JSON
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
     /// Also write results.json, and latency.svg if there is a plot, into this folder
-    #[arg(long, global = true, value_name = "FOLDER")]
+    #[arg(long, global = true, help_heading = "Global options", value_name = "FOLDER")]
     out: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Subcommand)]
 enum Benchmark {
-    Load(steady::Args),
+    Load(load::Args),
     Wave(wave::Args),
+    Suite(suite::Args),
     Compare(compare::Args),
     Snapshots(snapshots::Args),
     Neighbours(neighbours::Args),
     Month(month::Args),
     Objects(month::objects::Args),
+    Host(hosts::Args),
+    Summary(hosts::summary::Args),
 }
 
-/// Prints as a summary, and serialises in full.
-#[derive(Debug, Serialize)]
-#[serde(transparent)]
-pub struct Results(Findings);
-
-#[derive(Debug, Serialize)]
-#[serde(untagged)]
-enum Findings {
-    Load(Box<steady::Results>),
-    Wave(Box<wave::Results>),
-    Compare(compare::Results),
-    Snapshots(snapshots::Results),
-    Neighbours(neighbours::Results),
-    Month(Box<month::Results>),
-}
-
-pub fn run(args: &Args) -> Result<Results, Error> {
-    if let Some(folder) = &args.out {
-        std::fs::create_dir_all(folder).map_err(error::cannot("create", folder))?;
+/// The results of one benchmark. They display as a summary, and serialise in full.
+trait Findings: Serialize + Display {
+    /// If not, the program exits with 1. An I/O error or a wrong answer fails every benchmark that checks
+    /// its load, because the figures of such a run mean little.
+    fn passed(&self) -> bool {
+        true
     }
-    let results = Results(match &args.benchmark {
-        Benchmark::Load(args) => Findings::Load(steady::run(args)?.into()),
-        Benchmark::Wave(args) => Findings::Wave(wave::run(args)?.into()),
-        Benchmark::Compare(args) => Findings::Compare(compare::run(args)?),
-        Benchmark::Snapshots(args) => Findings::Snapshots(snapshots::run(args)?),
-        Benchmark::Neighbours(args) => Findings::Neighbours(neighbours::run(args)?),
-        Benchmark::Month(args) => Findings::Month(month::run(args)?.into()),
-        Benchmark::Objects(args) => Findings::Month(month::objects::run(args)?.into()),
-    });
-    if let Some(folder) = &args.out {
-        let write = |name, text: String| {
-            let path = folder.join(name);
-            std::fs::write(&path, text).map_err(error::cannot("write", &path))
+
+    /// The panels of `latency.svg`. Without any, that file is not written.
+    fn panels(&self) -> Vec<Panel<'_>> {
+        Vec::new()
+    }
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().run() {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+impl Cli {
+    /// Returns whether the benchmark passed.
+    fn run(&self) -> Result<bool, Error> {
+        if let Some(folder) = &self.out {
+            fs::create_dir_all(folder).map_err(cannot("create", folder))?;
+        }
+        match &self.benchmark {
+            Benchmark::Load(args) => self.publish(&load::run(args)?),
+            Benchmark::Wave(args) => self.publish(&wave::run(args)?),
+            Benchmark::Suite(args) => self.publish(&suite::run(args)?),
+            Benchmark::Compare(args) => self.publish(&compare::run(args)?),
+            Benchmark::Snapshots(args) => self.publish(&snapshots::run(args)?),
+            Benchmark::Neighbours(args) => self.publish(&neighbours::run(args)?),
+            Benchmark::Month(args) => self.publish(&month::run(args)?),
+            Benchmark::Objects(args) => self.publish(&month::objects::run(args)?),
+            Benchmark::Host(args) => hosts::run(args),
+            Benchmark::Summary(args) => self.publish(&hosts::summary::run(args)?),
+        }
+    }
+
+    /// Saves and prints the findings, and returns whether they passed.
+    fn publish(&self, findings: &impl Findings) -> Result<bool, Error> {
+        if let Some(folder) = &self.out {
+            let write = |name, text: String| {
+                let path = folder.join(name);
+                fs::write(&path, text).map_err(cannot("write", &path))
+            };
+            write(RESULTS_FILE, serde_json::to_string(findings).expect("results are plain data"))?;
+            let panels = findings.panels();
+            if !panels.is_empty() {
+                write("latency.svg", plot::draw(&panels))?;
+            }
+        }
+        let text = if self.json {
+            serde_json::to_string_pretty(findings).expect("results are plain data")
+        } else {
+            findings.to_string()
         };
-        write("results.json", serde_json::to_string(&results).expect("results are plain data"))?;
-        match &results.0 {
-            Findings::Load(results) => write("latency.svg", plot::draw(&[results.panel()]))?,
-            Findings::Wave(results) => write("latency.svg", plot::draw(&results.panels()))?,
-            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Neighbours(_) | Findings::Month(_) => {}
-        }
-    }
-    Ok(results)
-}
-
-impl Results {
-    /// Whether every operation succeeded and every answer was right. If not, the figures mean little.
-    pub fn is_clean(&self) -> bool {
-        match &self.0 {
-            Findings::Load(results) => results.is_clean(),
-            Findings::Wave(results) => results.is_clean(),
-            Findings::Month(results) => results.is_clean(),
-            Findings::Compare(_) | Findings::Snapshots(_) | Findings::Neighbours(_) => true,
-        }
+        // A reader such as `head` may close the pipe early, which is no failure.
+        let _ = writeln!(io::stdout(), "{}", text.trim_end());
+        Ok(findings.passed())
     }
 }
 
-impl fmt::Display for Results {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.0 {
-            Findings::Load(results) => results.fmt(f),
-            Findings::Wave(results) => results.fmt(f),
-            Findings::Compare(results) => results.fmt(f),
-            Findings::Snapshots(results) => results.fmt(f),
-            Findings::Neighbours(results) => results.fmt(f),
-            Findings::Month(results) => results.fmt(f),
-        }
-    }
+/// The entries of a folder, in order of name. A folder that cannot be read has none.
+fn entries(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> =
+        fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()).collect();
+    paths.sort();
+    paths
 }
 
 /// A table whose first `labels` columns are words, and the rest numbers.

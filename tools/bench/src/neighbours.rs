@@ -1,4 +1,4 @@
-//! `paddock bench neighbours`: what a busy disk costs a quiet one on the same gateway, and the other way round.
+//! `paddock-bench neighbours`: what a busy disk costs a quiet one on the same gateway, and the other way round.
 
 use std::fmt;
 use std::path::Path;
@@ -11,13 +11,13 @@ use serde::Serialize;
 
 use crate::fio::{self, Pace};
 use crate::system::{Paddock, Shape, Site, System};
-use crate::{Error, interrupt, spread, trace};
+use crate::{Error, Findings, interrupt, spread, trace};
 
 const QUIET: &str = "--rw=randread --bs=4k --iodepth=1";
 
 /// Read one disk a block at a time, alone and beside a disk that keeps 128 requests in flight
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Example:\n  paddock bench neighbours --workers 2 --runs 5")]
+#[command(after_help = "Example:\n  paddock-bench neighbours --workers 2 --runs 5")]
 pub(crate) struct Args {
     /// What the busy disk does [default: each in turn]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
@@ -104,6 +104,8 @@ impl Neighbour {
         }
     }
 }
+
+impl Findings for Results {}
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

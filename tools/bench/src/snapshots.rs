@@ -1,4 +1,4 @@
-//! `paddock bench snapshots`: what a long chain costs a reader, and how a crowd of clones loads the nodes.
+//! `paddock-bench snapshots`: what a long chain costs a reader, and how a crowd of clones loads the nodes.
 
 use std::fmt;
 use std::path::Path;
@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use crate::fio::Job;
 use crate::system::{BLOCK_BYTES, OBJECT_BYTES, Paddock, Shape, Site, System, disk_name, in_parallel};
-use crate::{Error, interrupt, spread, trace};
+use crate::{Error, Findings, interrupt, spread, trace};
 
 const JOBS: [Job; 3] = [Job::ReadLatency, Job::ReadOneDisk, Job::ReadStream];
 /// Between two snapshots, every object gets this many writes of this size. So every layer has every object.
@@ -25,7 +25,7 @@ const READ_BYTES: u32 = 32 << 10;
 
 /// Read a chain of snapshots beside a plain disk, and one image through many clones at once
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Example:\n  paddock bench snapshots --snapshots 100 --clones 500")]
+#[command(after_help = "Example:\n  paddock-bench snapshots --snapshots 100 --clones 500")]
 pub(crate) struct Args {
     /// How long the chain is
     #[arg(long, default_value_t = 32)]
@@ -153,6 +153,8 @@ fn read_at_once(clients: Vec<Client>) -> Result<(), Error> {
         readers.into_iter().try_for_each(|reader| Ok(reader.join().expect("no reader panics")?))
     })
 }
+
+impl Findings for Results {}
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -74,6 +74,8 @@ fn lint(shell: &Shell) -> xshell::Result<()> {
 fn test(shell: &Shell) -> xshell::Result<()> {
     let test = ["cargo", "test", "--workspace", "--locked", "--no-fail-fast"];
     let _path = shell.push_env("PATH", format!("{}:/usr/sbin", shell.var("PATH")?));
+    // The tests of the benchmarks would otherwise compile this while other tests are timing their clusters.
+    cmd!(shell, "cargo build --locked --package paddock-bench").run()?;
     if tools::is_root(shell)? {
         return cmd!(shell, "env {test...}").run();
     }

@@ -7,34 +7,34 @@ use paddock_admin_types::NewDisk;
 use paddock_dev::Process;
 use paddock_load::Disks;
 
+use super::Plan;
 use super::results::{MIB, Results};
-use super::stage::Stage;
-use super::{DISK_BYTES, Plan};
-use crate::system::{disk_name, process};
+use super::testbed::Testbed;
+use crate::system::{LARGE_DISK_BYTES, disk_name, process};
 use crate::{Error, interrupt, trace};
 
 const SCREEN_LINES: usize = 24;
 /// The balancer has gone through the slots by then, and the logs are written.
 const WINDING_DOWN: Duration = Duration::from_secs(3);
 
-pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Stage, Error> {
+pub(super) fn found(dir: &Path, program: &Path, plan: Plan, results: &mut Results) -> Result<Testbed, Error> {
     results.begin("setting up");
     let began = Instant::now();
-    let stage = Stage::up(dir, program, plan)?;
+    let testbed = Testbed::up(dir, program, plan)?;
     results.seconds("founding the cluster", began.elapsed(), None);
-    Ok(stage)
+    Ok(testbed)
 }
 
-pub(super) fn create_disks(stage: &Stage, results: &mut Results) -> Result<(), Error> {
-    let disk = |number| NewDisk { name: disk_name(number), size: DISK_BYTES };
-    let disks: Vec<_> = (0..stage.plan.disks).map(disk).collect();
-    let (epoch, began) = (stage.admin.status()?.epoch, Instant::now());
-    stage.admin.create_disks(&disks)?;
+pub(super) fn create_disks(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
+    let disk = |number| NewDisk { name: disk_name(number), size: LARGE_DISK_BYTES };
+    let disks: Vec<_> = (0..testbed.plan.disks).map(disk).collect();
+    let (epoch, began) = (testbed.admin.status()?.epoch, Instant::now());
+    testbed.admin.create_disks(&disks)?;
     results.seconds("creating the disks", began.elapsed(), Some(60.0));
-    stage.settle()?;
-    results.note("epochs meanwhile", (stage.admin.status()?.epoch - epoch) as f64, "", Some(0.0));
+    testbed.settle()?;
+    results.note("epochs meanwhile", (testbed.admin.status()?.epoch - epoch) as f64, "", Some(0.0));
 
-    let slots: Vec<_> = stage.admin.nodes()?.iter().map(|node| f64::from(node.slots)).collect();
+    let slots: Vec<_> = testbed.admin.nodes()?.iter().map(|node| f64::from(node.slots)).collect();
     let mean = slots.iter().sum::<f64>() / slots.len() as f64;
     results.note(
         "slots of the fullest node",
@@ -45,34 +45,38 @@ pub(super) fn create_disks(stage: &Stage, results: &mut Results) -> Result<(), E
     Ok(())
 }
 
-pub(super) fn attach_and_fill(disks: &mut Disks, stage: &Stage, results: &mut Results) -> Result<(), Error> {
+pub(super) fn attach_and_fill(
+    disks: &mut Disks,
+    testbed: &Testbed,
+    results: &mut Results,
+) -> Result<(), Error> {
     results.begin("starting the guests");
     let began = Instant::now();
     let fill = disks.start_fill()?;
     results.seconds("attaching all at once", began.elapsed(), Some(10.0));
     trace::prepare("filling", fill)?;
-    stage.settle()?;
+    testbed.settle()?;
     results.seconds("until all were filled", began.elapsed(), None);
     Ok(())
 }
 
-pub(super) fn status(stage: &Stage, results: &mut Results) -> Result<(), Error> {
-    let (took, lines) = stage.time_status()?;
+pub(super) fn status(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
+    let (took, lines) = testbed.time_status()?;
     results.seconds("paddock status", took, Some(1.0));
     results.count("its lines", lines, Some(SCREEN_LINES));
     Ok(())
 }
 
-pub(super) fn rest(stage: &Stage, chapter: &'static str, results: &mut Results) -> Result<(), Error> {
+pub(super) fn rest(testbed: &Testbed, chapter: &'static str, results: &mut Results) -> Result<(), Error> {
     results.begin(chapter);
-    status(stage, results)?;
-    let voters = stage.voters()?;
+    status(testbed, results)?;
+    let voters = testbed.voters()?;
     interrupt::sleep(WINDING_DOWN)?;
 
-    let nodes = stage.nodes()?;
+    let nodes = testbed.nodes()?;
     let cpu = |node: &Process| node.pid.map(process::cpu_time).unwrap_or_default();
     let (before, began): (Vec<_>, _) = (nodes.iter().map(cpu).collect(), Instant::now());
-    interrupt::sleep(stage.plan.outage)?;
+    interrupt::sleep(testbed.plan.outage)?;
     let (mut of_voters, mut of_others) = (Vec::new(), Vec::new());
     for (node, before) in nodes.iter().zip(before) {
         let percent = 100.0 * cpu(node).saturating_sub(before).div_duration_f64(began.elapsed());

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::costs;
 use super::results::{MIB, Results};
-use super::stage::Stage;
+use super::testbed::Testbed;
 use crate::system::{disk_name, gauge, in_parallel};
 use crate::{Error, interrupt};
 
@@ -40,7 +40,7 @@ pub(super) enum Event {
 }
 
 pub(super) struct Play<'a> {
-    stage: &'a Stage,
+    testbed: &'a Testbed,
     load: &'a Load<'a>,
     results: &'a mut Results,
     rng: SmallRng,
@@ -49,20 +49,20 @@ pub(super) struct Play<'a> {
 }
 
 impl<'a> Play<'a> {
-    pub(super) fn new(stage: &'a Stage, load: &'a Load<'a>, results: &'a mut Results) -> Self {
-        let rng = SmallRng::seed_from_u64(stage.plan.seed);
-        Self { stage, load, results, rng, latencies: Latencies::default() }
+    pub(super) fn new(testbed: &'a Testbed, load: &'a Load<'a>, results: &'a mut Results) -> Self {
+        let rng = SmallRng::seed_from_u64(testbed.plan.seed);
+        Self { testbed, load, results, rng, latencies: Latencies::default() }
     }
 
     pub(super) fn calm(&mut self) -> Result<(), Error> {
         self.results.begin("calm");
-        interrupt::sleep(self.stage.plan.outage)?;
+        interrupt::sleep(self.testbed.plan.outage)?;
         self.note_latencies(true);
         Ok(())
     }
 
     pub(super) fn perform(&mut self, event: Event) -> Result<(), Error> {
-        let (resynced, before) = (self.stage.resynced()?, self.load.report());
+        let (resynced, before) = (self.testbed.resynced()?, self.load.report());
         self.load.take_latencies();
         match event {
             Event::Wave => self.wave(),
@@ -79,7 +79,7 @@ impl<'a> Play<'a> {
         let wrong = after.errors + after.violation_count() - before.errors - before.violation_count();
         self.results.note("errors and wrong answers", wrong as f64, "", Some(0.0));
         if event != Event::Joins {
-            let copied = self.stage.resynced()?.since(&resynced);
+            let copied = self.testbed.resynced()?.since(&resynced);
             self.results.note("caught up", copied.catch_up_bytes as f64 / MIB, "MiB", None);
             self.results.note("moved", copied.moved_bytes as f64, "B", Some(0.0));
         }
@@ -89,23 +89,23 @@ impl<'a> Play<'a> {
     fn wave(&mut self) -> Result<(), Error> {
         self.results.begin("1. a wave");
         let zone = self.begin_wave()?;
-        interrupt::sleep(self.stage.plan.away)?;
+        interrupt::sleep(self.testbed.plan.away)?;
         self.bring_back(&zone)?;
-        Ok(self.stage.admin.end_maintenance(&zone)?)
+        Ok(self.testbed.admin.end_maintenance(&zone)?)
     }
 
     fn reboots(&mut self) -> Result<(), Error> {
         self.results.begin("1. random reboots");
-        let victims = self.pick(self.stage.plan.nodes / self.stage.plan.zones, &[])?;
-        self.stage.cluster.kill(&victims)?;
-        interrupt::sleep(self.stage.plan.away)?;
+        let victims = self.pick(self.testbed.plan.nodes / self.testbed.plan.zones, &[])?;
+        self.testbed.cluster.kill(&victims)?;
+        interrupt::sleep(self.testbed.plan.away)?;
         self.bring_back(&victims)
     }
 
     fn joins(&mut self) -> Result<(), Error> {
         self.results.begin("2. a join storm");
-        let Stage { cluster, admin, plan, .. } = self.stage;
-        let (before, resynced, began) = (admin.status()?, self.stage.resynced()?, Instant::now());
+        let Testbed { cluster, admin, plan, .. } = self.testbed;
+        let (before, resynced, began) = (admin.status()?, self.testbed.resynced()?, Instant::now());
         let joiners = cluster.add(plan.nodes.div_ceil(10))?.len();
         self.results.seconds("launching them", began.elapsed(), None);
         let members = before.nodes.up + joiners;
@@ -113,18 +113,18 @@ impl<'a> Play<'a> {
             Ok(admin.nodes()?.iter().filter(|node| node.state == NodeState::Up).count() == members)
         })?;
         self.results.seconds("until all were members", began.elapsed(), Some(10.0));
-        self.stage.settle()?;
+        self.testbed.settle()?;
         self.results.seconds("until balanced", began.elapsed(), None);
 
         // The least that any scheme could move is the joiners' share of what is stored.
         let least = before.used_bytes as f64 * joiners as f64 / members as f64;
-        let moved = self.stage.resynced()?.since(&resynced).moved_bytes as f64;
+        let moved = self.testbed.resynced()?.since(&resynced).moved_bytes as f64;
         self.results.note("moved", moved / least, "x least", Some(1.1));
         self.compare_epochs(before.epoch)
     }
 
     fn compare_epochs(&mut self, since: u64) -> Result<(), Error> {
-        let admin = &self.stage.admin;
+        let admin = &self.testbed.admin;
         let records = in_parallel(&admin.nodes()?, |node| Ok(admin.epochs_of(node)?))?;
         let mut epochs = BTreeMap::<u64, &EpochRecord>::new();
         let differs = |record: &&Vec<EpochRecord>| record.last() != records[0].last();
@@ -144,8 +144,8 @@ impl<'a> Play<'a> {
 
     fn false_alarm(&mut self) -> Result<(), Error> {
         self.results.begin("3. a false alarm");
-        let Stage { cluster, plan, .. } = self.stage;
-        let mut voters = self.stage.voters()?;
+        let Testbed { cluster, plan, .. } = self.testbed;
+        let mut voters = self.testbed.voters()?;
         voters.shuffle(&mut self.rng);
         let mut victims = voters[..(voters.len() - 1) / 2].to_vec();
         victims.extend(self.pick((plan.nodes / 30).saturating_sub(victims.len()), &voters)?);
@@ -160,23 +160,23 @@ impl<'a> Play<'a> {
             cluster.pause(&victims)?;
         }
         let began = Instant::now();
-        self.stage.await_status("they are reported gone", |status| status.nodes.away >= victims.len())?;
+        self.testbed.await_status("they are reported gone", |status| status.nodes.away >= victims.len())?;
         self.results.seconds("until reported gone", began.elapsed(), None);
         self.results.count(
             "others reported gone",
-            self.stage.admin.status()?.nodes.away - victims.len(),
+            self.testbed.admin.status()?.nodes.away - victims.len(),
             Some(0),
         );
         drop(partition);
         cluster.resume(&victims)?;
-        self.results.seconds("back to three copies", self.stage.settle()?, None);
+        self.results.seconds("back to three copies", self.testbed.settle()?, None);
         Ok(())
     }
 
     fn only_way(&mut self) -> Result<(), Error> {
         const MISSED_BYTES: u32 = 1 << 20;
         self.results.begin("4. the only way");
-        let Stage { cluster, admin, plan, .. } = self.stage;
+        let Testbed { cluster, admin, plan, .. } = self.testbed;
         let (name, gateway) = (disk_name(plan.disks - 1), cluster.manifest()?.first_gateway().clone());
         let replicas = admin.locate(&name, 0)?.replicas;
         let (sleeper, other) = (&replicas[..1], &replicas[1..2]);
@@ -211,15 +211,15 @@ impl<'a> Play<'a> {
 
     fn crash(&mut self) -> Result<(), Error> {
         self.results.begin("5. a crash during a wave");
-        let Stage { cluster, admin, plan, .. } = self.stage;
+        let Testbed { cluster, admin, plan, .. } = self.testbed;
         let mut absent = self.begin_wave()?;
         let zone = absent.clone();
         absent.extend(self.pick(1, &zone)?);
         cluster.kill(&absent[zone.len()..])?;
-        self.stage.await_status("the crash is noticed", |status| status.nodes.away == absent.len())?;
+        self.testbed.await_status("the crash is noticed", |status| status.nodes.away == absent.len())?;
         interrupt::sleep(plan.outage)?;
 
-        costs::status(self.stage, self.results)?;
+        costs::status(self.testbed, self.results)?;
         let exceptions = admin.status()?.exceptions.into_iter();
         let named: BTreeSet<_> =
             exceptions.filter(|each| each.code == "DISKS_STALLED").flat_map(|each| each.names).collect();
@@ -240,23 +240,23 @@ impl<'a> Play<'a> {
 
     fn cold_start(&mut self) -> Result<(), Error> {
         self.results.begin("6. a cold start");
-        let everything = self.stage.cluster.manifest()?.names();
-        self.stage.cluster.kill(&everything)?;
+        let everything = self.testbed.cluster.manifest()?.names();
+        self.testbed.cluster.kill(&everything)?;
         // By now every disk has an operation waiting, or soon will.
         interrupt::sleep(STALL)?;
         let began = Instant::now();
-        self.stage.cluster.start(&everything)?;
+        self.testbed.cluster.start(&everything)?;
         self.await_flow()?;
         self.results.seconds("until every disk was served", began.elapsed(), Some(60.0));
-        self.stage.settle()?;
+        self.testbed.settle()?;
         self.results.seconds("until settled", began.elapsed(), None);
         Ok(())
     }
 
     /// Reserves and stops the zone of the first voter, so that the wave moves a voter too.
     fn begin_wave(&mut self) -> Result<Vec<String>, Error> {
-        let Stage { cluster, admin, .. } = self.stage;
-        let (manifest, voter) = (cluster.manifest()?, self.stage.voters()?.remove(0));
+        let Testbed { cluster, admin, .. } = self.testbed;
+        let (manifest, voter) = (cluster.manifest()?, self.testbed.voters()?.remove(0));
         let nodes = manifest.zone(&manifest.node(&voter).expect("a voter is a node").zone);
         admin.begin_maintenance(&Reservation {
             nodes: nodes.clone(),
@@ -268,13 +268,13 @@ impl<'a> Play<'a> {
     }
 
     fn bring_back(&mut self, nodes: &[String]) -> Result<(), Error> {
-        self.stage.cluster.start(nodes)?;
-        self.results.seconds("back to three copies", self.stage.settle()?, None);
+        self.testbed.cluster.start(nodes)?;
+        self.results.seconds("back to three copies", self.testbed.settle()?, None);
         Ok(())
     }
 
     fn pick(&mut self, count: usize, spared: &[String]) -> Result<Vec<String>, Error> {
-        let names = self.stage.nodes()?.into_iter().map(|node| node.name);
+        let names = self.testbed.nodes()?.into_iter().map(|node| node.name);
         let names: Vec<_> = names.filter(|name| !spared.contains(name)).collect();
         Ok(names.choose_multiple(&mut self.rng, count).cloned().collect())
     }
@@ -296,7 +296,7 @@ impl<'a> Play<'a> {
         self.results.milliseconds("median latency", seen.latency(0.5), None);
         self.results.milliseconds("p99.9", seen.latency(0.999), None);
         self.results.milliseconds("longest stall", seen.longest, must_not_stall.then_some(1000.0));
-        let share = 100.0 * seen.stalled_disks.len() as f64 / self.stage.plan.loaded_disks as f64;
+        let share = 100.0 * seen.stalled_disks.len() as f64 / self.testbed.plan.loaded_disks as f64;
         self.results.note("loaded disks that stalled", share, "%", None);
     }
 }

@@ -1,4 +1,4 @@
-//! `paddock bench month`: a cloud's worst month, replayed in minutes on real processes under a checked load.
+//! `paddock-bench month`: a cloud's worst month, replayed in minutes on real processes under a checked load.
 //!
 //! Every figure is shown beside its goal. A wrong answer or an I/O error fails the run; a missed goal does not.
 
@@ -6,7 +6,7 @@ mod costs;
 mod events;
 pub(crate) mod objects;
 mod results;
-mod stage;
+mod testbed;
 
 use std::time::Duration;
 
@@ -16,13 +16,12 @@ use serde::Serialize;
 
 use self::events::{Event, Play};
 pub(crate) use self::results::Results;
-use self::stage::Stage;
+use self::testbed::Testbed;
 use crate::system::{OBJECT_BYTES, Site};
 use crate::{Error, cores, interrupt};
 
 /// A disk's first objects lie in this many different slots, which are all that it has.
 const STRIPE_WIDTH: u64 = 16;
-const DISK_BYTES: u64 = 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES);
 /// A node is not at rest until its links for guests and resyncs have closed for being idle.
 const LINKS_CLOSING: Duration = Duration::from_secs(45);
 
@@ -30,9 +29,9 @@ const LINKS_CLOSING: Duration = Duration::from_secs(45);
 #[derive(Debug, clap::Args)]
 #[command(after_help = "\
 Examples:
-  paddock bench month                          600 nodes and 40,000 disks; needs 32 cores and 64 GiB
-  paddock bench month --quick                  Sized to this machine, with short absences
-  paddock bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
+  paddock-bench month                          600 nodes and 40,000 disks; needs 32 cores and 64 GiB
+  paddock-bench month --quick                  Sized to this machine, with short absences
+  paddock-bench month --nodes 60 --events      Only the costs, at a tenth of the size")]
 pub(crate) struct Args {
     /// Change the defaults to a cluster that suits the cores, and to short absences
     #[arg(long)]
@@ -89,15 +88,15 @@ pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     let plan = args.plan();
     args.site.with_scratch(|dir| {
         let mut results = Results::new(plan);
-        let stage = costs::found(dir, &args.site.program()?, plan, &mut results)?;
-        costs::create_disks(&stage, &mut results)?;
-        costs::rest(&stage, "at rest", &mut results)?;
+        let testbed = costs::found(dir, &args.site.program()?, plan, &mut results)?;
+        costs::create_disks(&testbed, &mut results)?;
+        costs::rest(&testbed, "at rest", &mut results)?;
         if !args.events.is_empty() {
-            args.replay(&stage, &mut results)?;
+            args.replay(&testbed, &mut results)?;
             if !args.quick {
                 interrupt::sleep(LINKS_CLOSING)?;
             }
-            costs::rest(&stage, "at rest afterwards", &mut results)?;
+            costs::rest(&testbed, "at rest afterwards", &mut results)?;
         }
         Ok(results)
     })
@@ -122,8 +121,8 @@ impl Args {
         }
     }
 
-    fn replay(&self, stage: &Stage, results: &mut Results) -> Result<(), Error> {
-        let mut disks = Disks::blank(stage.loaded_uris()?);
+    fn replay(&self, testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
+        let mut disks = Disks::blank(testbed.loaded_uris()?);
         disks.options = Options {
             area: Area::first(STRIPE_WIDTH * OBJECT_BYTES).thinned_to(self.piece),
             threads: cores().div_ceil(8),
@@ -131,20 +130,20 @@ impl Args {
             patience: interrupt::PATIENCE,
             ..Options::default()
         };
-        costs::attach_and_fill(&mut disks, stage, results)?;
+        costs::attach_and_fill(&mut disks, testbed, results)?;
 
         // Every disk is as busy as any other, so that none can stall unnoticed.
         let mix = Mix { skew: 0.0, ..Mix::default() };
-        let pace = Pace::PerSecond(stage.plan.rate.into());
+        let pace = Pace::PerSecond(testbed.plan.rate.into());
         let load =
             disks.start(&Workload { pace, mix, duration: Duration::from_secs(1 << 30), seed: self.seed })?;
-        let mut play = Play::new(stage, &load, results);
+        let mut play = Play::new(testbed, &load, results);
         play.calm()?;
         self.events.iter().try_for_each(|&event| play.perform(event))?;
 
         let mut report = load.stop();
         report.add(&disks.read_back()?);
-        results.conclude(report, stage.stored_bytes());
+        results.conclude(report, testbed.stored_bytes());
         Ok(())
     }
 }

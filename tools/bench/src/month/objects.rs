@@ -1,14 +1,14 @@
-//! `paddock bench objects`: what a node's millions of objects cost it, in memory and after a kill.
+//! `paddock-bench objects`: what a node's millions of objects cost it, in memory and after a kill.
 
 use std::time::{Duration, Instant};
 
 use paddock_admin_types::NewDisk;
 use paddock_load::{Client, Disks, Mix, Pace, Uri, Workload};
 
+use super::Plan;
 use super::results::{MIB, Results};
-use super::stage::Stage;
-use super::{DISK_BYTES, Plan};
-use crate::system::{OBJECT_BYTES, Site, disk_name, in_parallel, process};
+use super::testbed::Testbed;
+use crate::system::{LARGE_DISK_BYTES, OBJECT_BYTES, Site, disk_name, in_parallel, process};
 use crate::{Error, interrupt, trace};
 
 const RATE: u32 = 2000;
@@ -19,7 +19,7 @@ const ZEROING_BYTES: u32 = 256 << 20;
 
 /// Give three nodes as many objects as 10 TB would be, kill one, and measure its return
 #[derive(Debug, clap::Args)]
-#[command(after_help = "Example:\n  paddock bench objects --count 625000")]
+#[command(after_help = "Example:\n  paddock-bench objects --count 625000")]
 pub(crate) struct Args {
     /// How many objects each node holds. Most have only a stamp, which says that they are zeroes
     #[arg(long, default_value_t = 2_500_000, value_parser = clap::value_parser!(u32).range(1..))]
@@ -30,61 +30,67 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: &Args) -> Result<Results, Error> {
     interrupt::catch()?;
-    let disks = u64::from(args.count).div_ceil(DISK_BYTES / OBJECT_BYTES).try_into().expect("below a u32");
+    let disks =
+        u64::from(args.count).div_ceil(LARGE_DISK_BYTES / OBJECT_BYTES).try_into().expect("below a u32");
     let (loaded_disks, away, outage) = (disks, AWAY, AWAY);
     let plan =
         Plan { nodes: 3, zones: 3, gateways: 1, disks, loaded_disks, rate: RATE, away, outage, seed: 1 };
     args.site.with_scratch(|dir| {
-        let (stage, mut results) = (Stage::up(dir, &args.site.program()?, plan)?, Results::new(plan));
+        let (testbed, mut results) = (Testbed::up(dir, &args.site.program()?, plan)?, Results::new(plan));
         results.begin("many objects");
-        let disk = |number| NewDisk { name: disk_name(number), size: DISK_BYTES };
-        stage.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;
-        in_parallel(&stage.loaded_uris()?, zero)?;
-        results.note("on each node", (disks as u64 * DISK_BYTES / OBJECT_BYTES) as f64, "", None);
-        kill_and_return(&stage, &mut results)?;
+        let disk = |number| NewDisk { name: disk_name(number), size: LARGE_DISK_BYTES };
+        testbed.admin.create_disks(&Vec::from_iter((0..disks).map(disk)))?;
+        in_parallel(&testbed.loaded_uris()?, zero)?;
+        results.note("on each node", (disks as u64 * LARGE_DISK_BYTES / OBJECT_BYTES) as f64, "", None);
+        kill_and_return(&testbed, &mut results)?;
         Ok(results)
     })
 }
 
 fn zero(uri: &Uri) -> Result<(), Error> {
     let mut disk = Client::open(uri, interrupt::PATIENCE)?;
-    for offset in (0..DISK_BYTES).step_by(ZEROING_BYTES as usize) {
+    for offset in (0..LARGE_DISK_BYTES).step_by(ZEROING_BYTES as usize) {
         interrupt::sleep(Duration::ZERO)?;
-        disk.zero(offset, u32::try_from(DISK_BYTES - offset).unwrap_or(u32::MAX).min(ZEROING_BYTES))?;
+        disk.zero(offset, u32::try_from(LARGE_DISK_BYTES - offset).unwrap_or(u32::MAX).min(ZEROING_BYTES))?;
     }
     Ok(())
 }
 
-fn kill_and_return(stage: &Stage, results: &mut Results) -> Result<(), Error> {
-    let mut disks = Disks::blank(stage.loaded_uris()?);
+fn kill_and_return(testbed: &Testbed, results: &mut Results) -> Result<(), Error> {
+    let mut disks = Disks::blank(testbed.loaded_uris()?);
     let mix = Mix { writes: 50, zeroes: 0, sizes: "4K".parse().expect("a valid size"), skew: 0.0 };
     let workload =
         |duration, seed| Workload { pace: Pace::PerSecond(RATE.into()), mix: mix.clone(), duration, seed };
     let mut report = trace::follow("loading", disks.start(&workload(WARMING, 1))?)?.report;
-    stage.settle()?;
-    let pids = || Ok::<_, Error>(stage.nodes()?.into_iter().flat_map(|node| node.pid));
+    testbed.settle()?;
+    let pids = || Ok::<_, Error>(testbed.nodes()?.into_iter().flat_map(|node| node.pid));
     let peak = || Ok::<_, Error>(pids()?.map(process::peak_memory_bytes).max().unwrap_or(0) as f64 / MIB);
     results.note("memory at its peak", peak()?, "MiB", Some(512.0));
 
-    stage.cluster.kill(&["n3"])?;
+    testbed.cluster.kill(&["n3"])?;
     let missed = trace::follow("loading", disks.start(&workload(AWAY, 2))?)?.report;
     let sources: Vec<_> = pids()?.collect();
     let read = || sources.iter().copied().map(process::read_bytes).sum::<u64>();
-    let (resynced, read_before, began) = (stage.resynced()?, read(), Instant::now());
-    stage.cluster.start(&["n3"])?;
-    stage.await_status("it has returned", |status| status.nodes.away == 0)?;
+    let (resynced, read_before, began) = (testbed.resynced()?, read(), Instant::now());
+    testbed.cluster.start(&["n3"])?;
+    testbed.await_status("it has returned", |status| status.nodes.away == 0)?;
     results.seconds("from its launch to its return", began.elapsed(), Some(10.0));
-    stage.settle()?;
+    testbed.settle()?;
     results.seconds("until it had caught up", began.elapsed(), None);
     results.note("it had missed", missed.written_bytes as f64 / MIB, "MiB", None);
-    results.note("it was sent", stage.resynced()?.since(&resynced).catch_up_bytes as f64 / MIB, "MiB", None);
+    results.note(
+        "it was sent",
+        testbed.resynced()?.since(&resynced).catch_up_bytes as f64 / MIB,
+        "MiB",
+        None,
+    );
     results.note("its sources read", (read() - read_before) as f64 / MIB, "MiB", None);
     results.note("memory at its peak, by now", peak()?, "MiB", Some(512.0));
 
     // What is read back must now come from the node that was away, or agree with it.
-    stage.cluster.stop(&["n2"])?;
+    testbed.cluster.stop(&["n2"])?;
     report.add(&missed);
     report.add(&disks.read_back()?);
-    results.conclude(report, stage.stored_bytes());
+    results.conclude(report, testbed.stored_bytes());
     Ok(())
 }

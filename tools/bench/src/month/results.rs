@@ -8,6 +8,7 @@ use paddock_load::units::milliseconds;
 use serde::Serialize;
 
 use super::Plan;
+use crate::Findings;
 
 pub(super) const MIB: f64 = (1 << 20) as f64;
 
@@ -67,8 +68,10 @@ impl Results {
         self.note("space taken", stored_bytes as f64 / 1e9, "GB", Some(40.0));
         self.load = load;
     }
+}
 
-    pub(crate) fn is_clean(&self) -> bool {
+impl Findings for Results {
+    fn passed(&self) -> bool {
         self.load.is_clean()
     }
 }
@@ -111,7 +114,7 @@ impl fmt::Display for Results {
             ]
         });
         writeln!(f, "{}", crate::table(2, &["", "", "measured", "at most", ""], rows).trim_fmt())?;
-        if !self.is_clean() {
+        if !self.passed() {
             writeln!(f, "{}", self.load)?;
         }
         let goals = self.figures.iter().filter(|figure| figure.at_most.is_some()).count();

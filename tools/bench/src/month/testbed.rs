@@ -16,7 +16,7 @@ use super::Plan;
 use crate::system::{Copied, disk_name, in_parallel, process, scrape};
 use crate::{Error, interrupt};
 
-pub(super) struct Stage {
+pub(super) struct Testbed {
     pub(super) cluster: Cluster,
     pub(super) admin: Client,
     pub(super) plan: Plan,
@@ -26,7 +26,7 @@ pub(super) struct Stage {
 /// What each running node has received from resyncs since it started, by its process id.
 pub(super) struct Resynced(BTreeMap<i32, Copied>);
 
-impl Stage {
+impl Testbed {
     pub(super) fn up(dir: &Path, program: &Path, plan: Plan) -> Result<Self, Error> {
         let Plan { nodes, zones, gateways, .. } = plan;
         let options = Options { nodes, zones, gateways, ..Options::default() };

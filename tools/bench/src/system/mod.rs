@@ -20,6 +20,8 @@ use crate::error::{Error, cannot};
 
 pub(crate) const BLOCK_BYTES: u64 = 4 << 10;
 pub(crate) const OBJECT_BYTES: u64 = 4 << 20;
+/// A typical disk of 50 GB, for the benchmarks that create very many and write little to each.
+pub(crate) const LARGE_DISK_BYTES: u64 = 50_000_000_000_u64.next_multiple_of(OBJECT_BYTES);
 
 /// Serves disks over NBD.
 pub(crate) trait System: Sync {
@@ -103,9 +105,28 @@ pub(crate) struct Site {
     /// Keep the data in a scratch folder under this one. The default is in memory
     #[arg(long, default_value = "/dev/shm", value_name = "FOLDER")]
     dir: PathBuf,
-    /// The build of Paddock to measure [default: this one]
+    #[command(flatten)]
+    program: Program,
+}
+
+/// The `paddock` binary that a benchmark runs.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Program {
+    /// The build of Paddock to measure [default: the `paddock` in this program's folder]
     #[arg(long, value_name = "PATH")]
     program: Option<PathBuf>,
+}
+
+impl Program {
+    pub(crate) fn path(&self) -> Result<PathBuf, Error> {
+        let path = self.program.clone().map_or_else(Self::sibling, Ok)?;
+        path.canonicalize().map_err(|_| Error::NoProgram(path))
+    }
+
+    /// Where Cargo puts the `paddock` of the same tree and profile as this program.
+    fn sibling() -> Result<PathBuf, Error> {
+        Ok(process::own_path()?.with_file_name("paddock"))
+    }
 }
 
 impl Site {
@@ -127,8 +148,7 @@ impl Site {
     }
 
     pub(crate) fn program(&self) -> Result<PathBuf, Error> {
-        let this = || std::env::current_exe().map_err(cannot("find", Path::new("this program")));
-        self.program.clone().map_or_else(this, Ok)
+        self.program.path()
     }
 }
 

@@ -1,18 +1,18 @@
 //! Paddock with its defaults, as a development cluster, driven by the commands an operator would use.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::{env, fs};
 
 use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::Uri;
 use serde::Deserialize;
 
 use super::{
-    Action, Block, Copied, Member, OBJECT_BYTES, Replicated, Role, Shape, System, disk_name, in_parallel,
-    process,
+    Action, Block, Copied, Member, OBJECT_BYTES, Program, Replicated, Role, Shape, System, disk_name,
+    in_parallel, process,
 };
 use crate::error::cannot;
 use crate::{Error, interrupt};
@@ -54,7 +54,7 @@ impl Paddock {
     pub(crate) fn up(dir: &Path, program: PathBuf, shape: Shape) -> Result<Self, Error> {
         let Shape { nodes, zones, gateways, .. } = shape;
         let options = Options { nodes, zones, gateways, ..Options::default() };
-        if env::current_exe().ok() != program.canonicalize().ok() {
+        if program != Program::sibling()? {
             return Self::up_another_build(dir, program, shape, &options);
         }
         Ok(Self { cluster: Cluster::up(dir, &program, &options, Lifetime::Handle)?, program, shape })

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
@@ -16,9 +16,7 @@ pub(super) struct Daemon(Child);
 
 impl Daemon {
     pub(super) fn launch(command: &mut Command, log: &Path) -> Result<Self, Error> {
-        let log = || File::options().create(true).append(true).open(log).map_err(cannot("open", log));
-        let child = command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).spawn();
-        child.map(Self).map_err(cannot_launch(command))
+        spawn_logged(command, log).map(Self)
     }
 
     pub(super) fn pid(&self) -> i32 {
@@ -41,6 +39,22 @@ impl Drop for Daemon {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
+}
+
+/// Starts a command in the background, with all its output appended to `log`.
+pub(crate) fn spawn_logged(command: &mut Command, log: &Path) -> Result<Child, Error> {
+    let log = || File::options().create(true).append(true).open(log).map_err(cannot("open", log));
+    let child = command.stdin(Stdio::null()).stdout(log()?).stderr(log()?).spawn();
+    child.map_err(cannot_launch(command))
+}
+
+/// Runs a command without capturing its output, and returns whether it exited with 0.
+pub(crate) fn succeeds(command: &mut Command) -> Result<bool, Error> {
+    command.status().map(|status| status.success()).map_err(cannot_launch(command))
+}
+
+pub(crate) fn own_path() -> Result<PathBuf, Error> {
+    std::env::current_exe().map_err(cannot("find", Path::new("this program")))
 }
 
 /// Runs a command that must succeed, and returns what it printed.

@@ -1,4 +1,4 @@
-//! `paddock bench wave`: what guests notice while a zone reboots, and what its return costs.
+//! `paddock-bench wave`: what guests notice while a zone reboots, and what its return costs.
 
 mod results;
 mod scenario;
@@ -13,8 +13,8 @@ use serde::Serialize;
 
 pub(crate) use self::results::Results;
 use self::results::{Outcome, Run};
-use self::scenario::Scenario;
-use crate::steady::Guests;
+pub(crate) use self::scenario::Scenario;
+use crate::load::Guests;
 use crate::system::{BLOCK_BYTES, Block, Ceph, Copied, Paddock, Replicated, Role, Shape, Site, process};
 use crate::trace::{self, Trace};
 use crate::{Error, interrupt};
@@ -22,7 +22,7 @@ use crate::{Error, interrupt};
 /// Start a cluster on this machine, load it, and take zones and nodes away
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Examples:\n  paddock bench wave --quick\n  paddock bench wave --system paddock,ceph --rate 2000 --out results"
+    after_help = "Examples:\n  paddock-bench wave --quick\n  paddock-bench wave --system paddock,ceph --rate 2000 --out results"
 )]
 pub(crate) struct Args {
     /// Change the defaults to a small cluster and short absences, to finish within a minute

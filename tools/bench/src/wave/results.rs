@@ -8,6 +8,7 @@ use paddock_units::size;
 use serde::Serialize;
 
 use super::{Kind, Plan, Scenario};
+use crate::Findings;
 use crate::plot::Panel;
 use crate::system::Copied;
 use crate::trace::Trace;
@@ -46,13 +47,13 @@ pub(super) struct Outcome {
     pub(super) trace: Trace,
 }
 
-impl Results {
-    pub(crate) fn is_clean(&self) -> bool {
+impl Findings for Results {
+    fn passed(&self) -> bool {
         self.runs.iter().all(|run| run.total().is_clean())
     }
 
     /// For each scenario and system, the run with the longest stall.
-    pub(crate) fn panels(&self) -> Vec<Panel<'_>> {
+    fn panels(&self) -> Vec<Panel<'_>> {
         let worst = |scenario, system| {
             let runs = self.runs.iter().filter(|run| run.system == system);
             let outcomes = runs.flat_map(|run| run.outcomes.iter().map(move |outcome| (run, outcome)));
@@ -72,7 +73,9 @@ impl Results {
         let panels = scenarios.filter(|scenario| scenario.has_the_usual_load()).map(panel);
         panels.filter(|panel| !panel.traces.is_empty()).collect()
     }
+}
 
+impl Results {
     /// One line for scripts: the worst of each figure over the first system's runs and faults.
     fn write_worst(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let runs: Vec<_> = self.runs.iter().filter(|run| run.system == self.runs[0].system).collect();

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use paddock_dev::{Limp, Partition};
 use paddock_load::{Mix, Pace, Workload, Written};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use crate::system::{Action, Member, OBJECT_BYTES, Replicated, Role};
@@ -15,10 +15,22 @@ use crate::{Error, interrupt};
 /// A calm run is as long as a fault, up to this. That is ample for a p99.9.
 const LONGEST_CALM: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum, strum::Display)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    clap::ValueEnum,
+    strum::Display,
+)]
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
-pub(super) enum Scenario {
+pub(crate) enum Scenario {
     /// Nothing happens
     Calm,
     /// A zone gets SIGTERM, and is started again

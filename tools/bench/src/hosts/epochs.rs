@@ -1,0 +1,150 @@
+//! How long each epoch took to reach every node, as read from the logs of all hosts.
+//!
+//! The hosts' clocks disagree by about as much as an epoch takes to spread. So each host's clock error is
+//! estimated from the epochs themselves, and every time is given both with and without that correction.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+/// The value of `PADDOCK_LOG` under which a process logs every epoch that it installs.
+pub(super) const LOG_FILTER: &str = "info,paddock_daemon::control=debug";
+
+/// Microseconds since 1970, by one host's clock.
+pub(super) type Micros = i64;
+
+/// Something that a node did, by the clock of its host.
+#[derive(Clone, Copy)]
+struct Stamped {
+    host: usize,
+    at: Micros,
+}
+
+#[derive(Default)]
+struct Epoch {
+    /// By the nodes that were present before it. A node that is rejoining installs old epochs long after they
+    /// were made, which says nothing about how fast they spread.
+    installs: Vec<Stamped>,
+    /// When each node whose state it changed had asked for that change.
+    requests: Vec<Stamped>,
+    /// How many nodes entered each state.
+    new_states: BTreeMap<String, usize>,
+}
+
+#[derive(Default)]
+pub(super) struct Epochs(BTreeMap<u64, Epoch>);
+
+impl Epochs {
+    /// Adds what one process has logged, over all its starts.
+    pub(super) fn read_log(&mut self, host: usize, log: &str) {
+        let (mut is_present, mut request) = (false, None);
+        for line in log.lines() {
+            let Some(at) = time_of(line) else { continue };
+            if line.contains("asks for an epoch") {
+                request = Some(Stamped { host, at });
+            } else if line.contains("has started") {
+                is_present = false;
+            }
+            let Some((number, new_state)) = installed_epoch(line) else { continue };
+            let epoch = self.0.entry(number).or_default();
+            if is_present {
+                epoch.installs.push(Stamped { host, at });
+            }
+            // A node that was killed learns at its next start that it is away, which the others have long known.
+            if let Some(state) = new_state
+                && (is_present || state != "away")
+            {
+                *epoch.new_states.entry(state.to_owned()).or_default() += 1;
+                epoch.requests.extend(request.take());
+                is_present = state != "away";
+            }
+        }
+    }
+
+    /// A sentence about each epoch, with the time at which the first node installed it.
+    pub(super) fn timeline(&self) -> Vec<(Micros, String)> {
+        let errors = self.clock_errors();
+        let corrected = |stamped: &Stamped| stamped.at - errors.get(&stamped.host).copied().unwrap_or(0);
+        let span = |from: &[Stamped], to: &[Stamped]| {
+            let milliseconds = |clock: &dyn Fn(&Stamped) -> Micros| {
+                Some((to.iter().map(clock).max()? - from.iter().map(clock).min()?) as f64 / 1e3)
+            };
+            let (corrected, raw) = (milliseconds(&corrected)?, milliseconds(&|stamped| stamped.at)?);
+            Some(format!("{corrected:.0} ms ({raw:.0} by the hosts' clocks)"))
+        };
+        let describe = |(number, Epoch { installs, requests, new_states }): (&u64, &Epoch)| {
+            let mut text =
+                format!("epoch {number} reached {} nodes in {}", installs.len(), span(installs, installs)?);
+            for (state, count) in new_states {
+                text += &format!("; {count} {state}");
+            }
+            if let Some(span) = span(requests, installs) {
+                text += &format!("; {span} after the first request");
+            }
+            Some((installs.iter().map(|install| install.at).min()?, text))
+        };
+        self.0.iter().filter_map(describe).collect()
+    }
+
+    /// For each host, how much later than the median node its nodes usually say that they installed an epoch.
+    ///
+    /// That lag is taken for the error of the host's clock, so a real delay that a host has at every epoch is
+    /// hidden too.
+    fn clock_errors(&self) -> BTreeMap<usize, Micros> {
+        let mut lags = BTreeMap::<usize, Vec<Micros>>::new();
+        for Epoch { installs, .. } in self.0.values().filter(|epoch| !epoch.installs.is_empty()) {
+            let median = low_median(installs.iter().map(|install| install.at).collect());
+            for install in installs {
+                lags.entry(install.host).or_default().push(install.at - median);
+            }
+        }
+        lags.into_iter().map(|(host, lags)| (host, low_median(lags))).collect()
+    }
+}
+
+/// The time with which a line begins.
+pub(super) fn time_of(line: &str) -> Option<Micros> {
+    let time = humantime::parse_rfc3339(line.split_whitespace().next()?).ok()?;
+    time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros().try_into().ok()
+}
+
+/// The epoch that the line reports, and the node's own new state if that epoch changed it.
+fn installed_epoch(line: &str) -> Option<(u64, Option<&str>)> {
+    let (message, fields) = line.split_once(" epoch=")?;
+    let number = fields.split_whitespace().next()?.parse().ok()?;
+    if message.ends_with("installed an epoch") {
+        return Some((number, None));
+    }
+    Some((number, Some(message.split_once("this node is ")?.1)))
+}
+
+fn low_median(mut values: Vec<Micros>) -> Micros {
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_always_late_is_not_taken_for_a_slow_epoch() {
+        let log = |late_ms: u32, delay_ms: u32| {
+            let line =
+                |second: u32, ms: u32, text: &str| format!("2027-01-05T00:00:0{second}.{ms:03}Z {text}\n");
+            [
+                line(1, late_ms, "this node is up epoch=1"),
+                line(2, late_ms, "installed an epoch epoch=2 position=7"),
+                line(3, late_ms, "installed an epoch epoch=3 position=8"),
+                line(4, late_ms + delay_ms, "installed an epoch epoch=4 position=9"),
+            ]
+            .concat()
+        };
+        let mut epochs = Epochs::default();
+        epochs.read_log(0, &log(0, 0));
+        epochs.read_log(1, &log(50, 7));
+
+        let texts: Vec<_> = epochs.timeline().into_iter().map(|(_, text)| text).collect();
+        assert_eq!(texts[0], "epoch 2 reached 2 nodes in 0 ms (50 by the hosts' clocks)");
+        assert_eq!(texts[2], "epoch 4 reached 2 nodes in 7 ms (57 by the hosts' clocks)");
+    }
+}
