@@ -3,66 +3,26 @@
 use std::io;
 
 use paddock_store::{Inspection, Store};
-use paddock_store_api::{Action, BlockStore, Device, Done, Io, MemoryDevice, Op, OpError, Outcome};
+use paddock_store_api::{Action, BlockStore, Device, Done, MemoryDevice, Op, OpError, Outcome};
+use paddock_store_conformance::bench::{Dying, FIRST, MIB, read, version, write};
+use paddock_store_conformance::model::{build, object};
+use paddock_store_conformance::{begin_slow_read, one_block};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{BlockRange, Epoch, Losses, SlotId, Time};
+use paddock_types::{Epoch, Losses, SlotId, Time};
 
-use crate::bench::{Bench, FIRST, MIB, read, settings, version, write};
-use crate::crashes::Dying;
-use crate::model::{build, object};
+use crate::{Bench, Extents, first_table_offset, settings};
 
 const CHECKPOINT_SEALS: [u64; 2] = [9 * 4096, 24 * 4096];
 const ROOTS: [u64; 2] = [4096, 17 * 4096];
 
-/// A tiny store with one block at rest in its extent, and its table page in the cache.
-fn one_block() -> Bench {
-    let mut bench = Bench::new(settings(64 * MIB).tiny());
-    bench.apply(write(object(0, 0, 0), 0..1, version(1, Data)));
-    bench.reopen();
-    bench.read(object(0, 0, 0), FIRST).unwrap();
-    bench
-}
-
-fn begin_slow_read(bench: &mut Bench) -> Io {
-    bench.store.submit(7, read(object(0, 0, 0), FIRST));
-    bench.store.poll_io().expect("the read goes to the device")
-}
-
-fn finish(bench: &mut Bench, io: &Io) -> (u64, Result<Done, OpError>) {
-    bench.store.complete(io.id, bench.device.perform(&io.action).unwrap());
-    bench.settle();
-    bench.store.poll_done().unwrap()
-}
-
-#[test]
-fn a_checkpoint_does_not_write_under_a_slow_read() {
-    let mut bench = one_block();
-    let slow = begin_slow_read(&mut bench);
-    // The first goes mostly in place. The second fills the journal, and so starts a checkpoint.
-    bench.apply(write(object(0, 0, 0), 0..20, version(2, Data)));
-    bench.apply(write(object(0, 0, 0), 0..20, version(3, Data)));
-    let old = build(FIRST, true, |_| version(1, Data));
-    assert_eq!(finish(&mut bench, &slow), (7, Ok(Done::Blocks(old))));
-}
-
-#[test]
-fn damage_found_late_does_not_condemn_a_newer_write() {
-    let mut bench = one_block();
-    bench.device.damage(bench.offset_of(object(0, 0, 0)), &[1]);
-    let slow = begin_slow_read(&mut bench);
-    bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
-    assert_eq!(finish(&mut bench, &slow).0, 7);
-    assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(2, Data))));
-}
-
 #[test]
 fn a_loss_outlives_a_boot_submitted_before_it_was_found_and_any_compaction() {
-    let mut bench = one_block();
+    let mut bench = one_block::<Extents>();
     bench.reopen();
-    bench.device.damage(bench.first_table_offset(), &[0xFF; 4096]);
+    bench.device.damage(first_table_offset(&bench), &[0xFF; 4096]);
     bench.store.submit(1, read(object(0, 0, 0), FIRST));
     bench.store.submit(2, Op::Boot { epoch: Epoch(2) });
-    bench.settle();
+    bench.run_until_idle();
     assert_eq!(bench.store.poll_done(), Some((1, Err(OpError::LostStamps))));
     assert_eq!(bench.store.poll_done(), Some((2, Ok(Done::Ok))));
 
@@ -75,14 +35,14 @@ fn a_loss_outlives_a_boot_submitted_before_it_was_found_and_any_compaction() {
 
 #[test]
 fn a_loss_that_is_found_just_as_a_boot_is_submitted_outlives_it() {
-    let mut bench = one_block();
+    let mut bench = one_block::<Extents>();
     bench.reopen();
-    bench.device.damage(bench.first_table_offset(), &[0xFF; 4096]);
+    bench.device.damage(first_table_offset(&bench), &[0xFF; 4096]);
     let load = begin_slow_read(&mut bench);
     bench.store.complete(load.id, bench.device.perform(&load.action).unwrap());
     assert_eq!(bench.store.lost(), Losses::None);
     bench.store.submit(2, Op::Boot { epoch: Epoch(2) });
-    bench.settle();
+    bench.run_until_idle();
     assert_eq!(bench.store.lost(), Losses::Slots(vec![SlotId(0)]));
 }
 
@@ -103,7 +63,7 @@ fn a_commit_found_in_the_page_cache_is_not_sealed_before_it_is_durable() {
 #[test]
 fn a_journal_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
     for steps in 2..16 {
-        let mut bench = one_block();
+        let mut bench = one_block::<Extents>();
         bench.store.submit(0, write(object(0, 0, 0), 0..20, version(2, Data)));
         bench.store.submit(1, write(object(0, 0, 0), 0..20, version(3, Data)));
         for _ in 0..steps {
@@ -115,24 +75,6 @@ fn a_journal_lost_in_the_middle_of_a_checkpoint_leaves_no_digest_that_lies() {
         bench.reopen();
         bench.apply(Op::Boot { epoch: Epoch(2) });
         bench.contents(SlotId(0)).unwrap();
-    }
-}
-
-#[test]
-fn replaying_a_zero_does_not_punch_out_what_was_then_written_in_place() {
-    for steps in 0..16 {
-        let mut bench = one_block();
-        bench.store.submit(0, write(object(0, 0, 0), 1..400, version(2, Zero)));
-        for _ in 0..steps {
-            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
-        }
-        bench.store.submit(1, write(object(0, 0, 0), 1..5, version(3, Data)));
-        while bench.store.poll_done().is_none_or(|(token, _)| token != 1) {
-            bench.device.step(Time::ZERO, &mut bench.store).unwrap();
-        }
-        bench.lose_power();
-        let range = BlockRange::new(1, 5);
-        assert_eq!(bench.read(object(0, 0, 0), range), Ok(build(range, true, |_| version(3, Data))));
     }
 }
 
@@ -153,7 +95,7 @@ fn a_commit_that_counts_although_one_frame_was_torn_gets_it_back() {
 
 #[test]
 fn a_commit_that_its_checkpoint_has_written_over_is_not_taken_for_torn() {
-    for (changes_left, rotten) in (1..10).flat_map(|changes| CHECKPOINT_SEALS.map(|seal| (changes, seal))) {
+    for (changes_left, corrupt) in (1..10).flat_map(|changes| CHECKPOINT_SEALS.map(|seal| (changes, seal))) {
         let mut bench = Bench::new(settings(64 * MIB));
         bench.store.submit(0, write(object(0, 0, 0), 0..16, version(1, Data)));
         bench.store.submit(1, write(object(0, 0, 0), 0..2, version(2, Data)));
@@ -162,7 +104,7 @@ fn a_commit_that_its_checkpoint_has_written_over_is_not_taken_for_torn() {
         }
         Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings).unwrap_err();
         bench.device.perform(&Action::Sync).unwrap();
-        bench.device.damage(rotten, &[0xFF; 512]);
+        bench.device.damage(corrupt, &[0xFF; 512]);
         bench.lose_power();
         assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(2, Data))));
     }
@@ -190,10 +132,10 @@ fn the_power_never_tears_both_roots() {
             None
         }
     }
-    let Bench { device, settings, .. } = one_block();
-    for rotten in ROOTS {
+    let Bench { device, settings, .. } = one_block::<Extents>();
+    for corrupt in ROOTS {
         let mut watcher = Watcher(device.clone(), Vec::new());
-        watcher.0.damage(rotten, &[0x55; 64]);
+        watcher.0.damage(corrupt, &[0x55; 64]);
         Store::open(&mut watcher, settings).unwrap();
         assert!(watcher.1.is_empty(), "the journal is reused while a root that points to it may come back");
     }

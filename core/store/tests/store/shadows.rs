@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError};
+use paddock_store_conformance::bench::{MIB, version, write};
+use paddock_store_conformance::model::{build, object};
 use paddock_types::Content::{Damaged, Data, Zero};
 use paddock_types::{BlockRange, LayerId, SlotId, Time};
 
-use crate::bench::{Bench, MIB, settings, version, write};
-use crate::model::{build, object};
+use crate::{Bench, settings};
 
 /// It has so many full objects, each in a slot of its own.
 fn with_full_objects(device: MemoryDevice, objects: u32) -> Bench {
@@ -100,7 +101,7 @@ fn the_space_that_shadows_took_is_given_back_once_no_more_begin() {
     overwrite(&mut bench, 0..1, 0..512, 3);
     let taken = [0, 4, 5].map(|seconds| {
         bench.store.expire(Time::ZERO + Duration::from_secs(seconds));
-        bench.settle();
+        bench.run_until_idle();
         bench.device_bytes() / MIB
     });
     assert_eq!(taken, [32, 32, 16]);
@@ -132,7 +133,7 @@ fn a_scrub_has_shadows_folded_so_that_their_rot_is_gone() {
     overwrite(&mut bench, 0..1, 0..64, 2);
     bench.device.damage(bench.offset_of(object(0, 0, 0)), &[1]);
     bench.store.prepare_scrub();
-    bench.settle();
+    bench.run_until_idle();
     bench.lose_power();
     assert_overwritten_up_to(&mut bench, 64);
 }

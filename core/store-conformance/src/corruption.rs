@@ -1,58 +1,54 @@
-//! Damage anywhere on the device is mended, shown as a damaged block, or listed as a loss.
+//! Corruption anywhere on the device is repaired, shown as a damaged block, or listed as a loss.
 
 use fastrand::Rng;
-use paddock_store::Store;
 use paddock_store_api::{Action, BlockStore, Device, MemoryDevice, Op, OpError, OpenError, Outcome};
 use paddock_types::{Content, Epoch, Losses, StoreId, Version};
 
+use crate::Engine;
 use crate::bench::{Bench, version, write};
-use crate::for_each_seed;
 use crate::model::{SlotModel, object};
+use crate::seeds::for_each_seed;
 use crate::workload::{SLOTS, Workload};
 
-#[test]
-fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp() {
+pub(crate) fn a_flipped_bit_costs_at_most_one_block_and_never_a_stamp<E: Engine>() {
     for_each_seed(150, |seed| {
-        let (mut random, device, bench, expected) = stopped_store(seed, MemoryDevice::lose_power);
+        let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::lose_power);
         for _ in 0..8 {
             let mut device = device.clone();
             let page = random.choice(device.pages()).unwrap();
             device.damage(page + random.u64(..4096), &[1 << random.u8(..8)]);
-            let mut bench = Bench::on(device, bench.settings);
+            let mut bench = Bench::<E>::on(device, bench.settings);
             assert!(count_damaged(&mut bench, &expected) <= 1);
             assert_eq!(bench.store.lost(), Losses::None);
         }
     });
 }
 
-#[test]
-fn a_ruined_or_misplaced_page_costs_at_most_one_slot() {
+pub(crate) fn a_corrupt_or_misplaced_page_costs_at_most_one_slot<E: Engine>() {
     for_each_seed(150, |seed| {
-        let (mut random, device, bench, expected) = stopped_store(seed, MemoryDevice::kill);
+        let (mut random, device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         for _ in 0..8 {
             let mut device = device.clone();
             let page = random.choice(device.pages()).unwrap();
-            ruin(&mut device, page, &mut random);
-            let mut bench = Bench::on(device, bench.settings);
+            corrupt_page(&mut device, page, &mut random);
+            let mut bench = Bench::<E>::on(device, bench.settings);
             assert!(count_damaged(&mut bench, &expected) <= 1);
             assert!(SLOTS.iter().filter(|&&slot| bench.store.lost().contains(slot)).count() <= 1);
         }
     });
 }
 
-#[test]
-fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
+pub(crate) fn a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again<E: Engine>() {
     for_each_seed(400, |seed| {
-        let (mut random, mut device, bench, expected) = stopped_store(seed, MemoryDevice::kill);
+        let (mut random, mut device, bench, expected) = stopped_store::<E>(seed, MemoryDevice::kill);
         let (pages, one_in) = (device.pages(), random.u32(2..40));
-        // Without its seal, a ruined last commit looks torn. Only the watermark can show that (rejoin rule).
-        let spared = 8 * 4096;
-        for page in pages.into_iter().filter(|&page| page != spared) {
+        // Without its commit marker, a corrupt last commit looks torn. Only the watermark can show that loss (rejoin rule).
+        for page in pages.into_iter().filter(|&page| !E::COMMIT_MARKER_OFFSETS.contains(&page)) {
             if random.u32(..one_in) == 0 {
-                ruin(&mut device, page, &mut random);
+                corrupt_page(&mut device, page, &mut random);
             }
         }
-        let store = match Store::open(&mut device, bench.settings) {
+        let store = match E::Store::open(&mut device, bench.settings) {
             Err(OpenError::Foreign) => return,
             store => store.unwrap(),
         };
@@ -68,12 +64,12 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
         }
         let (losses, id) = (bench.store.lost(), bench.store.watermark().store);
         // Each start is offered another id, so a store that started again once more would show it.
-        bench.settings.fresh_id = StoreId(id.0 + 2);
+        bench.settings = E::with_fresh_id(bench.settings, StoreId(id.0 + 2));
         bench.lose_power();
         assert_eq!(bench.store.watermark().store, id);
         assert!(SLOTS.iter().all(|&slot| !losses.contains(slot) || bench.store.lost().contains(slot)));
 
-        // Once the losses are owned up to, whatever is left must be sound in itself.
+        // Once the losses have been reported, whatever is left must be consistent.
         for slot in SLOTS {
             while bench.contents(slot) == Err(OpError::LostStamps) {
                 bench.apply(Op::Boot { epoch: Epoch(u64::MAX) });
@@ -83,16 +79,15 @@ fn a_store_in_ruins_starts_tells_no_lie_and_works_again() {
     });
 }
 
-#[test]
-fn rot_under_a_running_store_never_reaches_a_reader() {
+pub(crate) fn corruption_under_a_running_store_never_reaches_a_reader<E: Engine>() {
     for_each_seed(200, |seed| {
-        let mut workload = Workload::new(seed);
+        let mut workload = Workload::<E>::new(seed);
         for _ in 0..10 {
             workload.run(20).unwrap();
             let page = workload.random.choice(workload.bench.device.pages()).unwrap();
-            ruin(&mut workload.bench.device, page, &mut workload.random);
+            corrupt_page(&mut workload.bench.device, page, &mut workload.random);
         }
-        workload.settle();
+        workload.run_until_idle();
         for (_, result) in &workload.history {
             let Some(Ok(paddock_store_api::Done::Blocks(blocks))) = result else { continue };
             for (block, version, data) in blocks.iter() {
@@ -103,11 +98,14 @@ fn rot_under_a_running_store_never_reaches_a_reader() {
 }
 
 /// A device on which every operation was answered, the bench it came from, and what it holds.
-fn stopped_store(seed: u64, stop: fn(&mut MemoryDevice)) -> (Rng, MemoryDevice, Bench, [SlotModel; 3]) {
-    let mut workload = Workload::new(seed);
+fn stopped_store<E: Engine>(
+    seed: u64,
+    stop: fn(&mut MemoryDevice),
+) -> (Rng, MemoryDevice, Bench<E>, [SlotModel; 3]) {
+    let mut workload = Workload::<E>::new(seed);
     let operations = workload.random.usize(1..150);
     workload.run(operations).unwrap();
-    workload.settle();
+    workload.run_until_idle();
     let Workload { random, mut bench, .. } = workload;
     let mut device = bench.device.clone();
     stop(&mut device);
@@ -116,7 +114,7 @@ fn stopped_store(seed: u64, stop: fn(&mut MemoryDevice)) -> (Rng, MemoryDevice, 
 }
 
 /// Replaces a page with noise, with zeroes, or with another page.
-pub(crate) fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
+pub(crate) fn corrupt_page(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
     let other = random.choice(device.pages()).unwrap();
     let mut read = |offset| match device.perform(&Action::Read { offset, length: 4096 }).unwrap() {
         Outcome::Read(bytes) => bytes.to_vec(),
@@ -132,7 +130,7 @@ pub(crate) fn ruin(device: &mut MemoryDevice, page: u64, random: &mut Rng) {
 }
 
 /// Checks that every slot is as expected but for damaged blocks, or else is listed as lost.
-fn count_damaged(bench: &mut Bench, expected: &[SlotModel; 3]) -> usize {
+fn count_damaged<E: Engine>(bench: &mut Bench<E>, expected: &[SlotModel; 3]) -> usize {
     let mut damaged = 0;
     for (slot, expected) in SLOTS.into_iter().zip(expected) {
         let found = bench.contents(slot);

@@ -3,11 +3,12 @@
 use fastrand::Rng;
 use paddock_store::Settings;
 use paddock_store_api::{Action, BlockStore, Op};
+use paddock_store_conformance::bench::{FIRST, MIB, version, write};
+use paddock_store_conformance::model::{build, object};
 use paddock_types::Content::Data;
 use paddock_types::{BlockRange, Epoch, Losses, SlotId};
 
-use crate::bench::{Bench, FIRST, MIB, settings, version, write};
-use crate::model::{build, object};
+use crate::{Bench, first_table_offset, settings};
 
 /// It has one block in each of so many objects, checkpoints often, and can keep notes on 48 pages.
 fn with_objects(objects: u32) -> Bench {
@@ -25,7 +26,7 @@ fn checkpoint(bench: &mut Bench) {
 
 /// Writes at random among the first blocks of the objects, and counts the table pages that go to the device.
 fn scatter(bench: &mut Bench, objects: u32, writes: u64) -> usize {
-    let tables = bench.first_table_offset()..bench.first_table_offset() + 4 * MIB;
+    let tables = first_table_offset(bench)..first_table_offset(bench) + 4 * MIB;
     let (mut random, mut pages) = (Rng::with_seed(1), 0);
     for sequence in 2..2 + writes {
         let block = random.u16(..8);
@@ -60,10 +61,10 @@ fn most_small_writes_cost_no_table_page_and_the_catalogue_stays_short() {
 #[test]
 fn no_more_pages_wait_in_memory_than_the_cache_allows() {
     let mut bench = with_objects(140);
-    let tables = bench.first_table_offset();
+    let tables = first_table_offset(&bench);
     let before = bench.device.clone();
     (0..100).for_each(|index| bench.store.submit(0, write(object(0, 0, index), 0..1, version(2, Data))));
-    bench.settle();
+    bench.run_until_idle();
     let is_written =
         |index: &u64| bench.device.page(tables + index * 7 * 4096) != before.page(tables + index * 7 * 4096);
     assert_eq!((0..100).filter(is_written).count(), 100 - 48);
@@ -72,7 +73,7 @@ fn no_more_pages_wait_in_memory_than_the_cache_allows() {
 #[test]
 fn a_noted_page_that_rots_is_one_listed_loss_however_often_the_store_starts() {
     let mut bench = with_objects(2);
-    let table = bench.first_table_offset();
+    let table = first_table_offset(&bench);
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
     checkpoint(&mut bench);
     bench.device.damage(table, &[0xFF; 4096]);
@@ -86,12 +87,12 @@ fn a_noted_page_that_rots_is_one_listed_loss_however_often_the_store_starts() {
 #[test]
 fn a_scrub_has_noted_pages_written_again_so_that_their_rot_is_gone() {
     let mut bench = with_objects(1);
-    let table = bench.first_table_offset();
+    let table = first_table_offset(&bench);
     bench.apply(write(object(0, 0, 0), 0..1, version(2, Data)));
     checkpoint(&mut bench);
     bench.device.damage(table, &[0xFF; 4096]);
     bench.store.prepare_scrub();
-    bench.settle();
+    bench.run_until_idle();
     bench.lose_power();
     assert_eq!(bench.read(object(0, 0, 0), FIRST), Ok(build(FIRST, true, |_| version(2, Data))));
 }

@@ -1,28 +1,28 @@
 //! Random operations that collide often, with a record of what became of each.
 
 use fastrand::Rng;
-use paddock_store::Settings;
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError};
 use paddock_types::{
     Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
 };
 
+use crate::Engine;
 use crate::bench::{Bench, MIB, read, settings, version, write};
 use crate::model::{build, object};
-use crate::{SEEDS_WITH_NOTES, SEEDS_WITH_SHADOWS};
+use crate::seeds::{SEEDS_WITH_STREAMS, SEEDS_WITH_VARIED_CACHE};
 
 pub(crate) const SLOTS: [SlotId; 3] = [SlotId(0), SlotId(1), SlotId(2)];
 
-pub(crate) struct Workload {
+pub(crate) struct Workload<E: Engine> {
     pub(crate) random: Rng,
-    pub(crate) bench: Bench,
+    pub(crate) bench: Bench<E>,
     pub(crate) history: Vec<(Op, Option<Result<Done, OpError>>)>,
     counter: u64,
     /// For each slot that has a stream, the block that it has come to.
     streams: Vec<u16>,
 }
 
-impl Workload {
+impl<E: Engine> Workload<E> {
     pub(crate) fn new(seed: u64) -> Self {
         let mut random = Rng::with_seed(seed);
         let (device, capacity) = match random.u8(..6) {
@@ -30,16 +30,12 @@ impl Workload {
             1 => (MemoryDevice::new(seed), MIB / 2),
             _ => (MemoryDevice::new(seed), 1024 * MIB),
         };
-        let mut settings = match random.u8(..4) {
-            0 => settings(capacity),
-            1 => Settings { backlog_bytes: MIB, cache_bytes: 0, ..settings(capacity).tiny() },
-            _ => settings(capacity).tiny(),
-        };
-        if seed >= SEEDS_WITH_NOTES {
-            settings.cache_bytes = random.choice([8 << 10, 32 << 10, MIB, settings.cache_bytes]).unwrap();
+        let mut settings = E::vary_bounds(settings::<E>(capacity), &mut random);
+        if seed >= SEEDS_WITH_VARIED_CACHE {
+            settings = E::vary_cache(settings, &mut random);
         }
-        let streams = vec![0; if seed >= SEEDS_WITH_SHADOWS { random.usize(1..=SLOTS.len()) } else { 0 }];
-        Self { streams, random, bench: Bench::on(device, settings), history: Vec::new(), counter: 0 }
+        let streams = vec![0; if seed >= SEEDS_WITH_STREAMS { random.usize(1..=SLOTS.len()) } else { 0 }];
+        Self { streams, random, bench: Bench::<E>::on(device, settings), history: Vec::new(), counter: 0 }
     }
 
     /// Submits operations while the device finishes its own at a random pace.
@@ -59,6 +55,7 @@ impl Workload {
         let Bench { device, store, .. } = &mut self.bench;
         let result =
             (0..steps).map(|_| device.step(Time::ZERO, store)).find(|step| !matches!(step, Ok(true)));
+        store.check_invariants();
         while let Some((token, result)) = store.poll_done() {
             let earlier = self.history[usize::try_from(token).unwrap()].1.replace(result);
             assert_eq!(earlier, None, "an operation finished twice");
@@ -66,7 +63,7 @@ impl Workload {
         result.transpose().map(drop)
     }
 
-    pub(crate) fn settle(&mut self) {
+    pub(crate) fn run_until_idle(&mut self) {
         self.step(usize::MAX).unwrap();
         assert!(self.history.iter().all(|(_, result)| result.is_some()), "an operation never finished");
     }
@@ -164,7 +161,7 @@ impl Workload {
         }
     }
 
-    /// Near the object's ends, or across the border of two table pages.
+    /// Near the ends of the object, or around block 168, where the extent engine's metadata crosses a page.
     fn range(&mut self) -> BlockRange {
         let start = self.random.choice([0, 0, 160, 1008]).unwrap() + self.random.u16(..16);
         let longest = self.random.choice([1, 1, 1, 3, 8, 8, 24]).unwrap();

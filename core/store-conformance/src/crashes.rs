@@ -2,23 +2,22 @@
 //! prefix bears out every answer that was given.
 
 use std::collections::{BTreeMap, HashSet};
-use std::io;
 
-use paddock_store::{Inspection, Store};
-use paddock_store_api::{Action, BlockStore, Device, Done, MemoryDevice, Op, OpError, Outcome};
-use paddock_types::{BlockRange, Content, Digest, Losses, ObjectId, SlotId};
+use crate::bench::Dying;
+use crate::{Engine, Inspected, InspectedObject};
+use paddock_store_api::{BlockStore, Device, Done, Op, OpError};
+use paddock_types::{BlockRange, Content, Digest, Losses, ObjectId, SlotId, whole_slot};
 
-use crate::for_each_seed;
-use crate::model::{SlotModel, slot_of};
-use crate::rot::ruin;
+use crate::corruption::corrupt_page;
+use crate::model::SlotModel;
+use crate::seeds::for_each_seed;
 use crate::workload::{SLOTS, Workload};
 
 type History = [(Op, Option<Result<Done, OpError>>)];
 
-#[test]
-fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
+pub(crate) fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp<E: Engine>() {
     for_each_seed(300, |seed| {
-        let mut workload = Workload::new(seed);
+        let mut workload = Workload::<E>::new(seed);
         let mut models = SLOTS.map(|_| SlotModel::default());
         for _ in 0..6 {
             let store_failed = run_until_crash(&mut workload);
@@ -30,7 +29,7 @@ fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
             assert_eq!(bench.store.lost(), Losses::None);
             assert!(
                 bench.store.watermark().covers(watermark)
-                    && bench.store.watermark().commits <= watermark.commits + 1
+                    && bench.store.watermark().commits <= watermark.commits + E::MAX_COMMITS_IN_FLIGHT
             );
             for ((slot, model), shown) in SLOTS.into_iter().zip(&mut models).zip(shown) {
                 let found = bench.contents(slot).unwrap();
@@ -49,11 +48,11 @@ fn no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp() {
     });
 }
 
-/// One page is bad as well. If it is the last commit's, that looks torn, and the watermark shows it (rejoin rule).
-#[test]
-fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
+/// One page is corrupt as well. If that page belongs to the last commit, the commit looks torn and is
+/// dropped, and the watermark shows the loss (rejoin rule).
+pub(crate) fn a_crash_and_a_corrupt_page_together_lose_no_stamp_silently<E: Engine>() {
     for_each_seed(300, |seed| {
-        let mut workload = Workload::new(seed);
+        let mut workload = Workload::<E>::new(seed);
         for _ in 0..8 {
             workload.run(12).unwrap();
             let (watermark, settings) = (workload.bench.store.watermark(), workload.bench.settings);
@@ -63,16 +62,16 @@ fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
             let (pages, is_early) = (device.pages(), random.bool());
             if is_early {
                 let changes_left = random.usize(..20);
-                let _ = Store::open(&mut Dying { device: &mut device, changes_left }, settings);
+                let _ = E::Store::open(&mut Dying { device: &mut device, changes_left }, settings);
                 device.lose_power();
             }
             let among = random.choice([6, 40, pages.len()]).unwrap().min(pages.len());
-            ruin(&mut device, pages[random.usize(..among)], random);
+            corrupt_page(&mut device, pages[random.usize(..among)], random);
 
-            let mut inspection = Inspection::open(device).expect("one page never ruins a store");
+            let inspection = E::inspect(device).expect("one page never ruins a store");
             for slot in SLOTS {
-                let Some(found) = stamps(&mut inspection, slot) else { continue };
-                let answered = if inspection.watermark().covers(watermark) {
+                let Some(found) = stamps(&inspection, slot) else { continue };
+                let answered = if inspection.watermark.covers(watermark) {
                     history.clone()
                 } else {
                     unanswered(history)
@@ -83,19 +82,20 @@ fn a_crash_and_a_ruined_page_together_cost_no_stamp_in_silence() {
     });
 }
 
-/// What a slot's tables say, unless they are known to be lost.
-fn stamps(inspection: &mut Inspection<MemoryDevice>, slot: SlotId) -> Option<SlotModel> {
-    assert_ne!(*inspection.lost(), Losses::All);
-    let assignment = inspection.slots().find_map(|(its, assignment)| (its == slot).then_some(assignment));
-    let mut found = SlotModel { assignment, blocks: BTreeMap::new() };
-    let digests: BTreeMap<_, _> = inspection.objects().filter(|(object, _)| object.slot == slot).collect();
-    for &object in digests.keys() {
-        let blocks = inspection.blocks(object, BlockRange::OBJECT).unwrap()?.into_iter();
-        let written = blocks.filter(|block| block.version.content != Content::Unwritten);
-        found.blocks.extend(written.map(|block| ((object, block.block), block.version)));
+/// The versions that a slot holds, unless the store knows that it has lost some.
+fn stamps(inspection: &Inspected, slot: SlotId) -> Option<SlotModel> {
+    assert_ne!(inspection.lost, Losses::All);
+    let mut found =
+        SlotModel { assignment: inspection.assignments.get(&slot).copied(), blocks: BTreeMap::new() };
+    let mut digests = BTreeMap::new();
+    for (&object, InspectedObject { digest, versions }) in inspection.objects.range(whole_slot(slot)) {
+        digests.insert(object, *digest);
+        let blocks = BlockRange::OBJECT.iter().zip(versions.as_ref()?);
+        let written = blocks.filter(|(_, version)| version.content != Content::Unwritten);
+        found.blocks.extend(written.map(|(block, &version)| ((object, block), version)));
     }
     assert_eq!(found.digests(), digests);
-    (!inspection.lost().contains(slot)).then_some(found)
+    (!inspection.lost.contains(slot)).then_some(found)
 }
 
 /// The same history as if nothing but refusals had been answered.
@@ -103,11 +103,11 @@ fn unanswered(history: &History) -> Vec<(Op, Option<Result<Done, OpError>>)> {
     history.iter().map(|(op, result)| (op.clone(), result.clone().filter(Result::is_err))).collect()
 }
 
-fn run_until_crash(workload: &mut Workload) -> bool {
+fn run_until_crash<E: Engine>(workload: &mut Workload<E>) -> bool {
     let (operations, ending) = (workload.random.usize(1..120), workload.random.u8(..5));
     workload.run(operations).unwrap();
     match ending {
-        0 => workload.settle(),
+        0 => workload.run_until_idle(),
         1 => {
             workload.bench.device.fail_next_sync();
             while workload.run(1).is_ok() {}
@@ -119,7 +119,7 @@ fn run_until_crash(workload: &mut Workload) -> bool {
 }
 
 /// Recovery itself may be cut short, several times over.
-fn crash_and_recover(Workload { bench, random, .. }: &mut Workload, mut is_down: bool) {
+fn crash_and_recover<E: Engine>(Workload { bench, random, .. }: &mut Workload<E>, mut is_down: bool) {
     loop {
         match random.u8(..3) {
             _ if std::mem::take(&mut is_down) => {}
@@ -127,7 +127,8 @@ fn crash_and_recover(Workload { bench, random, .. }: &mut Workload, mut is_down:
             _ => bench.device.lose_power(),
         }
         let changes_left = if random.bool() { usize::MAX } else { random.usize(..30) };
-        if let Ok(store) = Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings)
+        if let Ok(store) =
+            E::Store::open(&mut Dying { device: &mut bench.device, changes_left }, bench.settings)
         {
             bench.store = store;
             return;
@@ -136,28 +137,10 @@ fn crash_and_recover(Workload { bench, random, .. }: &mut Workload, mut is_down:
     }
 }
 
-pub(crate) struct Dying<'a> {
-    pub(crate) device: &'a mut MemoryDevice,
-    pub(crate) changes_left: usize,
-}
-
-impl Device for Dying<'_> {
-    fn perform(&mut self, action: &Action) -> io::Result<Outcome> {
-        if !matches!(action, Action::Read { .. }) {
-            self.changes_left = self.changes_left.checked_sub(1).ok_or(io::ErrorKind::BrokenPipe)?;
-        }
-        self.device.perform(action)
-    }
-
-    fn fixed_bytes(&self) -> Option<u64> {
-        self.device.fixed_bytes()
-    }
-}
-
 /// The operations that bear on a slot and were not refused.
 fn accepted(slot: SlotId, history: &History) -> Vec<(&Op, Option<&Done>)> {
     let own = history.iter().filter(|(op, result)| {
-        slot_of(op).is_none_or(|its| its == slot) && *result != Some(Err(OpError::Full))
+        op.slot().is_none_or(|its| its == slot) && *result != Some(Err(OpError::Full))
     });
     own.map(|(op, result)| (op, result.as_ref().map(|result| result.as_ref().unwrap()))).collect()
 }
@@ -185,16 +168,18 @@ fn is_explained(
         durable_digests.extend(model.digests());
         let shown_was_durable =
             shown.iter().all(|(&object, &digest)| durable_digests.contains(&(object, digest)));
-        if model == *found && shown_was_durable && were_never_promised(found, &ops[kept..]) {
+        if model == *found && shown_was_durable && were_never_acknowledged(found, &ops[kept..]) {
             return true;
         }
-        ops.get(kept).map(|(op, _)| model.apply(op));
+        if let Some((op, _)) = ops.get(kept) {
+            model.apply(op);
+        }
     }
     false
 }
 
 /// Whether every answer among the lost operations holds without them.
-fn were_never_promised(found: &SlotModel, lost: &[(&Op, Option<&Done>)]) -> bool {
+fn were_never_acknowledged(found: &SlotModel, lost: &[(&Op, Option<&Done>)]) -> bool {
     let mut with_lost = found.clone();
     let mut any_change = false;
     lost.iter().all(|&(op, done)| {

@@ -8,14 +8,14 @@ use paddock_types::{
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct SlotModel {
-    pub(crate) assignment: Option<Epoch>,
-    pub(crate) blocks: BTreeMap<(ObjectId, u16), Version>,
+pub struct SlotModel {
+    pub assignment: Option<Epoch>,
+    pub blocks: BTreeMap<(ObjectId, u16), Version>,
 }
 
 impl SlotModel {
     /// Says whether the operation changed anything.
-    pub(crate) fn apply(&mut self, op: &Op) -> bool {
+    pub fn apply(&mut self, op: &Op) -> bool {
         let before = (self.assignment, self.blocks.len());
         let mut replaced = false;
         match *op {
@@ -37,19 +37,19 @@ impl SlotModel {
         replaced || before != (self.assignment, self.blocks.len())
     }
 
-    pub(crate) fn version(&self, object: ObjectId, block: u16) -> Version {
+    pub fn version(&self, object: ObjectId, block: u16) -> Version {
         self.blocks.get(&(object, block)).copied().unwrap_or_default()
     }
 
     /// The answer to a read.
-    pub(crate) fn read(&self, op: &Op) -> Option<Blocks> {
+    pub fn read(&self, op: &Op) -> Option<Blocks> {
         let &Op::Read { slot, ref layers, index, range, with_data } = op else { return None };
         let highest =
             |block| layers.iter().map(|&layer| self.version(ObjectId { slot, layer, index }, block)).max();
         Some(build(range, with_data, |block| highest(block).unwrap_or_default()))
     }
 
-    pub(crate) fn digests(&self) -> BTreeMap<ObjectId, Digest> {
+    pub fn digests(&self) -> BTreeMap<ObjectId, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (&(object, block), &version) in &self.blocks {
             *digests.entry(object).or_default() += Digest::of_block(object, block, version);
@@ -57,37 +57,20 @@ impl SlotModel {
         digests
     }
 
-    pub(crate) fn data_bytes(&self) -> u64 {
+    pub fn data_bytes(&self) -> u64 {
         (self.blocks.values().filter(|version| version.has_data()).count() * BLOCK_BYTES) as u64
     }
 }
 
-pub(crate) fn slot_of(op: &Op) -> Option<SlotId> {
-    match *op {
-        Op::Write { object: ObjectId { slot, .. }, .. }
-        | Op::Reserve { object: ObjectId { slot, .. }, .. }
-        | Op::Release { object: ObjectId { slot, .. }, .. }
-        | Op::Read { slot, .. }
-        | Op::BeginAssignment { slot, .. }
-        | Op::DropSlot { slot, .. }
-        | Op::DropLayer { slot, .. } => Some(slot),
-        Op::Barrier | Op::Boot { .. } => None,
-    }
-}
-
 /// Data follows from its stamp and its block, and differs in every sector.
-pub(crate) fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
+pub fn data_of(stamp: Stamp, block: u16) -> Vec<u8> {
     let mut data = vec![0; BLOCK_BYTES];
     let mut random = fastrand::Rng::with_seed(stamp.sequence << 10 | u64::from(block));
     data.chunks_mut(512).for_each(|sector| random.fill(&mut sector[..16]));
     data
 }
 
-pub(crate) fn build(
-    range: BlockRange,
-    with_data: bool,
-    mut version_of: impl FnMut(u16) -> Version,
-) -> Blocks {
+pub fn build(range: BlockRange, with_data: bool, mut version_of: impl FnMut(u16) -> Version) -> Blocks {
     let mut blocks = BlocksBuilder::new(range.start);
     for block in range.iter() {
         let version = version_of(block);
@@ -99,6 +82,6 @@ pub(crate) fn build(
     blocks.finish()
 }
 
-pub(crate) fn object(slot: u32, layer: u64, index: u32) -> ObjectId {
+pub fn object(slot: u32, layer: u64, index: u32) -> ObjectId {
     ObjectId { slot: SlotId(slot), layer: LayerId(layer), index: paddock_types::ObjectIndex(index) }
 }

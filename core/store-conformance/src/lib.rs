@@ -1,0 +1,75 @@
+//! The tests that every store engine must pass: durability, loss of power, torn writes, bit rot and space.
+//!
+//! They use an engine only through [`BlockStore`](paddock_store_api::BlockStore), run it on a simulated
+//! device, and compare it with a [`model`]. To run them, implement [`Engine`] in the engine's own tests, and
+//! call `conformance_tests!(MyEngine)`. [`mod@bench`] and [`model`] are public so that an engine can use them to
+//! test its layout too.
+
+pub mod bench;
+mod corruption;
+mod crashes;
+mod engine;
+pub mod model;
+mod operations;
+mod races;
+mod seeds;
+mod space;
+mod workload;
+
+pub use engine::{Engine, Inspected, InspectedObject};
+pub use races::{begin_slow_read, one_block};
+
+/// Lists the suite. The test functions are private, so one that is missing here is reported as dead code.
+macro_rules! suite {
+    ($($module:ident::$test:ident,)*) => {
+        #[doc(hidden)]
+        pub mod tests {
+            $(pub fn $test<E: crate::Engine>() {
+                crate::$module::$test::<E>();
+            })*
+        }
+
+        /// Defines a `#[test]` for each test of the suite, on the given [`Engine`].
+        #[macro_export]
+        macro_rules! conformance_tests {
+            ($engine:ty) => {
+                $(#[test]
+                fn $test() {
+                    $crate::tests::$test::<$engine>();
+                })*
+            };
+        }
+    };
+}
+
+suite! {
+    races::background_work_does_not_write_under_a_slow_read,
+    races::damage_found_late_does_not_mark_a_newer_write_as_damaged,
+    races::recovering_a_zero_write_does_not_erase_a_later_write,
+    corruption::a_flipped_bit_costs_at_most_one_block_and_never_a_stamp,
+    corruption::a_corrupt_or_misplaced_page_costs_at_most_one_slot,
+    corruption::a_badly_corrupted_store_starts_returns_no_wrong_data_and_works_again,
+    corruption::corruption_under_a_running_store_never_reaches_a_reader,
+    crashes::no_crash_loses_an_answered_operation_or_splits_a_block_from_its_stamp,
+    crashes::a_crash_and_a_corrupt_page_together_lose_no_stamp_silently,
+    operations::what_is_submitted_together_shares_one_commit,
+    operations::nobody_hears_of_a_write_before_it_is_durable,
+    operations::restarts_and_checkpoints_leave_the_watermark_alone,
+    operations::a_read_through_many_layers_follows_every_change_below_the_top,
+    operations::metadata_stays_small_and_complete_however_long_the_store_runs,
+    operations::a_damaged_block_keeps_its_stamp_until_a_good_copy_replaces_it,
+    operations::a_foreign_device_is_refused_untouched,
+    operations::formatting_can_be_cut_short_anywhere,
+    operations::a_gateway_s_flood_of_reads_delays_neither_a_commit_nor_another_gateway_s_read,
+    space::stamps_without_data_count_against_the_capacity,
+    space::stamps_without_data_count_against_the_file_system,
+    space::one_gateway_s_reservations_leave_most_of_the_free_space_to_the_others,
+    space::abandoned_writes_reserve_space_for_their_blocks_only_once,
+    space::a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it,
+    space::heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete,
+    space::a_full_store_still_overwrites_writes_back_zeroes_and_deletes,
+    space::reserved_space_goes_to_no_other_write_until_it_is_released_or_expires,
+    space::a_store_is_full_before_its_file_system_is_and_grows_again_with_it,
+    space::zeroed_and_deleted_data_leaves_the_device,
+    space::discarding_a_whole_disk_takes_next_to_no_space,
+}

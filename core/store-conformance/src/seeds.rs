@@ -1,0 +1,23 @@
+//! Which seeds the randomised tests run.
+
+/// From this seed up, the engine's caches have a random size.
+pub(crate) const SEEDS_WITH_VARIED_CACHE: u64 = 1_000_000_000;
+/// From this seed up, whole objects are also overwritten sequentially. Such runs take far longer.
+pub(crate) const SEEDS_WITH_STREAMS: u64 = 2_000_000_000;
+
+/// The seeds to try. `SEEDS=17` replays one, and `SEEDS=0..100000` tries many.
+pub(crate) fn for_each_seed(usual: u64, test: impl Fn(u64)) {
+    let number = |text: &str| text.parse().expect("SEEDS is a number or a range");
+    let usual = (0..usual)
+        .chain(SEEDS_WITH_VARIED_CACHE..SEEDS_WITH_VARIED_CACHE + usual)
+        .chain(SEEDS_WITH_STREAMS..SEEDS_WITH_STREAMS + usual / 10)
+        .collect();
+    let seeds = std::env::var("SEEDS").map_or(usual, |seeds| match seeds.split_once("..") {
+        Some((start, end)) => (number(start)..number(end)).collect(),
+        None => vec![number(&seeds)],
+    });
+    for seed in seeds {
+        let passed = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| test(seed))).is_ok();
+        assert!(passed, "replay with SEEDS={seed}");
+    }
+}

@@ -1,0 +1,206 @@
+//! Everything that takes space is counted, a full store stays usable, and no single gateway can take the
+//! space that the others need.
+
+use std::time::Duration;
+
+use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
+use paddock_types::Content::{Data, Zero};
+use paddock_types::{Allowance, BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, SlotId, Time};
+
+use crate::Engine;
+use crate::bench::{Bench, MIB, settings, version, write};
+use crate::model::{build, object};
+
+fn attempt_for<E: Engine>(bench: &mut Bench<E>, gateway: &str, op: Op) -> Result<Done, OpError> {
+    bench.store.submit_for(Requester::Gateway(Peer::Gateway(GatewayId::of(gateway))), 0, op);
+    bench.run_until_idle();
+    bench.store.poll_done().expect("the operation finishes").1
+}
+
+/// Zeroes one block in each of many objects, and returns how many fit.
+fn scatter_zeroes<E: Engine>(bench: &mut Bench<E>, mut before_each: impl FnMut(&mut Bench<E>)) -> u32 {
+    let is_refused = |&index: &u32| {
+        before_each(bench);
+        bench.attempt(write(object(0, 0, index), 0..1, version(1, Zero))) == Err(OpError::Full)
+    };
+    (0..20_000).find(is_refused).expect("the store refuses at last")
+}
+
+pub(crate) fn stamps_without_data_count_against_the_capacity<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(8 * MIB));
+    scatter_zeroes(&mut bench, |_| {});
+    assert!(bench.device_bytes() < 12 * MIB && bench.store.fill().capacity > 95);
+
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+    assert_eq!((bench.store.fill().capacity, bench.store.capacity_bytes()), (0, 8 * MIB));
+}
+
+pub(crate) fn stamps_without_data_count_against_the_file_system<E: Engine>() {
+    let mut bench = Bench::<E>::new(E::tiny(settings::<E>(1024 * MIB)));
+    let size = 32 * MIB;
+    let stored = scatter_zeroes(&mut bench, |bench| {
+        bench.store.set_file_system_space(FileSystemSpace {
+            free_bytes: size - bench.device_bytes(),
+            overflow_bytes: 0,
+        });
+    });
+    assert!(stored > 1000 && bench.device_bytes() < size && bench.store.fill().file_system > 95);
+}
+
+pub(crate) fn one_gateway_s_reservations_leave_most_of_the_free_space_to_the_others<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+    let reserve = |index| Op::Reserve {
+        object: object(0, 0, index),
+        versions: build(BlockRange::OBJECT, false, |_| version(1, Data)),
+        allowance: Allowance::WholeReserve,
+        until: Time::NEVER,
+    };
+    assert!((0..100).any(|index| attempt_for(&mut bench, "hoarder", reserve(index)).is_err()));
+
+    let fill = |index| write(object(1, 0, index), 0..256, version(1, Data));
+    let written = (0..).find(|&index| attempt_for(&mut bench, "victim", fill(index)).is_err());
+    assert!(written >= Some(60), "only {written:?} MiB fit");
+}
+
+pub(crate) fn abandoned_writes_reserve_space_for_their_blocks_only_once<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+    for attempt in 1..200 {
+        let reserve = Op::Reserve {
+            object: object(0, 0, 0),
+            versions: build(BlockRange::new(attempt, attempt + 256), false, |_| {
+                version(attempt.into(), Data)
+            }),
+            allowance: Allowance::Ordinary,
+            until: Time::NEVER,
+        };
+        assert_eq!(attempt_for(&mut bench, "gateway", reserve), Ok(Done::Ok), "attempt {attempt}");
+    }
+}
+
+pub(crate) fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter_of_it<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+    let claim = |slot, index: u32| {
+        let blocks = build(BlockRange::new(0, 16), true, |_| version(1, Data));
+        Op::Write {
+            object: object(slot, 0, index / 64),
+            blocks: Blocks { start: u16::try_from(index % 64 * 16).unwrap(), ..blocks },
+            allowance: Allowance::WholeReserve,
+        }
+    };
+    assert!((0..2000).any(|index| attempt_for(&mut bench, "liar", claim(0, index)).is_err()));
+    assert_eq!(bench.store.free_bytes(Allowance::WholeReserve), MIB / 2);
+
+    assert_eq!(attempt_for(&mut bench, "reader", claim(1, 0)), Ok(Done::Ok));
+}
+
+pub(crate) fn heavy_overwriting_on_a_full_file_system_leaves_enough_overflow_space_to_delete<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(1024 * MIB));
+    (0..16).for_each(|index| bench.apply(write(object(0, 0, index), 0..1024, version(1, Data))));
+    let left = FileSystemSpace { free_bytes: 0, overflow_bytes: bench.store.wanted_overflow_bytes() };
+    bench.device.fill_file_system(Time::ZERO, left, Duration::ZERO);
+    bench.lose_power();
+    // `Driver::open` tells the store about its file system before any write. This device does so at its first step.
+    bench.run_until_idle();
+    let before = bench.device_bytes();
+
+    for (index, start) in (0..16).flat_map(|index| [0, 256, 512, 768].map(|start| (index, start))) {
+        bench.store.submit(0, write(object(0, 0, index), start..start + 256, version(2, Data)));
+        bench.device.step(Time::ZERO, &mut bench.store).unwrap();
+    }
+    bench.run_until_idle();
+    assert_eq!(std::iter::from_fn(|| bench.store.poll_done()).filter(|(_, done)| done.is_ok()).count(), 64);
+    assert!(bench.device_bytes() < before + 6 * MIB, "the file grew by {}", bench.device_bytes() - before);
+    bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(0) });
+    assert!(bench.device_bytes() < 6 * MIB);
+}
+
+pub(crate) fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes<E: Engine>() {
+    for device in [MemoryDevice::new(1), MemoryDevice::fixed(1, 256 * MIB)] {
+        let mut bench = Bench::<E>::on(device, settings::<E>(64 * MIB));
+        let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+        let filled = (0..).find(|&index| bench.attempt(fill(index)) == Err(OpError::Full)).unwrap();
+        assert_eq!((filled, bench.store.used_bytes()), (15, 60 * MIB));
+
+        bench.apply(write(object(0, 0, 0), 0..1024, version(2, Data)));
+        let blocks = build(BlockRange::OBJECT, true, |_| version(1, Data));
+        bench.apply(Op::Write { object: object(0, 1, 0), blocks, allowance: Allowance::WholeReserve });
+        bench.apply(write(object(0, 0, 99), 0..1024, version(1, Zero)));
+        bench.apply(write(object(0, 0, 1), 0..1024, version(2, Zero)));
+        bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(1) });
+        bench.apply(fill(filled));
+    }
+}
+
+pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expires<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+    let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let (versions, until) = (build(BlockRange::OBJECT, false, |_| version(1, Data)), Time::from_micros(9));
+    let reserve = |index| Op::Reserve {
+        object: object(0, 0, index),
+        versions: versions.clone(),
+        allowance: Allowance::Ordinary,
+        until,
+    };
+    (0..15).for_each(|index| bench.apply(reserve(index)));
+    assert_eq!([reserve(15), fill(15)].map(|op| bench.attempt(op)), [Err(OpError::Full), Err(OpError::Full)]);
+
+    bench.apply(fill(0));
+    bench.apply(Op::Release { object: object(0, 0, 1), versions: versions.clone() });
+    bench.apply(fill(15));
+    assert_eq!(bench.attempt(fill(16)), Err(OpError::Full));
+    bench.store.expire(until);
+    bench.apply(fill(16));
+}
+
+pub(crate) fn a_store_is_full_before_its_file_system_is_and_grows_again_with_it<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(256 * MIB));
+    let fill = |index| write(object(0, 0, index), 0..1024, version(1, Data));
+    let mut refused_at = |file_system_bytes: u64, from| {
+        let refused = (from..).find(|&index| {
+            bench.store.set_file_system_space(FileSystemSpace {
+                free_bytes: file_system_bytes - bench.device_bytes(),
+                overflow_bytes: 0,
+            });
+            bench.attempt(fill(index)) == Err(OpError::Full)
+        });
+        assert!(bench.store.used_bytes() > bench.store.capacity_bytes() / 10 * 8, "nobody was warned");
+        for index in 0..refused.unwrap() {
+            bench.apply(write(object(0, 0, index), 0..1024, version(file_system_bytes, Data)));
+        }
+        assert!(bench.device_bytes() < file_system_bytes);
+        refused.unwrap()
+    };
+    let first = refused_at(128 * MIB, 0);
+    assert!(first > 0 && refused_at(192 * MIB, first) > first);
+}
+
+pub(crate) fn zeroed_and_deleted_data_leaves_the_device<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(1024 * MIB));
+    for index in 0..8 {
+        bench.apply(write(object(index, 0, 0), 0..1024, version(1, Data)));
+    }
+    assert!(bench.device_bytes() < 33 * MIB, "large writes to fresh space are stored only once");
+    for index in 0..8 {
+        bench.apply(write(object(index, 0, 0), 0..512, version(2, Zero)));
+    }
+    assert!(bench.store.used_bytes() == 16 * MIB && bench.device_bytes() < 17 * MIB);
+    for slot in 0..8 {
+        bench.apply(Op::BeginAssignment { slot: SlotId(slot), assignment: Epoch(1) });
+    }
+    assert!(bench.store.used_bytes() == 0 && bench.device_bytes() < MIB / 2);
+}
+
+pub(crate) fn discarding_a_whole_disk_takes_next_to_no_space<E: Engine>() {
+    let mut bench = Bench::<E>::new(settings::<E>(64 * MIB));
+    for index in 1..12_800 {
+        bench.store.submit(0, write(object(index % 16, 0, index), 0..1024, version(index.into(), Zero)));
+    }
+    bench.run_until_idle();
+    bench.lose_power();
+    assert!(bench.device_bytes() < 4 * MIB, "{} bytes", bench.device_bytes());
+
+    bench.apply(write(object(7, 0, 7), 1..2, version(8, Data)));
+    let expected =
+        build(BlockRange::OBJECT, true, |block| if block == 1 { version(8, Data) } else { version(7, Zero) });
+    assert_eq!(bench.read(object(7, 0, 7), BlockRange::OBJECT), Ok(expected));
+}
