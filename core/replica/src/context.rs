@@ -13,8 +13,8 @@ use paddock_wire::{ReplyBody, RequestId};
 use slab::Slab;
 use smallvec::smallvec;
 
+use crate::fair_shares::Shares;
 use crate::job::Job;
-use crate::shares::Shares;
 use crate::{Counters, Output, Tuning};
 
 /// Roughly what a job takes beside its data.

@@ -10,15 +10,15 @@
 mod context;
 mod counters;
 mod damage;
-mod fence;
+mod fair_shares;
+mod fencing;
 mod job;
 mod reclaim;
+mod rejoin;
 mod replica;
 mod resync;
 mod scrub;
 mod service;
-mod shares;
-mod standing;
 mod tuning;
 
 pub use counters::{Counters, ResyncBytes};

@@ -9,10 +9,10 @@ use crate::context::Context;
 use crate::damage::Damage;
 use crate::job::Job;
 use crate::reclaim::Reclaim;
+use crate::rejoin::Standing;
 use crate::resync::Resync;
 use crate::scrub::Scrub;
 use crate::service::{Parts, Service};
-use crate::standing::Standing;
 use crate::{Caller, Counters, ScrubProgress, Tuning};
 
 /// Feed it inputs and drive its store, then [`poll`](Self::poll) until it has no more to say, and

@@ -6,15 +6,15 @@
 //!
 //! A [`Resync`] lasts for one return epoch, so nothing done before a return counts after it.
 
-mod aim;
 mod anti_entropy;
 pub(crate) mod compare;
-mod goal;
-mod notices;
-mod pace;
-mod pass;
+mod pacer;
+mod reason;
+mod reports;
+mod scheduler;
+mod session;
 mod sources;
-mod work;
+mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,10 +24,10 @@ use paddock_types::{
 };
 use paddock_wire::Reply;
 
-use self::aim::{Aim, Scope};
 use self::anti_entropy::AntiEntropy;
-use self::notices::Notices;
-use self::work::{Ended, Outcome, Work};
+use self::reason::{Aim, Scope};
+use self::reports::Notices;
+use self::scheduler::{Ended, Outcome, Work};
 use crate::context::{Context, StoreResult};
 use crate::job::Local;
 

@@ -6,7 +6,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{NodeId, Time};
 use paddock_wire::{Query, Request, RequestBody, RequestId};
 
-use super::aim::Aim;
+use super::reason::Aim;
 use crate::Output;
 use crate::context::Context;
 use crate::job::PassId;

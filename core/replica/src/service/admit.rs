@@ -10,12 +10,12 @@ use smallvec::SmallVec;
 
 use super::{Caller, Parts, reply};
 use crate::context::{Context, read_one_layer};
-use crate::fence::{
+use crate::fencing::{
     Halt, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
 };
 use crate::job::{Address, Admitted, Job, Shape};
+use crate::rejoin::Standing;
 use crate::resync::{Readiness, Resync};
-use crate::standing::Standing;
 
 const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
 const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);

@@ -4,7 +4,7 @@
 //! whatever says what the store holds passes the fence a second time, just before it is sent.
 
 mod admit;
-mod conclude;
+mod respond;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -16,14 +16,14 @@ use paddock_types::{Epoch, Peer, Position, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody};
 
 use self::admit::admit;
-use self::conclude::conclude;
+use self::respond::conclude;
 use crate::Output;
 use crate::context::{Context, StoreResult};
-use crate::fence::Halt;
+use crate::fair_shares::Shares;
+use crate::fencing::Halt;
 use crate::job::{Address, Admitted};
+use crate::rejoin::Standing;
 use crate::resync::Resync;
-use crate::shares::Shares;
-use crate::standing::Standing;
 
 /// The most that a refusal brings. A gateway that is behind is refused by hundreds of nodes at once, so it
 /// fetches anything larger from one of them.

@@ -9,11 +9,11 @@ use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
-use super::aim::{Aim, Queue, Scope, Urgency};
-use super::goal::{Goal, Next};
-use super::pace::Pace;
-use super::pass::{Failure, Pass};
+use super::pacer::Pace;
+use super::reason::{Aim, Queue, Scope, Urgency};
+use super::session::{Failure, Pass};
 use super::sources::{Asked, Sources};
+use super::task::{Goal, Next};
 use crate::context::{Context, StoreResult};
 use crate::job::{Local, PassId, Step};
 

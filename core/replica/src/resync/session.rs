@@ -9,9 +9,9 @@ use paddock_store_api::{BlockStore, Done, Op, OpError};
 use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId, Time, Version};
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 
-use super::aim::{Aim, Scope};
 use super::compare;
-use super::goal::CopiedDamage;
+use super::reason::{Aim, Scope};
+use super::task::CopiedDamage;
 use crate::context::{Context, StoreResult, after, read_one_layer};
 use crate::job::{Job, Local, PassId, Step};
 

@@ -5,7 +5,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, NodeId, SlotId};
 use smallvec::SmallVec;
 
-use super::aim::Aim;
+use super::reason::Aim;
 use super::sources::Sources;
 use crate::context::Context;
 use crate::job::PassId;

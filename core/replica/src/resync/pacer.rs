@@ -11,7 +11,7 @@ use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, NodeId, Time};
 use paddock_wire::Query;
 
-use super::aim::Urgency;
+use super::reason::Urgency;
 use crate::context::Context;
 
 /// Timers are no finer than this, so a pace may run this far ahead of itself.

@@ -8,7 +8,7 @@ use paddock_wire::{IndexPage, ObjectPage, Query, Refusal, ReplyBody};
 
 use super::Parts;
 use crate::context::{Context, StoreResult};
-use crate::fence::{Halt, check_epoch, check_generation};
+use crate::fencing::{Halt, check_epoch, check_generation};
 use crate::job::{Admitted, Shape};
 use crate::resync::compare;
 
