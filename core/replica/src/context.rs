@@ -1,3 +1,5 @@
+//! The state that all parts of the replica share, and the one path by which they use the store.
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,23 +15,24 @@ use paddock_wire::{ReplyBody, RequestId};
 use slab::Slab;
 use smallvec::smallvec;
 
-use crate::fair_shares::Shares;
+use crate::fair_shares::FairShares;
 use crate::job::Job;
 use crate::{Counters, Output, Tuning};
 
-/// Roughly what a job takes beside its data.
-const JOB_BYTES: usize = 1024;
+/// Roughly the memory that a job takes in addition to its data.
+const JOB_OVERHEAD_BYTES: usize = 1024;
 
-/// The scrub finds again whatever does not fit.
-const MOST_SUSPECTS: usize = 256;
+/// Further suspects are dropped. The scrub will find their damage again.
+const MAX_SUSPECTS: usize = 256;
 
-/// A node counts as serving guests for this long after the last one.
-const GUEST_MEMORY: Duration = Duration::from_secs(1);
+/// A node counts as serving guests for this long after the last guest read or write.
+const GUEST_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Longer than a gateway takes to earn a whole burst of hints again.
-const HINT_MEMORY: Duration = Duration::from_secs(20);
+/// How long status names the last gateway that sent a hint. This is longer than a gateway's rate limit takes
+/// to refill, so a gateway that sends one burst after another stays visible.
+const HINT_REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// What every part of the replica needs in order to act: the time, the view, the store, and a way out.
+/// What every part of the replica needs in order to act: the time, the view, the store and the output queue.
 pub(crate) struct Context<S> {
     pub me: NodeId,
     pub now: Time,
@@ -39,19 +42,21 @@ pub(crate) struct Context<S> {
     pub counters: Counters,
     pub out: VecDeque<Output>,
     /// When a guest last read or wrote.
-    pub guest_seen: Option<Time>,
-    /// Objects in which a damaged block may have been read or stored since the last review.
+    pub last_guest_io: Option<Time>,
+    /// Objects in which a damaged block may have been read or stored since the last recheck.
     pub suspects: BTreeSet<ObjectId>,
+    /// The operations that the store has not finished, by their tokens.
     jobs: Slab<Submitted>,
-    /// What the jobs take. This node's own count as one peer's.
-    jobs_bytes: Shares,
+    /// The memory that the jobs take, by peer. This node's own jobs count as those of one more peer.
+    jobs_bytes: FairShares,
     hints: RateLimiter,
     last_hint: Option<(GatewayId, Time)>,
-    heard_of: Position,
+    /// The highest position that the consensus layer has been asked to fetch.
+    fetch_requested_to: Position,
     requests: u64,
 }
 
-/// What the store is working on.
+/// An operation that the store is working on.
 struct Submitted {
     job: Job,
     bytes: usize,
@@ -72,13 +77,13 @@ impl<S: BlockStore> Context<S> {
             store,
             counters,
             out,
-            guest_seen: None,
+            last_guest_io: None,
             suspects,
             jobs,
-            jobs_bytes: Shares::default(),
+            jobs_bytes: FairShares::default(),
             hints: RateLimiter::default(),
             last_hint: None,
-            heard_of: Position(0),
+            fetch_requested_to: Position(0),
             requests: 0,
         }
     }
@@ -88,13 +93,13 @@ impl<S: BlockStore> Context<S> {
     }
 
     pub(crate) fn submit_for(&mut self, requester: Requester, job: Job, op: Op) {
-        let bytes = JOB_BYTES
+        let bytes = JOB_OVERHEAD_BYTES
             + match &op {
                 Op::Write { blocks, .. } => blocks.data.len(),
                 Op::Read { range, with_data: true, .. } => range.bytes(),
                 _ => 0,
             };
-        self.jobs_bytes.add(self.owner_of(&job), bytes);
+        self.jobs_bytes.add(self.charged_peer(&job), bytes);
         let reads = match op {
             Op::Read { slot, ref layers, index, .. } => {
                 layers.first().map(|&layer| ObjectId { slot, layer, index })
@@ -108,82 +113,92 @@ impl<S: BlockStore> Context<S> {
         self.store.submit_for(requester, self.jobs.insert(Submitted { job, bytes, reads }) as u64, op);
     }
 
-    /// A request for a mebibyte takes forty bytes to send, so only the replica can bound what it costs.
+    /// Whether the peer has more than its share of the store's outstanding work. A request to read a mebibyte
+    /// takes only forty bytes on the wire, so flow control on the link cannot bound this.
     pub(crate) fn is_overloaded_by(&self, peer: Peer) -> bool {
-        !self.jobs_bytes.has_room_for(peer, self.tuning.max_store_bytes)
+        !self.jobs_bytes.admits(peer, self.tuning.max_store_bytes)
     }
 
-    /// The store's watermark covers every write that this node will ever have acknowledged under an epoch before this one.
+    /// The oldest epoch under which a request is still in the store. The store's watermark already covers
+    /// every write that this node will ever acknowledge under an earlier epoch.
     pub(crate) fn oldest_open_epoch(&self) -> Epoch {
         let admitted = self.jobs.iter().filter_map(|(_, submitted)| match &submitted.job {
-            Job::Answer(admitted) => Some(admitted.epoch),
+            Job::Request(admitted) => Some(admitted.epoch),
             _ => None,
         });
         admitted.fold(self.view.epoch(), Epoch::min)
     }
 
-    fn owner_of(&self, job: &Job) -> Peer {
-        if let Job::Answer(admitted) = job { admitted.to.peer } else { Peer::Node(self.me) }
+    fn charged_peer(&self, job: &Job) -> Peer {
+        if let Job::Request(admitted) = job { admitted.to.peer } else { Peer::Node(self.me) }
     }
 
-    /// Returns whether the peer may name this many slots now. A gateway that may not keeps them for later.
+    /// Returns whether the peer's rate limit allows it to name this many slots now. A gateway that is refused
+    /// keeps its hints and sends them later.
     pub(crate) fn accept_hints(&mut self, peer: Peer, slots: usize) -> bool {
         let Peer::Gateway(gateway) = peer else { return true };
         self.last_hint = Some((gateway, self.now));
         self.hints.try_take(self.now, self.tuning.hints, gateway, slots)
     }
 
-    /// A hint makes its slots count as degraded, so an operator must be able to tell who sends them.
+    /// The gateway that has recently sent hints. A hint makes its slots count as degraded, so an operator
+    /// must be able to find a gateway that sends false ones.
     pub(crate) fn hinted_by(&self) -> Option<GatewayId> {
-        self.last_hint.filter(|&(_, at)| self.now - at < HINT_MEMORY).map(|(gateway, _)| gateway)
+        self.last_hint.filter(|&(_, at)| self.now - at < HINT_REPORT_TIMEOUT).map(|(gateway, _)| gateway)
     }
 
-    /// Every request that is done tells its gateway whether the next write may come unannounced.
-    pub(crate) fn done(&self) -> ReplyBody {
+    /// The reply to a successful request. It also tells the gateway whether it must reserve space before its
+    /// next write (quorum-write rule).
+    pub(crate) fn done_reply(&self) -> ReplyBody {
         let is_low_on_space = self.store.free_bytes(Allowance::Ordinary) < self.tuning.low_space_bytes;
         if is_low_on_space { ReplyBody::DoneLowOnSpace } else { ReplyBody::Done }
     }
 
+    /// The next finished operation. Also notes the damaged blocks that a read has found.
     pub(crate) fn poll_store(&mut self) -> Option<(Job, StoreResult)> {
         if !self.store.has_done() {
-            // A peer takes a replica that leaves requests unanswered for dead, and would send it no more reads.
+            // Requests that wait for a full file system must be refused. If they stayed unanswered, the peer
+            // would consider this replica dead, and would stop sending it reads that it can serve.
             let is_request = |token| {
-                matches!(self.jobs[usize::try_from(token).expect("tokens are our own")].job, Job::Answer(_))
+                matches!(self.jobs[usize::try_from(token).expect("tokens are our own")].job, Job::Request(_))
             };
             self.store.fail_ops_awaiting_space(is_request);
         }
         let (token, result) = self.store.poll_done()?;
         let Submitted { job, bytes, reads } = self.jobs.remove(token.try_into().expect("tokens are our own"));
-        self.jobs_bytes.remove(self.owner_of(&job), bytes);
+        self.jobs_bytes.remove(self.charged_peer(&job), bytes);
         if let (Some(object), Ok(Done::Blocks(blocks))) = (reads, &result)
             && blocks.has_damage()
-            && !matches!(job, Job::Review(_))
+            && !matches!(job, Job::Recheck(_))
         {
             self.suspect(object);
         }
         Some((job, result))
     }
 
-    /// With those below it, because a read does not say which layer a block came from.
+    /// Marks an object for a recheck, together with the objects in the layers below it, because a read does
+    /// not say which layer a damaged block came from.
     fn suspect(&mut self, object: ObjectId) {
         let chain = self.view.chain(object.layer).map(|layer| ObjectId { layer, ..object });
         let stored = chain.filter(|&it| it == object || self.store.objects(it..=it).next().is_some());
-        self.suspects.extend(stored.take(MOST_SUSPECTS - self.suspects.len()));
+        self.suspects.extend(stored.take(MAX_SUSPECTS - self.suspects.len()));
     }
 
-    /// This node's assignment of the slot, as an old or new replica.
+    /// The epoch since which the view assigns the slot to this node, as an old or an incoming replica.
     pub(crate) fn assignment(&self, slot: SlotId) -> Option<Epoch> {
         self.view.slot(slot)?.assignment(self.me)
     }
 
-    /// Must come before every other use of a slot: what an earlier assignment left there is not ours to use (joint-quorum rule).
-    pub(crate) fn take_up(&mut self, slot: SlotId, assignment: Epoch) {
+    /// Empties the slot if the store has it under another assignment. This must precede every other use of a
+    /// slot. Data from an earlier assignment may include an orphan write that no consistency check has seen,
+    /// and that would otherwise reappear (joint-quorum rule).
+    pub(crate) fn ensure_assignment(&mut self, slot: SlotId, assignment: Epoch) {
         if self.store.assignment(slot) != Some(assignment) {
-            self.submit(Job::Nobody, Op::BeginAssignment { slot, assignment });
+            self.submit(Job::Ignored, Op::BeginAssignment { slot, assignment });
         }
     }
 
-    /// Never repeats, so a reply to a resync from before a return finds nobody waiting.
+    /// Ids never repeat, so a late reply to a query from before a rejoin matches nothing.
     pub(crate) fn new_request_id(&mut self) -> RequestId {
         self.requests += 1;
         RequestId(self.requests)
@@ -195,24 +210,25 @@ impl<S: BlockStore> Context<S> {
     }
 
     pub(crate) fn has_guests(&self) -> bool {
-        self.guest_seen.is_some_and(|at| self.now - at < GUEST_MEMORY)
+        self.last_guest_io.is_some_and(|at| self.now - at < GUEST_IDLE_TIMEOUT)
     }
 
     pub(crate) fn propose(&mut self, event: Event) {
         self.out.push_back(Output::Propose(event));
     }
 
-    /// Has the group layer fetch events at once. A peer's word is only the reason to look (fencing rule).
-    pub(crate) fn fall_behind(&mut self, position: Position) {
+    /// Asks the consensus layer to fetch entries at once. A peer could lie about its position, so this asks
+    /// for no more than the next entry (fencing rule).
+    pub(crate) fn request_log_fetch(&mut self, position: Position) {
         let position = position.min(self.view.position().next());
-        if position > self.heard_of {
-            self.heard_of = position;
+        if position > self.fetch_requested_to {
+            self.fetch_requested_to = position;
             self.out.push_back(Output::Behind(position));
         }
     }
 }
 
-/// The first id after `object`'s, in the store's order. `None` only after the last id of its slot.
+/// The id that follows `object` in the store's sort order. `None` only after the last id of its slot.
 pub(crate) fn after(object: ObjectId) -> Option<ObjectId> {
     match object.index.0.checked_add(1) {
         Some(index) => Some(ObjectId { index: ObjectIndex(index), ..object }),

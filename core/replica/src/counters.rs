@@ -1,18 +1,20 @@
+//! The replica's counters, which the daemon exports as metrics.
+
 /// What a replica has done since its process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counters {
     pub reads: u64,
-    /// Those of the reads that were of a snapshot, or of the image under a clone.
+    /// The part of `reads` that was of snapshots, including the base snapshot of a clone.
     pub snapshot_reads: u64,
     pub writes: u64,
     pub stale_epoch_refusals: u64,
     pub resync_received_bytes: ResyncBytes,
-    /// Blocks that a read or a scrub found damaged, each time that one did.
+    /// Damaged blocks found by reads and scrubs. A block counts again each time it is found.
     pub damaged_blocks: u64,
     pub scrubbed_bytes: u64,
 }
 
-/// All that resyncs received, digests and stamps included, by the reason for the resync.
+/// Everything that resyncs have received, digests and stamps included, by the reason for the resync.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ResyncBytes {
     pub catch_up: u64,

@@ -1,6 +1,8 @@
-//! Keeps the cluster's list of this node's damaged blocks true, so that status can name those with no good copy.
+//! Keeps the cluster's list of this node's damaged blocks up to date, so that status can name the blocks that
+//! have no good copy.
 //!
-//! Most damage is repaired before it is first looked at, and is never listed. With none, nothing here runs.
+//! A suspect object is rechecked only after a delay. Most damage has been repaired by then, and is never
+//! listed. While there is no damage, nothing here runs.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -13,27 +15,27 @@ use crate::context::{Context, StoreResult, read_one_layer};
 use crate::job::Job;
 
 #[derive(Debug, Default)]
-pub(crate) struct Damage {
-    /// What the last review found.
+pub(crate) struct DamageTracker {
+    /// The damaged blocks that the last recheck found.
     found: Vec<BlockId>,
-    review: Option<Review>,
+    recheck: Option<Recheck>,
     due: Option<Time>,
-    /// No repair was under way when the last review began.
+    /// No repair was running when the last recheck began, so what it found could not be repaired.
     is_final: bool,
 }
 
-/// Reads the versions of every suspect, one at a time.
+/// Reads the versions of every suspect object, one object at a time.
 #[derive(Debug)]
-struct Review {
+struct Recheck {
     objects: BTreeSet<ObjectId>,
     found: Vec<BlockId>,
     is_final: bool,
 }
 
-impl Damage {
-    /// How many blocks are still damaged, once their repairs have been tried.
+impl DamageTracker {
+    /// How many blocks are still damaged. `None` until their repairs have been tried.
     pub(crate) fn blocks_left(&self, cx: &Context<impl BlockStore>) -> Option<usize> {
-        let is_known = self.review.is_none() && (self.is_final || self.found.is_empty());
+        let is_known = self.recheck.is_none() && (self.is_final || self.found.is_empty());
         (is_known && cx.suspects.is_empty()).then_some(self.found.len())
     }
 
@@ -43,15 +45,15 @@ impl Damage {
 
     pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>, is_repairing: bool) {
         let listed = cx.view.damage_on(cx.me);
-        if self.review.is_some() || cx.suspects.is_empty() && self.found.is_empty() && listed.is_empty() {
+        if self.recheck.is_some() || (cx.suspects.is_empty() && self.found.is_empty() && listed.is_empty()) {
             self.due = None;
         } else if *self.due.get_or_insert(cx.now + cx.tuning.resend_interval) <= cx.now {
-            // The cluster's list outlasts a restart, and this node's own does not.
+            // The cluster's list survives a restart of this node and `found` does not, so both are checked.
             let mut objects = mem::take(&mut cx.suspects);
             objects.extend(self.found.iter().chain(listed).map(|block| block.object));
-            (self.review, self.due) =
-                (Some(Review { objects, found: Vec::new(), is_final: !is_repairing }), None);
-            self.go_on(cx);
+            (self.recheck, self.due) =
+                (Some(Recheck { objects, found: Vec::new(), is_final: !is_repairing }), None);
+            self.check_next_object(cx);
         }
     }
 
@@ -61,26 +63,27 @@ impl Damage {
         object: ObjectId,
         result: StoreResult,
     ) {
-        if let (Some(review), Ok(Done::Blocks(blocks))) = (&mut self.review, result) {
+        if let (Some(recheck), Ok(Done::Blocks(blocks))) = (&mut self.recheck, result) {
             let damaged = blocks.iter().filter(|(_, version, _)| version.content == Content::Damaged);
-            review.found.extend(damaged.map(|(block, ..)| BlockId { object, block }));
-            review.found.truncate(BlockId::MOST_LISTED);
+            recheck.found.extend(damaged.map(|(block, ..)| BlockId { object, block }));
+            recheck.found.truncate(BlockId::MOST_LISTED);
         }
-        self.go_on(cx);
+        self.check_next_object(cx);
     }
 
-    fn go_on(&mut self, cx: &mut Context<impl BlockStore>) {
-        let Some(review) = &mut self.review else { return };
-        while let Some(object) = review.objects.pop_first() {
+    /// Reads the next object. After the last, proposes the new list if it differs from the cluster's.
+    fn check_next_object(&mut self, cx: &mut Context<impl BlockStore>) {
+        let Some(recheck) = &mut self.recheck else { return };
+        while let Some(object) = recheck.objects.pop_first() {
             let is_held = cx
                 .assignment(object.slot)
                 .is_some_and(|assignment| cx.store.assignment(object.slot) == Some(assignment));
             if is_held && cx.view.layer(object.layer).is_some() {
-                return cx.submit(Job::Review(object), read_one_layer(object, BlockRange::OBJECT, false));
+                return cx.submit(Job::Recheck(object), read_one_layer(object, BlockRange::OBJECT, false));
             }
         }
-        (self.found, self.is_final) = (mem::take(&mut review.found), review.is_final);
-        self.review = None;
+        (self.found, self.is_final) = (mem::take(&mut recheck.found), recheck.is_final);
+        self.recheck = None;
         if self.found != cx.view.damage_on(cx.me) {
             cx.propose(Event::Damaged { node: cx.me, blocks: self.found.clone() });
         }

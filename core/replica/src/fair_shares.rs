@@ -1,19 +1,20 @@
-//! Divides a bounded resource among the peers that use it, so that one cannot have the others refused.
+//! Divides a bounded amount of memory among peers, so that one peer cannot cause the others to be refused.
 
 use std::collections::BTreeMap;
 
 use paddock_types::Peer;
 
 #[derive(Debug, Default)]
-pub(crate) struct Shares {
+pub(crate) struct FairShares {
     total: usize,
     by_peer: BTreeMap<Peer, usize>,
 }
 
-impl Shares {
-    /// Anybody may use what is free. Beyond the limit, and up to twice as much, only a peer that has less than
-    /// an equal share may. One share is counted for a peer that has yet to ask.
-    pub(crate) fn has_room_for(&self, peer: Peer, limit: usize) -> bool {
+impl FairShares {
+    /// Whether the peer may take more. Below the limit, any peer may. Between the limit and twice the limit,
+    /// only a peer that has less than an equal share may. The shares include one for a peer that has not
+    /// asked yet.
+    pub(crate) fn admits(&self, peer: Peer, limit: usize) -> bool {
         if self.total < limit {
             return true;
         }

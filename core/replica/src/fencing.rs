@@ -1,4 +1,6 @@
-//! The fence: an older epoch or generation is refused, and a newer one waits until it is installed (fencing rule).
+//! The checks of the fencing rule: a request from an older epoch or generation is refused, and one from a
+//! newer epoch or generation waits until this node has installed it. Also checks that the sender may make the
+//! request.
 
 use std::cmp::Ordering;
 
@@ -8,80 +10,85 @@ use paddock_wire::{FencingToken, Refusal, Target};
 
 /// Why a request does not go to the store now.
 #[derive(Debug)]
-pub(crate) enum Halt {
-    /// The sender's epoch or generation is over.
+pub(crate) enum Blocked {
+    /// The request's epoch or generation has been superseded.
     Stale,
-    /// This node lacks events that the sender has.
+    /// The sender has applied log entries that this node lacks. The request is held while they are fetched.
     Behind,
     /// This node is about to be able to answer.
     Wait,
     Refuse(Refusal),
 }
 
-/// Every other check knows a node's own gateway by its name, so no gateway's credential may have that name.
-pub(crate) fn check_sender(view: &View, peer: Peer) -> Result<(), Halt> {
-    if view.poses_as_node(peer) { Err(Halt::Refuse(Refusal::Invalid)) } else { Ok(()) }
+/// The other checks identify a node's built-in gateway by the node's name. A gateway whose credential has the
+/// same name could therefore act as that node, and is refused.
+pub(crate) fn check_sender(view: &View, peer: Peer) -> Result<(), Blocked> {
+    if view.poses_as_node(peer) { Err(Blocked::Refuse(Refusal::Invalid)) } else { Ok(()) }
 }
 
-pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Halt> {
+pub(crate) fn check_epoch(view: &View, epoch: Epoch) -> Result<(), Blocked> {
     match epoch.cmp(&view.epoch()) {
-        Ordering::Less => Err(Halt::Stale),
+        Ordering::Less => Err(Blocked::Stale),
         Ordering::Equal => Ok(()),
-        Ordering::Greater => Err(Halt::Behind),
+        Ordering::Greater => Err(Blocked::Behind),
     }
 }
 
-/// The fence's disk, once this node has applied the entry that began the fence's generation.
-fn installed_disk(view: &View, fence: FencingToken) -> Result<&Disk, Halt> {
+/// The disk that the fencing token names, once this node has applied the entry that began the token's
+/// generation.
+fn installed_disk(view: &View, fence: FencingToken) -> Result<&Disk, Blocked> {
     if fence.generation.position() > view.position() {
-        return Err(Halt::Behind);
+        return Err(Blocked::Behind);
     }
-    view.disk(fence.disk).ok_or(Halt::Stale)
+    view.disk(fence.disk).ok_or(Blocked::Stale)
 }
 
-pub(crate) fn check_generation(view: &View, fence: FencingToken) -> Result<&Disk, Halt> {
+pub(crate) fn check_generation(view: &View, fence: FencingToken) -> Result<&Disk, Blocked> {
     let disk = installed_disk(view, fence)?;
     match fence.generation.cmp(&disk.generation) {
-        Ordering::Less => Err(Halt::Stale),
+        Ordering::Less => Err(Blocked::Stale),
         Ordering::Equal => Ok(disk),
-        Ordering::Greater => Err(Halt::Refuse(Refusal::Invalid)),
+        Ordering::Greater => Err(Blocked::Refuse(Refusal::Invalid)),
     }
 }
 
-/// Generations are no secret, so knowing one must not be enough to write under it.
-pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), Halt> {
+/// Only the gateway that has attached the disk may write. Generations are not secret, so knowing the current
+/// one must not be enough.
+pub(crate) fn check_writer(view: &View, disk: &Disk, peer: Peer) -> Result<(), Blocked> {
     let gateway = match peer {
         Peer::Gateway(gateway) => Some(gateway),
         Peer::Node(node) => view.member(node).map(|member| GatewayId::of(&member.name)),
     };
     match disk.attachment {
         Some(owner) if Some(owner.gateway) == gateway => Ok(()),
-        Some(_) => Err(Halt::Refuse(Refusal::Invalid)),
-        // The third copy of an acknowledged write, overtaken by the detach. A hint will bring it.
-        None => Err(Halt::Stale),
+        Some(_) => Err(Blocked::Refuse(Refusal::Invalid)),
+        // The disk was detached before the third copy of an acknowledged write arrived here. The gateway's
+        // hint will make this node fetch that write.
+        None => Err(Blocked::Stale),
     }
 }
 
-/// A transfer writes into a layer that snapshots show, so only a node may carry one out. A gateway that
-/// could would be able to rewrite those snapshots, and their clones on other hosts.
+/// A transfer writes into a layer that snapshots show, so only a node may carry one out. Otherwise a gateway
+/// could rewrite those snapshots, and with them their clones on other hosts.
 pub(crate) fn check_transfer(
     view: &View,
     fence: FencingToken,
     into: LayerId,
     peer: Peer,
-) -> Result<&Disk, Halt> {
+) -> Result<&Disk, Blocked> {
     if matches!(peer, Peer::Gateway(_)) {
-        return Err(Halt::Refuse(Refusal::Invalid));
+        return Err(Blocked::Refuse(Refusal::Invalid));
     }
     let disk = installed_disk(view, fence)?;
     match disk.history.transfer {
         Some(transfer) if (transfer.generation(), transfer.into) == (fence.generation, into) => Ok(disk),
-        _ => Err(Halt::Stale),
+        _ => Err(Blocked::Stale),
     }
 }
 
-/// Access changes without an epoch, so a gateway that is refused may be ahead of this node, or behind it.
-pub(crate) fn check_reader(view: &View, target: Target, peer: Peer, sender: Position) -> Result<(), Halt> {
+/// Access to a disk changes without a new epoch, so a gateway that appears to lack access may simply be ahead
+/// of this node in the log. Its request then waits.
+pub(crate) fn check_reader(view: &View, target: Target, peer: Peer, sender: Position) -> Result<(), Blocked> {
     let Peer::Gateway(gateway) = peer else { return Ok(()) };
     let may_read = match target {
         Target::Disk(fence) => view.disk(fence.disk).is_some_and(|disk| view.may_read(gateway, disk)),
@@ -90,7 +97,7 @@ pub(crate) fn check_reader(view: &View, target: Target, peer: Peer, sender: Posi
     };
     match may_read {
         true => Ok(()),
-        false if sender > view.position() => Err(Halt::Behind),
-        false => Err(Halt::Stale),
+        false if sender > view.position() => Err(Blocked::Behind),
+        false => Err(Blocked::Stale),
     }
 }

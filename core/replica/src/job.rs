@@ -1,66 +1,82 @@
-//! What the replica remembers of each operation that its store is working on, in order to go on afterwards.
+//! What the replica remembers about each outstanding store operation, so that it can continue afterwards.
 
 use paddock_types::{Blocks, Digest, Epoch, LayerId, ObjectId, ObjectIndex, Peer, Position, SlotId, Time};
 use paddock_wire::{FencingToken, Query, RUNS, RequestId};
 
-/// Who waits for one of the store's operations.
+/// The part of the replica that is waiting for a store operation.
 #[derive(Debug)]
 pub(crate) enum Job {
-    Answer(Admitted),
-    Resync(Local),
+    Request(AdmittedRequest),
+    Resync(SessionJob),
     Scrub(ObjectId),
-    /// A look at whether the object is still damaged.
-    Review(ObjectId),
-    Standing,
-    Nobody,
+    /// A check of whether the object is still damaged.
+    Recheck(ObjectId),
+    Rejoin,
+    /// Nothing waits for the result.
+    Ignored,
 }
 
 /// A request that the store is working on.
 #[derive(Debug)]
-pub(crate) struct Admitted {
-    pub to: Address,
+pub(crate) struct AdmittedRequest {
+    pub to: ReplyAddress,
     pub epoch: Epoch,
     pub slot: SlotId,
     pub fence: Option<FencingToken>,
-    pub shape: Shape,
+    pub reply_kind: ReplyKind,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Address {
+pub(crate) struct ReplyAddress {
     pub link: u64,
     pub peer: Peer,
     pub id: RequestId,
-    /// How far a gateway has come. A node learns from the group layer, and has no use for a refusal's entries.
+    /// The log position of a gateway, so that a refusal can carry the entries that it lacks. `None` for
+    /// another replica, which gets its entries from the consensus layer.
     pub position: Option<Position>,
 }
 
-/// How the store's result becomes an answer.
+/// Which reply is to be built from the store's result.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Shape {
+pub(crate) enum ReplyKind {
     Stored,
-    Room,
+    Reserved,
     Blocks,
+    /// Blocks from a copy that could not catch up on the object for lack of space (catch-up rule).
     NotResynced,
+    /// Blocks from a copy that has not been resynced from both other replicas since it rejoined or was
+    /// backfilled.
     Uncompared,
-    Survey { layer: LayerId, from: ObjectIndex },
-    List { layer: LayerId, with_chain: bool, from: ObjectIndex },
+    Survey {
+        layer: LayerId,
+        from: ObjectIndex,
+    },
+    List {
+        layer: LayerId,
+        with_chain: bool,
+        from: ObjectIndex,
+    },
     Query(Query),
 }
 
-/// What a pass has asked of its own store.
+/// What a resync session has asked of the local store.
 #[derive(Debug)]
-pub(crate) struct Local {
-    pub pass: PassId,
+pub(crate) struct SessionJob {
+    pub session: SessionId,
     pub step: Step,
 }
 
 #[derive(Debug)]
 pub(crate) enum Step {
+    /// A barrier, after which the local digests can be compared.
     Begin,
+    /// A read of the local versions, to compare with the source's digests of runs.
     CompareRuns { object: ObjectId, theirs: Box<[Digest; RUNS]> },
+    /// A read of the local versions, to compare with those that the source sent in `epoch`.
     CompareVersions { object: ObjectId, theirs: Blocks, epoch: Epoch },
+    /// A write of fetched blocks, submitted at `since`.
     Store { since: Time },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct PassId(pub u64);
+pub(crate) struct SessionId(pub u64);

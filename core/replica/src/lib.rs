@@ -1,11 +1,13 @@
-//! A replica: one node's copies of its slots (the fencing and write-barrier rules, R9 to R11).
+//! A replica: one node's copies of its slots.
 //!
-//! It answers gateways and other replicas (`service`), but only while its `standing` allows, and
-//! behind the `fence` of epochs and generations. In the background, the `resync` brings in what it
-//! lacks, `scrub` looks for damage, and `reclaim` frees what it no longer holds.
+//! The `service` module answers gateways and other replicas, provided that the node has completed its
+//! `rejoin` and that the request passes the `fencing` checks. In the background, `resync` copies in what the
+//! node lacks, `scrub` looks for damaged blocks, `damage` reports them to the cluster, and `reclaim` frees
+//! what the node no longer needs.
 //!
-//! This crate does not know how events are ordered, how a gateway forms its quorums, or how the
-//! store lays out its bytes.
+//! This crate implements the replica's side of the fencing, write-barrier, catch-up, rejoin and joint-quorum
+//! rules in docs/design.md. It does not know how events are ordered, how a gateway forms its quorums, or
+//! which engine is behind the [`BlockStore`](paddock_store_api::BlockStore) trait.
 
 mod context;
 mod counters;

@@ -1,7 +1,8 @@
-//! Whether this node may answer at all (lease and rejoin rules).
+//! Whether this node may answer requests at all (lease and rejoin rules).
 //!
-//! Every start, every absence and every loss of stamps makes a return epoch, before which the node
-//! answers nothing and writes nothing. The watermark that it reports is thus the watermark that it found.
+//! After every start, every absence and every loss of stamps, the node must rejoin in a new epoch. Until then
+//! it answers nothing and writes nothing. The watermark that it reports is therefore the one that it found on
+//! its drive, and the cluster can tell from it whether the drive was wiped or restored from an old copy.
 
 use paddock_store_api::{BlockStore, Op};
 use paddock_types::{Epoch, Losses, SlotId, Time};
@@ -11,29 +12,32 @@ use crate::context::Context;
 use crate::job::Job;
 
 #[derive(Debug)]
-pub(crate) struct Standing {
+pub(crate) struct Rejoin {
     stage: Stage,
     pub lease_until: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Stage {
-    /// Waiting for the store to finish what it has, or a heartbeat could carry a higher watermark than the
-    /// return does, and make an intact store look rolled back.
-    Quiescing,
-    Rejoining(Losses),
-    Booting(Epoch),
-    Admitted(Epoch),
+    /// Waiting for the store to finish its outstanding operations. Otherwise a heartbeat could report a
+    /// higher watermark than the rejoin does, and an intact drive would look as if it had been rolled back.
+    AwaitingBarrier,
+    /// The rejoin has been proposed, with these losses.
+    AwaitingEpoch(Losses),
+    /// The cluster has accepted the rejoin, and the store is making its epoch durable.
+    RecordingEpoch(Epoch),
+    Rejoined(Epoch),
 }
 
-impl Standing {
+impl Rejoin {
     pub(crate) fn new(cx: &mut Context<impl BlockStore>) -> Self {
-        Self { stage: Self::quiesce(cx), lease_until: Time::ZERO }
+        Self { stage: Self::begin(cx), lease_until: Time::ZERO }
     }
 
-    /// The epoch of this process's return, while that is its latest and the store is whole.
+    /// The epoch of this process's rejoin, as long as that is in effect: it is the node's latest, the node
+    /// has not been reported gone, and the store has lost nothing since.
     pub(crate) fn rejoin_epoch(&self, cx: &Context<impl BlockStore>) -> Option<Epoch> {
-        let Stage::Admitted(epoch) = self.stage else { return None };
+        let Stage::Rejoined(epoch) = self.stage else { return None };
         let member = cx.view.member(cx.me)?;
         (member.state.is_present() && member.rejoin_epoch == epoch && cx.store.lost() == Losses::None)
             .then_some(epoch)
@@ -43,47 +47,49 @@ impl Standing {
         cx.now < self.lease_until
     }
 
-    /// Starts a new return if the last one no longer holds.
+    /// Begins a new rejoin if the last one is no longer in effect.
     pub(crate) fn review(&mut self, cx: &mut Context<impl BlockStore>) {
-        if matches!(self.stage, Stage::Admitted(epoch) if epoch <= cx.view.epoch())
+        if matches!(self.stage, Stage::Rejoined(epoch) if epoch <= cx.view.epoch())
             && self.rejoin_epoch(cx).is_none()
         {
-            self.stage = Self::quiesce(cx);
+            self.stage = Self::begin(cx);
         }
     }
 
     pub(crate) fn rejoined(&mut self, cx: &mut Context<impl BlockStore>, epoch: Epoch, forfeited: &[SlotId]) {
-        let Stage::Rejoining(reported) = &self.stage else { return };
-        // Booting forgets losses, so it must not forget one that the cluster was never told of.
+        let Stage::AwaitingEpoch(reported) = &self.stage else { return };
+        // `Op::Boot` clears the store's list of losses. If a loss has been found since the proposal, the
+        // cluster has not been told of it, and the rejoin must begin again.
         self.stage = if *reported == cx.store.lost() {
-            // The boot is durable no sooner than these, so after a crash they are asked for again.
+            // `Op::Boot` becomes durable no earlier than these removals. If a crash loses them, it loses the
+            // new epoch too, and the next rejoin asks for them again.
             for &slot in forfeited {
                 if let Some(assignment) = cx.store.assignment(slot) {
-                    cx.submit(Job::Nobody, Op::DropSlot { slot, assignment });
+                    cx.submit(Job::Ignored, Op::DropSlot { slot, assignment });
                 }
             }
-            cx.submit(Job::Standing, Op::Boot { epoch });
-            Stage::Booting(epoch)
+            cx.submit(Job::Rejoin, Op::Boot { epoch });
+            Stage::RecordingEpoch(epoch)
         } else {
-            Self::quiesce(cx)
+            Self::begin(cx)
         };
     }
 
     pub(crate) fn store_done(&mut self, cx: &mut Context<impl BlockStore>) {
         self.stage = match self.stage {
-            Stage::Quiescing => {
+            Stage::AwaitingBarrier => {
                 cx.out.push_back(Output::Rejoin { found: cx.store.watermark(), lost: cx.store.lost() });
-                Stage::Rejoining(cx.store.lost())
+                Stage::AwaitingEpoch(cx.store.lost())
             }
-            Stage::Booting(epoch) => Stage::Admitted(epoch),
-            Stage::Rejoining(_) | Stage::Admitted(_) => {
+            Stage::RecordingEpoch(epoch) => Stage::Rejoined(epoch),
+            Stage::AwaitingEpoch(_) | Stage::Rejoined(_) => {
                 unreachable!("the store had nothing of ours to finish")
             }
         };
     }
 
-    fn quiesce(cx: &mut Context<impl BlockStore>) -> Stage {
-        cx.submit(Job::Standing, Op::Barrier);
-        Stage::Quiescing
+    fn begin(cx: &mut Context<impl BlockStore>) -> Stage {
+        cx.submit(Job::Rejoin, Op::Barrier);
+        Stage::AwaitingBarrier
     }
 }

@@ -1,3 +1,5 @@
+//! The replica as its driver sees it. Routes inputs and store results to the parts, and runs their timers.
+
 use std::sync::Arc;
 
 use paddock_membership::{Event, StoreReport, View};
@@ -6,92 +8,96 @@ use paddock_types::{Epoch, Losses, NodeId, Position, SlotId, Time, Watermark};
 use paddock_wire::{Reply, Request};
 
 use crate::context::Context;
-use crate::damage::Damage;
+use crate::damage::DamageTracker;
 use crate::job::Job;
 use crate::reclaim::Reclaim;
-use crate::rejoin::Standing;
+use crate::rejoin::Rejoin;
 use crate::resync::Resync;
 use crate::scrub::Scrub;
-use crate::service::{Parts, Service};
+use crate::service::{Service, ServiceContext};
 use crate::{Caller, Counters, ScrubProgress, Tuning};
 
-/// Feed it inputs and drive its store, then [`poll`](Self::poll) until it has no more to say, and
-/// poll again by its [`deadline`](Self::deadline). Polling may give the store more to do.
+/// The state machine of one node's copies.
+///
+/// Give it inputs and drive its store, then [`poll`](Self::poll) until that returns `None`, and poll again by
+/// the [`deadline`](Self::deadline). Polling may submit more operations to the store.
 pub struct Replica<S> {
     cx: Context<S>,
-    standing: Standing,
+    rejoin: Rejoin,
     service: Service,
-    /// Present exactly while the node's return holds.
+    /// Present exactly while the node's latest rejoin is in effect.
     resync: Option<Resync>,
     scrub: Scrub,
-    damage: Damage,
+    damage: DamageTracker,
     reclaim: Reclaim,
 }
 
+/// What the driver must do for the replica.
 #[derive(Clone, Debug)]
 pub enum Output {
-    Reply {
-        link: u64,
-        reply: Reply,
-    },
-    Request {
-        to: NodeId,
-        request: Request,
-    },
+    /// Send a reply over the link on which its request arrived.
+    Reply { link: u64, reply: Reply },
+    /// Send a resync query to another replica.
+    Request { to: NodeId, request: Request },
+    /// Propose an event to the consensus layer.
     Propose(Event),
-    /// Others have come at least this far; the group layer should fetch at once.
+    /// A peer claims to have applied the log up to this position. The consensus layer should fetch it at
+    /// once.
     Behind(Position),
-    /// The group layer should join or return, and answer with [`Replica::rejoined`].
-    Rejoin {
-        found: Watermark,
-        lost: Losses,
-    },
+    /// The consensus layer should propose a join or rejoin with the store's watermark and losses, and report
+    /// the result through [`Replica::rejoined`].
+    Rejoin { found: Watermark, lost: Losses },
 }
 
 impl<S: BlockStore> Replica<S> {
     pub fn new(me: NodeId, store: S, view: Arc<View>, now: Time, tuning: Tuning) -> Self {
         let mut cx = Context::new(me, store, view, now, tuning);
-        let (standing, scrub) = (Standing::new(&mut cx), Scrub::new(&cx));
+        let (rejoin, scrub) = (Rejoin::new(&mut cx), Scrub::new(&cx));
         let (service, damage, reclaim) = Default::default();
-        Self { cx, standing, service, resync: None, scrub, damage, reclaim }
+        Self { cx, rejoin, service, resync: None, scrub, damage, reclaim }
     }
 
+    /// Moves on to a newer view, and retries the requests that were waiting for one.
     pub fn install(&mut self, now: Time, view: Arc<View>) {
         assert!(view.position() >= self.cx.view.position(), "installed an older view");
         (self.cx.now, self.cx.view) = (now, view);
-        self.review_standing();
+        self.review_rejoin();
         if let Some(resync) = &mut self.resync {
             resync.install(&mut self.cx);
         }
         self.reclaim.install(&self.cx);
-        self.service.forget_links();
-        self.serve(Service::release);
+        self.service.forget_entries_sent();
+        self.serve(Service::retry_held);
     }
 
+    /// Without a lease the replica refuses every request (lease rule).
     pub fn set_lease(&mut self, until: Time) {
-        self.standing.lease_until = until;
+        self.rejoin.lease_until = until;
     }
 
+    /// The cluster has recorded the rejoin that [`Output::Rejoin`] asked for, in this epoch. `forfeited`
+    /// names the slots that the node must empty first (rejoin rule).
     pub fn rejoined(&mut self, now: Time, epoch: Epoch, forfeited: &[SlotId]) {
         self.cx.now = now;
-        self.standing.rejoined(&mut self.cx, epoch, forfeited);
+        self.rejoin.rejoined(&mut self.cx, epoch, forfeited);
     }
 
     pub fn request(&mut self, now: Time, caller: Caller, request: Request) {
         self.cx.now = now;
-        self.review_standing();
+        self.review_rejoin();
         self.serve(|service, parts| service.request(parts, caller, request));
     }
 
+    /// Takes another replica's answer to a resync query.
     pub fn reply(&mut self, now: Time, from: NodeId, reply: Reply) {
         self.cx.now = now;
-        self.review_standing();
+        self.review_rejoin();
         if let Some(resync) = &mut self.resync {
             resync.reply(&mut self.cx, from, reply);
         }
     }
 
-    /// Whatever was sent to `node` and not answered is lost.
+    /// The link to `node` has closed, so the queries that it has not answered are lost.
     pub fn disconnected(&mut self, now: Time, node: NodeId) {
         self.cx.now = now;
         if let Some(resync) = &mut self.resync {
@@ -102,10 +108,10 @@ impl<S: BlockStore> Replica<S> {
     pub fn poll(&mut self, now: Time) -> Option<Output> {
         self.cx.now = now;
         if self.cx.out.is_empty() {
-            self.hear_store();
+            self.collect_store_results();
             self.run_background();
             // The store may finish some of what it was just given without touching its device.
-            while self.hear_store() {
+            while self.collect_store_results() {
                 self.run_background();
             }
         }
@@ -113,8 +119,8 @@ impl<S: BlockStore> Replica<S> {
     }
 
     pub fn deadline(&self) -> Time {
-        let chores = self.scrub.deadline().min(self.damage.deadline()).min(self.reclaim.deadline());
-        let background = |resync: &Resync| resync.deadline(&self.cx).min(chores);
+        let maintenance = self.scrub.deadline().min(self.damage.deadline()).min(self.reclaim.deadline());
+        let background = |resync: &Resync| resync.deadline(&self.cx).min(maintenance);
         self.resync.as_ref().map_or(Time::NEVER, background).min(self.service.deadline())
     }
 
@@ -122,16 +128,17 @@ impl<S: BlockStore> Replica<S> {
         &self.cx.store
     }
 
-    /// For driving its device. Operations are the replica's to submit and to collect.
+    /// For driving the store's device. Only the replica may submit operations and collect their results.
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.cx.store
     }
 
-    /// Whether the node has returned, and would answer if it has a lease.
+    /// Whether the node has completed its rejoin, and so answers requests while it has a lease.
     pub fn has_rejoined(&self) -> bool {
         self.resync.is_some()
     }
 
+    /// The state of the store, as the node's heartbeats report it.
     pub fn report(&self) -> StoreReport {
         StoreReport {
             watermark: self.cx.store.watermark(),
@@ -162,32 +169,33 @@ impl<S: BlockStore> Replica<S> {
         ScrubProgress { blocks_left, ..self.scrub.progress }
     }
 
-    /// A node that is between returns does not know what it lacks, and must not say that it lacks nothing.
+    /// A node that has not rejoined does not know what it lacks. It reports 1, because 0 would claim that it
+    /// is up to date.
     fn slots_behind(&self) -> u32 {
         self.resync.as_ref().map_or(1, Resync::slots_behind).try_into().unwrap_or(u32::MAX)
     }
 
-    /// Says whether the store had finished anything.
-    fn hear_store(&mut self) -> bool {
-        let mut heard = false;
-        self.review_standing();
+    /// Passes each finished store operation to the part that submitted it. Returns whether there were any.
+    fn collect_store_results(&mut self) -> bool {
+        let mut any_finished = false;
+        self.review_rejoin();
         while let Some((job, result)) = self.cx.poll_store() {
-            heard = true;
-            if let Job::Standing = job {
-                self.standing.store_done(&mut self.cx);
+            any_finished = true;
+            if let Job::Rejoin = job {
+                self.rejoin.store_done(&mut self.cx);
             }
-            self.review_standing();
+            self.review_rejoin();
             match (job, self.resync.as_mut()) {
-                (Job::Answer(admitted), _) => {
+                (Job::Request(admitted), _) => {
                     self.serve(|service, parts| service.store_done(parts, &admitted, result))
                 }
-                (Job::Resync(local), Some(resync)) => resync.store_done(&mut self.cx, local, result),
+                (Job::Resync(job), Some(resync)) => resync.store_done(&mut self.cx, job, result),
                 (Job::Scrub(object), resync) => self.scrub.store_done(&mut self.cx, resync, object, result),
-                (Job::Review(object), _) => self.damage.store_done(&mut self.cx, object, result),
-                (Job::Resync(_) | Job::Standing | Job::Nobody, _) => {}
+                (Job::Recheck(object), _) => self.damage.store_done(&mut self.cx, object, result),
+                (Job::Resync(_) | Job::Rejoin | Job::Ignored, _) => {}
             }
         }
-        heard
+        any_finished
     }
 
     fn run_background(&mut self) {
@@ -195,7 +203,7 @@ impl<S: BlockStore> Replica<S> {
         self.cx.store.expire(self.cx.now);
         let Some(resync) = &mut self.resync else { return };
         if resync.run(&mut self.cx) {
-            self.serve(Service::release);
+            self.serve(Service::retry_held);
         }
         self.scrub.tick(&mut self.cx);
         let is_repairing = self.slots_behind() > 0;
@@ -203,25 +211,25 @@ impl<S: BlockStore> Replica<S> {
         self.reclaim.tick(&mut self.cx);
     }
 
-    /// Ends the resync when its return no longer holds, and starts one when a new return does.
-    fn review_standing(&mut self) {
-        let rejoin_epoch = self.standing.rejoin_epoch(&self.cx);
+    /// Drops the resync when its rejoin is no longer in effect, and starts a new resync after a new rejoin.
+    fn review_rejoin(&mut self) {
+        let rejoin_epoch = self.rejoin.rejoin_epoch(&self.cx);
         if rejoin_epoch.is_none() {
-            self.standing.review(&mut self.cx);
+            self.rejoin.review(&mut self.cx);
         }
         if rejoin_epoch != self.resync.as_ref().map(|resync| resync.rejoin_epoch) {
             self.resync = rejoin_epoch.map(|epoch| Resync::new(&mut self.cx, epoch));
             if self.resync.is_some() {
                 self.reclaim.search_all(&mut self.cx);
             }
-            self.serve(Service::release);
+            self.serve(Service::retry_held);
         }
     }
 
-    fn serve(&mut self, act: impl FnOnce(&mut Service, &mut Parts<S>)) {
+    fn serve(&mut self, act: impl FnOnce(&mut Service, &mut ServiceContext<S>)) {
         act(
             &mut self.service,
-            &mut Parts { cx: &mut self.cx, standing: &self.standing, resync: self.resync.as_mut() },
+            &mut ServiceContext { cx: &mut self.cx, rejoin: &self.rejoin, resync: self.resync.as_mut() },
         );
     }
 }

@@ -1,7 +1,7 @@
-//! Reads every block now and then, so that damage is found while good copies still exist.
+//! Reads every block periodically, so that damage is found while good copies still exist.
 //!
-//! A pass goes once round the store. It begins where the last one stopped, and after a restart anywhere,
-//! or passes that are cut short would never come to the same last slots.
+//! A pass reads the whole store once. It begins where the previous pass stopped, and after a restart at a
+//! random slot. If every pass began at the first slot, a node that restarts often would never reach the last.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -15,25 +15,26 @@ use crate::job::Job;
 use crate::resync::Resync;
 
 /// Even a small store is scrubbed at this rate, so that its damage does not wait a whole period.
-const SLOWEST_BYTES_PER_SECOND: u64 = 512 << 10;
+const MIN_BYTES_PER_SECOND: u64 = 512 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Scrub {
-    /// The object that was begun last, and its pages of data still to read.
+    /// The object being scrubbed. `pages` lists the ranges of its data that are still to be read.
     object: ObjectId,
     pages: Vec<BlockRange>,
-    /// What is left of the pass, the nearest stretch last. Empty between passes.
-    ahead: Vec<RangeInclusive<ObjectId>>,
-    /// `None` while the store is reading for us.
+    /// The ranges of objects that this pass has yet to read, the next one last. Empty between passes.
+    remaining: Vec<RangeInclusive<ObjectId>>,
+    /// When the next read is due. `None` while a read is in the store.
     due: Option<Time>,
     pub progress: ScrubProgress,
 }
 
+/// The progress of the current pass, or else the result of the last.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubProgress {
     /// Whether a pass that an operator asked for is still reading.
     pub running: bool,
-    /// Of the current pass, or else the last.
+    /// The data that the pass has read.
     pub scrubbed_bytes: u64,
     pub damaged_blocks: u64,
     /// Damaged blocks for which no good copy was found. `None` until their repairs have been tried.
@@ -47,17 +48,20 @@ impl Scrub {
         Self {
             object: *whole_slot(SlotId(slot)).start(),
             pages: Vec::new(),
-            ahead: Vec::new(),
+            remaining: Vec::new(),
             due: Some(cx.now + cx.tuning.scrub_rest),
             progress: ScrubProgress::default(),
         }
     }
 
-    /// Starts a whole pass from where the last has come to, at the pace of a resync, because an operator is waiting.
+    /// Starts a whole pass from the current object. It runs as fast as a resync, because an operator is
+    /// waiting.
     pub(crate) fn start(&mut self, now: Time) {
-        self.ahead.clear();
+        self.remaining.clear();
         self.progress = ScrubProgress { running: true, ..ScrubProgress::default() };
-        self.due = self.due.map(|_| now);
+        if self.due.is_some() {
+            self.due = Some(now);
+        }
     }
 
     pub(crate) fn deadline(&self) -> Time {
@@ -65,21 +69,24 @@ impl Scrub {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context<impl BlockStore>) {
-        if self.due.take_if(|at| *at <= cx.now).is_none() {
+        if self.due.is_none_or(|at| cx.now < at) {
             return;
         }
+        self.due = None;
         if let Some(page) = self.pages.pop() {
             return cx.submit(Job::Scrub(self.object), read_one_layer(self.object, page, true));
         }
-        if self.ahead.is_empty() {
+        if self.remaining.is_empty() {
             self.begin_pass(cx);
         }
-        while let Some(stretch) = self.ahead.pop() {
-            let end = *stretch.end();
-            if let Some((object, _)) = { cx.store.objects(stretch).next() } {
+        while let Some(range) = self.remaining.pop() {
+            let end = *range.end();
+            if let Some((object, _)) = { cx.store.objects(range).next() } {
                 self.object = object;
-                self.ahead.extend(after(object).map(|next| next..=end));
-                // Reading all of an object's versions makes the store check its table, too.
+                if let Some(next) = after(object) {
+                    self.remaining.push(next..=end);
+                }
+                // Reading all of an object's versions also makes the store check them against its digest.
                 return cx.submit(Job::Scrub(object), read_one_layer(object, BlockRange::OBJECT, false));
             }
         }
@@ -90,8 +97,10 @@ impl Scrub {
         self.progress = ScrubProgress { running: self.progress.running, ..ScrubProgress::default() };
         cx.store.prepare_scrub();
         let last = *whole_slot(SlotId(u32::MAX)).end();
-        self.ahead = vec![ObjectId::default()..=self.object];
-        self.ahead.extend(after(self.object).map(|next| next..=last));
+        self.remaining = vec![ObjectId::default()..=self.object];
+        if let Some(next) = after(self.object) {
+            self.remaining.push(next..=last);
+        }
     }
 
     pub(crate) fn store_done(
@@ -104,7 +113,7 @@ impl Scrub {
         let mut bytes = 0;
         if let (Ok(Done::Blocks(blocks)), Some(resync)) = (result, resync) {
             bytes = blocks.data.len() as u64;
-            self.progress.damaged_blocks += resync.mend(cx, object.slot, &blocks);
+            self.progress.damaged_blocks += resync.repair_damage(cx, object.slot, &blocks);
             if !blocks.is_complete() {
                 let with_data = blocks.iter().filter(|(_, version, _)| version.has_data());
                 self.pages =
@@ -113,12 +122,12 @@ impl Scrub {
         }
         self.progress.scrubbed_bytes += bytes;
         cx.counters.scrubbed_bytes += bytes;
-        let (rate, least) = if self.progress.running {
+        let (rate, min_bytes) = if self.progress.running {
             (cx.background_bytes_per_second(), 0)
         } else {
-            let in_time = cx.store.used_bytes() / cx.tuning.scrub_period.as_secs().max(1);
-            (in_time.max(SLOWEST_BYTES_PER_SECOND), u64::from(cx.tuning.page_blocks) * BLOCK_BYTES as u64)
+            let rate_for_period = cx.store.used_bytes() / cx.tuning.scrub_period.as_secs().max(1);
+            (rate_for_period.max(MIN_BYTES_PER_SECOND), u64::from(cx.tuning.page_blocks) * BLOCK_BYTES as u64)
         };
-        self.due = Some(cx.now + Duration::from_micros(bytes.max(least) * 1_000_000 / rate));
+        self.due = Some(cx.now + Duration::from_micros(bytes.max(min_bytes) * 1_000_000 / rate));
     }
 }

@@ -1,46 +1,51 @@
+//! The replica's bounds and timers.
+
 use std::time::Duration;
 
 use paddock_types::RateLimit;
 
-/// The replica's bounds and timers. No promise depends on any of them.
+/// Safety depends on none of these, so the simulator varies them freely.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// A request that cannot be answered yet is held this long, if fewer than this many bytes are.
+    /// How long a request that cannot be served yet is held before it is refused.
     pub hold_timeout: Duration,
+    /// The memory for held requests. Beyond it, the peers that use most are refused.
     pub max_held_bytes: usize,
-    /// While the store has this much to read and write, the peers that have most of it are refused more.
+    /// The memory for outstanding store operations. Beyond it, the peers that use most are refused.
     pub max_store_bytes: usize,
-    /// How fast one gateway may name slots in which this node has missed a write. Each costs a comparison with
-    /// both other replicas, which goes before moves.
+    /// How fast one gateway may name slots in which this node has missed a write. Each hint costs a
+    /// comparison with both other replicas, and that takes priority over moves.
     pub hints: RateLimit,
-    /// A store with less room than this tells gateways to ask before they write.
+    /// With less free space than this, the replica tells gateways to reserve space before they write.
     pub low_space_bytes: u64,
-    /// How long room is kept for a write that does not come.
+    /// How long a space reservation is kept for a write that does not arrive.
     pub reservation_timeout: Duration,
     /// The most objects in one page of a survey.
     pub survey_objects: usize,
     /// The most parts in one summary. At least 2.
     pub summary_parts: usize,
-    /// The most blocks fetched or scrubbed at once, which is how long a guest may have to wait.
+    /// The most blocks that are fetched or scrubbed at once. This bounds how long a guest waits behind them.
     pub page_blocks: u16,
-    /// How many resyncs of each urgency run at once, and how many steps of each.
+    /// How many resync sessions of each priority run at once.
     pub max_sessions: usize,
+    /// How many queries and store operations one session has in flight.
     pub max_steps_per_session: usize,
-    /// A source that owes an answer and has been silent this long is late: another is asked.
+    /// A source that has unanswered queries and has been silent this long is late, and another is tried.
     pub late_after: Duration,
-    /// How long a source that failed is left alone.
+    /// How long a source is avoided after it has failed.
     pub retry_delay: Duration,
-    /// When an unanswered query, or a notice without effect, is sent again.
+    /// When an unanswered query, or a report that has had no effect, is sent again.
     pub resend_interval: Duration,
     /// How fast background work may go while guests are being served, and when they are not.
     pub busy_bytes_per_second: u64,
     pub idle_bytes_per_second: u64,
-    /// A resync slows down whenever an answer takes this much longer than it can, to at least this rate.
+    /// A resync slows down whenever an answer takes this much longer than the source's fastest.
     pub slow_answer: Duration,
+    /// The rate below which moves do not slow down.
     pub min_bytes_per_second: u64,
-    /// Notices gather this long, so that one event carries many.
+    /// Finished resyncs are collected for this long, so that one event reports many.
     pub report_delay: Duration,
-    /// The anti-entropy compares with one peer this often, and rests between rounds.
+    /// Anti-entropy visits one peer at this interval, and rests for `anti_entropy_rest` after the last peer.
     pub anti_entropy_step: Duration,
     pub anti_entropy_rest: Duration,
     /// A background scrub takes at most this long for the whole store, and rests between passes.

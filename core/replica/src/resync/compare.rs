@@ -1,6 +1,8 @@
-//! Finding where two copies differ, from coarse to fine: objects, runs of blocks, blocks.
+//! Finds where two copies of a slot differ, from coarse to fine as in a Merkle tree: groups of objects,
+//! objects, runs of blocks, blocks.
 //!
-//! Each level costs a few hundred bytes, so a resync's cost follows the difference and not the amount stored.
+//! Each level costs a few hundred bytes, so the cost of a resync follows the size of the difference and not
+//! the amount stored.
 
 use std::iter;
 use std::ops::RangeInclusive;
@@ -19,11 +21,13 @@ pub(crate) fn digest(store: &impl BlockStore, objects: RangeInclusive<ObjectId>)
     store.objects(objects).map(|(_, digest)| digest).sum()
 }
 
+/// A source's answer to a summary query: the digests of up to `max_parts` parts of the range, unless the
+/// range's digest equals the receiver's.
 pub(crate) fn summarise(
     store: &impl BlockStore,
     range: RangeInclusive<ObjectId>,
     theirs: Digest,
-    most_parts: usize,
+    max_parts: usize,
 ) -> Summary {
     if digest(store, range.clone()) == theirs {
         return Summary::Same;
@@ -33,12 +37,13 @@ pub(crate) fn summarise(
         let (ObjectId { layer, index, .. }, _) = group[group.len() - 1];
         Part { layer, index, digest: group.iter().map(|&(_, digest)| digest).sum() }
     };
-    match objects.len().div_ceil(most_parts) {
+    match objects.len().div_ceil(max_parts) {
         0 | 1 => Summary::Objects(objects.chunks(1).map(part).collect()),
         group => Summary::Groups(objects.chunks(group).map(part).collect()),
     }
 }
 
+/// The digest of each run of blocks in the object.
 pub(crate) fn runs(object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
     let mut runs = Box::new([Digest::EMPTY; RUNS]);
     for (block, version) in iter::zip(blocks.start.., blocks.versions()) {
@@ -47,7 +52,7 @@ pub(crate) fn runs(object: ObjectId, blocks: &Blocks) -> Box<[Digest; RUNS]> {
     runs
 }
 
-/// The ranges in which the source has something, and not what we have.
+/// The runs in which the source has data that differs from the local copy.
 pub(crate) fn differing_runs(ours: &[Digest; RUNS], theirs: &[Digest; RUNS]) -> Vec<BlockRange> {
     let differs = |block: &u16| {
         let run = usize::from(block / RUN_BLOCKS);
@@ -56,24 +61,25 @@ pub(crate) fn differing_runs(ours: &[Digest; RUNS], theirs: &[Digest; RUNS]) -> 
     BlockRange::covering(BlockRange::OBJECT.iter().filter(differs), OBJECT_BLOCKS).collect()
 }
 
-/// What the source has that is newer than ours.
-pub(crate) struct Lacking {
+/// The blocks for which the source has a higher version than the local copy.
+pub(crate) struct Missing {
     pub to_fetch: Vec<BlockRange>,
-    /// Versions that have no data, and so can be stored as they are.
-    pub bare: Option<Blocks>,
+    /// Versions that have no data, such as zeroes. They can be stored without fetching anything.
+    pub without_data: Option<Blocks>,
 }
 
-pub(crate) fn lacking(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Lacking {
+pub(crate) fn missing(ours: &Blocks, theirs: &Blocks, page_blocks: u16) -> Missing {
     let newer = || {
         let pairs = iter::zip(ours.versions(), theirs.versions());
         pairs.map(|(ours, theirs)| if theirs > ours { theirs } else { Version::UNWRITTEN })
     };
     let with_data = iter::zip(theirs.start.., newer()).filter(|(_, version)| version.has_data());
     let to_fetch = BlockRange::covering(with_data.map(|(block, _)| block), page_blocks).collect();
-    let mut bare = BlocksBuilder::new(theirs.start);
-    newer()
-        .for_each(|version| bare.push(if version.has_data() { Version::UNWRITTEN } else { version }, None));
-    let bare =
-        Some(bare.finish()).filter(|bare| bare.versions().any(|version| version != Version::UNWRITTEN));
-    Lacking { to_fetch, bare }
+    let mut without_data = BlocksBuilder::new(theirs.start);
+    for version in newer() {
+        without_data.push(if version.has_data() { Version::UNWRITTEN } else { version }, None);
+    }
+    let without_data = Some(without_data.finish())
+        .filter(|without_data| without_data.versions().any(|version| version != Version::UNWRITTEN));
+    Missing { to_fetch, without_data }
 }

@@ -1,10 +1,11 @@
-//! One resync for catch-up, repair and moves.
+//! Copies newer blocks from other replicas. One mechanism serves catch-up, rebuild, repair, backfill and
+//! anti-entropy.
 //!
-//! An `aim` says why a slot is resynced, and its `goal` how many sources that takes. Each source is one `pass`,
-//! which `compare`s from coarse to fine and copies only newer blocks, at the `pace` that guests
-//! leave room for. A goal that is reached becomes one of the `notices` to the cluster.
+//! A `task` brings one slot or object up to date for a `reason`, which decides how many sources it needs. The
+//! `scheduler` runs one `session` for each source. A session narrows down the difference with `compare`, and
+//! fetches only newer blocks, as fast as the `pacer` allows. `reports` tells the cluster of completed tasks.
 //!
-//! A [`Resync`] lasts for one return epoch, so nothing done before a return counts after it.
+//! A [`Resync`] lasts for one rejoin, so nothing that was done before a rejoin counts after it.
 
 mod anti_entropy;
 pub(crate) mod compare;
@@ -25,111 +26,117 @@ use paddock_types::{
 use paddock_wire::Reply;
 
 use self::anti_entropy::AntiEntropy;
-use self::reason::{Aim, Scope};
-use self::reports::Notices;
-use self::scheduler::{Ended, Outcome, Work};
+use self::reason::{Reason, Scope};
+use self::reports::Reports;
+use self::scheduler::{EndedTask, Outcome, Scheduler};
 use crate::context::{Context, StoreResult};
-use crate::job::Local;
+use crate::job::SessionJob;
 
 #[derive(Debug)]
 pub(crate) struct Resync {
     pub rejoin_epoch: Epoch,
-    /// The slots for which this node vouches only object by object (catch-up rule).
+    /// The slots that have not caught up. An object in one of them is resynced before it is read (catch-up
+    /// rule).
     behind: BTreeSet<SlotId>,
-    /// The objects of those slots whose resync has ended ahead of the rest.
-    ahead: BTreeMap<ObjectId, Readiness>,
-    /// The slots that this node had when it returned, or has been filled with since. [`Resync::is_compared`] removes
-    /// each once it has been resynced from both other replicas.
+    /// The objects in those slots whose own resync has ended.
+    resynced_objects: BTreeMap<ObjectId, Readiness>,
+    /// The slots that this node had when it rejoined, or has backfilled since. [`Resync::is_compared`]
+    /// removes each once it has been resynced from both other replicas.
     uncompared: BTreeSet<SlotId>,
-    work: Work,
-    notices: Notices,
+    scheduler: Scheduler,
+    reports: Reports,
     anti_entropy: AntiEntropy,
-    reviewed: Option<Epoch>,
-    /// This node has every write that was acknowledged before then, whatever hints it was or was not given.
+    /// The last epoch whose rebuilds and moves have been turned into tasks.
+    reviewed_epoch: Option<Epoch>,
+    /// This node has every write that was acknowledged before this time, even if hints were lost.
     pub complete_as_of: Option<Time>,
 }
 
-/// How far a returned node has come with one object, best first.
+/// Whether a node that has rejoined may answer a read of one object. Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Readiness {
     Resynced,
-    /// What it lacks does not fit. It stays so until the whole slot has been resynced.
-    NoRoom,
+    /// The missing blocks do not fit. The object stays in this state until its whole slot has been resynced.
+    NoSpace,
     Resyncing,
 }
 
 impl Resync {
     pub(crate) fn new(cx: &mut Context<impl BlockStore>, rejoin_epoch: Epoch) -> Self {
-        // The gateways have yet to link to a node that has just returned, so their silence shows nothing.
-        cx.guest_seen = Some(cx.now);
-        let (behind, ahead, uncompared, work, notices) = Default::default();
+        // Gateways have not yet connected to a node that has just rejoined. Assume that there are guests, or
+        // the resync would start at full speed and slow them down.
+        cx.last_guest_io = Some(cx.now);
+        let (behind, resynced_objects, uncompared, scheduler, reports) = Default::default();
         let mut resync = Self {
             rejoin_epoch,
             behind,
-            ahead,
+            resynced_objects,
             uncompared,
-            work,
-            notices,
+            scheduler,
+            reports,
             anti_entropy: AntiEntropy::new(cx),
-            reviewed: None,
+            reviewed_epoch: None,
             complete_as_of: None,
         };
-        // A slot that came to this node since its return has missed nothing that a live replica could not.
+        // A slot that was assigned after the rejoin has received every write since, like any live replica.
         let missed = |&slot: &SlotId| cx.assignment(slot).is_some_and(|assignment| assignment < rejoin_epoch);
         resync.behind = cx.view.slots_of(cx.me).filter(missed).collect();
         resync.uncompared = resync.behind.clone();
         for &slot in resync.behind.iter().filter(|&&slot| cx.view.trusts(cx.me, slot)) {
-            resync.work.set(cx, Scope::Slot(slot), Aim::CatchUp);
+            resync.scheduler.set(cx, Scope::Slot(slot), Reason::CatchUp);
         }
         resync.install(cx);
         resync
     }
 
-    /// Takes up the rebuilds and moves that the view gives this node.
+    /// Starts the rebuilds and backfills that the view asks of this node.
     pub(crate) fn install(&mut self, cx: &mut Context<impl BlockStore>) {
-        self.notices.review(cx);
-        if self.reviewed.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
-            // A node that is only now given its first slots has had no chance to see a guest.
-            if cx.view.held_by(cx.me) == 0 && self.work.is_empty() {
-                cx.guest_seen = Some(cx.now);
+        self.reports.review(cx);
+        if self.reviewed_epoch.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
+            // A node that is being given its first slots cannot have seen a guest yet, so assume that there
+            // are some.
+            if cx.view.held_by(cx.me) == 0 && self.scheduler.is_empty() {
+                cx.last_guest_io = Some(cx.now);
             }
-            for slot in cx.view.distrusted_slots(cx.me).filter(|&slot| !self.notices.has_rebuilt(slot)) {
-                self.work.set(cx, Scope::Slot(slot), Aim::Rebuild);
+            for slot in cx.view.distrusted_slots(cx.me).filter(|&slot| !self.reports.has_rebuilt(slot)) {
+                self.scheduler.set(cx, Scope::Slot(slot), Reason::Rebuild);
             }
             for (slot, moving) in cx.view.moves().filter(|(_, moving)| moving.incoming_replica == cx.me) {
-                if !moving.filled && !self.notices.has_filled(slot, moving.epoch) {
+                if !moving.filled && !self.reports.has_backfilled(slot, moving.epoch) {
                     self.uncompared.insert(slot);
-                    self.work.set(cx, Scope::Slot(slot), Aim::Fill);
+                    self.scheduler.set(cx, Scope::Slot(slot), Reason::Backfill);
                 }
             }
             if cx.view.needs_watermark_of(cx.me) {
-                self.notices.soon(cx);
+                self.reports.schedule(cx);
             }
-            self.work.enter_epoch(cx);
+            self.scheduler.enter_epoch(cx);
             self.review_catch_up(cx);
         }
-        self.work.release_replies(cx);
+        self.scheduler.release_replies(cx);
     }
 
     pub(crate) fn is_behind(&self, slot: SlotId) -> bool {
         self.behind.contains(&slot)
     }
 
-    /// Whether this copy has every acknowledged write that either other replica had when this node returned or was filled.
+    /// Whether this copy has every acknowledged write that either other replica had when this node rejoined
+    /// or was backfilled.
     pub(crate) fn is_compared(&mut self, cx: &Context<impl BlockStore>, id: SlotId) -> bool {
         if !self.uncompared.contains(&id) {
             return true;
         }
         let Some(slot) = cx.view.slot(id) else { return false };
         let mut others = slot.old_replicas().into_iter().filter(|&node| node != cx.me);
-        let is_compared = others.all(|node| self.work.has_resynced(cx, id, node, self.rejoin_epoch));
+        let is_compared = others.all(|node| self.scheduler.has_resynced(cx, id, node, self.rejoin_epoch));
         if is_compared {
             self.uncompared.remove(&id);
         }
         is_compared
     }
 
-    /// How far this node is from vouching for the object. If it has not tried to resync it, it starts at once.
+    /// Whether a read of the object through these layers may be answered. Starts the resyncs that the read
+    /// needs.
     pub(crate) fn catch_up(
         &mut self,
         cx: &Context<impl BlockStore>,
@@ -141,8 +148,8 @@ impl Resync {
             return Readiness::Resynced;
         }
         let readiness = |object| {
-            self.ahead.get(&object).copied().unwrap_or_else(|| {
-                self.work.set(cx, Scope::Object(object), Aim::Read);
+            self.resynced_objects.get(&object).copied().unwrap_or_else(|| {
+                self.scheduler.set(cx, Scope::Object(object), Reason::Read);
                 Readiness::Resyncing
             })
         };
@@ -150,17 +157,20 @@ impl Resync {
         objects.map(readiness).fold(Readiness::Resynced, Ord::max)
     }
 
-    /// A gateway asks an untrusted replica only when it cannot do without its answer (rejoin rule).
+    /// Notes that a read was refused because this node is not trusted with the slot. A gateway asks an
+    /// untrusted replica only when it cannot do without the answer, so the rebuild is now holding up a guest
+    /// (rejoin rule).
     pub(crate) fn note_waiting_read(&mut self, slot: SlotId) {
-        self.work.note_waiting_read(slot);
+        self.scheduler.note_waiting_read(slot);
     }
 
     pub(crate) fn repair(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
-        self.work.repair(cx, slot);
+        self.scheduler.repair(cx, slot);
     }
 
-    /// Those of the slots that this node has resynced from the copy that `source` had in the epoch `held_at`, beginning
-    /// in `since` or later. It repairs the rest.
+    /// Returns those of the slots that this node has resynced from the copy that `source` had in the epoch
+    /// `held_at`, in a session that began in `since` or later. Starts a repair of the others. A gateway asks
+    /// this when it has evidence that a drive was rolled back (rejoin rule).
     pub(crate) fn resynced_from(
         &mut self,
         cx: &Context<impl BlockStore>,
@@ -171,9 +181,10 @@ impl Resync {
     ) -> Vec<SlotId> {
         let mut resynced = Vec::new();
         for &slot in slots {
-            if self.work.has_resynced(cx, slot, source, since) {
-                // Another resync would not help if the source has been filled anew.
-                if self.work.was_source_filled_by(slot, source, held_at) {
+            if self.scheduler.has_resynced(cx, slot, source, since) {
+                // If the source has been backfilled again since, its earlier copy is gone, and another resync
+                // would not help.
+                if self.scheduler.was_source_assigned_by(slot, source, held_at) {
                     resynced.push(slot);
                 }
             } else if cx.view.is_source(source, slot)
@@ -185,8 +196,13 @@ impl Resync {
         resynced
     }
 
-    /// Looks for a good copy of any of these blocks that is damaged, and says how many are.
-    pub(crate) fn mend(&mut self, cx: &mut Context<impl BlockStore>, slot: SlotId, blocks: &Blocks) -> u64 {
+    /// Starts a repair of the slot if any of these blocks is damaged. Returns how many are.
+    pub(crate) fn repair_damage(
+        &mut self,
+        cx: &mut Context<impl BlockStore>,
+        slot: SlotId,
+        blocks: &Blocks,
+    ) -> u64 {
         let damaged = blocks.spans.iter().filter(|span| span.version.content == Content::Damaged);
         let count = damaged.map(|span| u64::from(span.count)).sum();
         if count > 0 {
@@ -197,93 +213,100 @@ impl Resync {
     }
 
     pub(crate) fn reply(&mut self, cx: &mut Context<impl BlockStore>, from: NodeId, reply: Reply) {
-        self.work.reply(cx, from, reply);
+        self.scheduler.reply(cx, from, reply);
     }
 
     pub(crate) fn disconnected(&mut self, cx: &Context<impl BlockStore>, node: NodeId) {
-        self.work.disconnected(cx, node);
+        self.scheduler.disconnected(cx, node);
     }
 
     pub(crate) fn store_done(
         &mut self,
         cx: &mut Context<impl BlockStore>,
-        local: Local,
+        job: SessionJob,
         result: StoreResult,
     ) {
-        self.work.store_done(cx, local, result);
+        self.scheduler.store_done(cx, job, result);
     }
 
-    /// Does all that is due. Says whether this node can now vouch for more than before.
+    /// Does everything that is due. Returns whether this node can now answer reads that it could not before.
     pub(crate) fn run(&mut self, cx: &mut Context<impl BlockStore>) -> bool {
-        if self.anti_entropy.due <= cx.now && self.work.has_queued_anti_entropy() {
+        if self.anti_entropy.due <= cx.now && self.scheduler.has_queued_anti_entropy() {
             // One visit at a time, so that few links are open.
             self.anti_entropy.due = cx.now + cx.tuning.anti_entropy_step;
         } else if self.anti_entropy.due <= cx.now {
-            if self.anti_entropy.is_between_rounds() {
-                self.complete_as_of = self.work.all_resynced_since(cx);
+            if self.anti_entropy.is_between_cycles() {
+                self.complete_as_of = self.scheduler.all_resynced_since(cx);
             }
             for (peer, slot) in self.anti_entropy.visit(cx) {
-                self.work.anti_entropy(cx, slot, peer);
+                self.scheduler.anti_entropy(cx, slot, peer);
             }
         }
-        let mut vouches_for_more = false;
-        while let Some(ended) = self.work.run(cx) {
-            vouches_for_more |= self.conclude(cx, ended);
+        let mut may_serve_more = false;
+        while let Some(ended) = self.scheduler.run(cx) {
+            may_serve_more |= self.task_ended(cx, ended);
         }
-        self.notices.tick(cx, self.rejoin_epoch);
-        vouches_for_more
+        self.reports.tick(cx, self.rejoin_epoch);
+        may_serve_more
     }
 
     pub(crate) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
-        self.work.deadline(cx).min(self.notices.deadline()).min(self.anti_entropy.due)
+        self.scheduler.deadline(cx).min(self.reports.deadline()).min(self.anti_entropy.due)
     }
 
-    /// The slots in which this node knows that it lacks something, moves aside.
+    /// The number of slots in which this node knows that it lacks something. Backfills do not count.
     pub(crate) fn slots_behind(&self) -> usize {
-        self.work.slots_short_of_a_copy()
+        self.scheduler.degraded_slots()
     }
 
-    fn conclude(
+    /// Records the end of a task. Returns whether this node can now answer reads that it could not before.
+    fn task_ended(
         &mut self,
         cx: &Context<impl BlockStore>,
-        Ended { scope, aim, assignment, outcome }: Ended,
+        EndedTask { scope, reason, assignment, outcome }: EndedTask,
     ) -> bool {
-        let (slot, reached) = (scope.slot(), outcome == Outcome::Reached);
-        match (scope, aim) {
+        let (slot, is_complete) = (scope.slot(), outcome == Outcome::Complete);
+        match (scope, reason) {
             (Scope::Object(object), _) if outcome != Outcome::AssignmentOver && self.is_behind(slot) => {
-                self.ahead.insert(object, if reached { Readiness::Resynced } else { Readiness::NoRoom });
+                self.resynced_objects
+                    .insert(object, if is_complete { Readiness::Resynced } else { Readiness::NoSpace });
                 return true;
             }
             (Scope::Object(_), _) => return false,
-            (_, Aim::Fill) if reached => {
-                // The last round did not include this slot.
+            (_, Reason::Backfill) if is_complete => {
+                // The last cycle of anti-entropy did not include this slot.
                 self.complete_as_of = None;
-                self.notices.filled(cx, slot, assignment)
+                self.reports.backfilled(cx, slot, assignment)
             }
-            (_, Aim::Rebuild) if outcome == Outcome::StampsOnly => {
-                // The node stays `CatchingUp` until it has the data too, so that no other zone is stopped meanwhile.
-                self.notices.rebuilt_stamps(cx, slot);
+            (_, Reason::Rebuild) if outcome == Outcome::StampsOnly => {
+                // The node stays `CatchingUp` until it has the data too, so that no maintenance begins in
+                // another zone.
+                self.reports.rebuilt_stamps(cx, slot);
                 return false;
             }
-            (_, Aim::Rebuild) if reached => self.notices.rebuilt(cx, slot),
-            (_, Aim::CatchUp) if reached && !cx.view.is_verified(cx.me, slot) => {
-                self.notices.rebuilt(cx, slot)
+            (_, Reason::Rebuild) if is_complete => self.reports.rebuilt(cx, slot),
+            (_, Reason::CatchUp) if is_complete && !cx.view.is_verified(cx.me, slot) => {
+                self.reports.rebuilt(cx, slot)
             }
             _ => {}
         }
-        // A goal ends unreached only when its assignment does, and then nothing is left to be behind on.
-        let caught_up = matches!(aim, Aim::CatchUp | Aim::Rebuild) && self.behind.remove(&slot);
+        // A catch-up or rebuild ends incomplete only when the slot's assignment ends, and then the node is no
+        // longer behind on the slot either.
+        let caught_up = matches!(reason, Reason::CatchUp | Reason::Rebuild) && self.behind.remove(&slot);
         if caught_up {
-            self.ahead.extract_if(whole_slot(slot), |_, _| true).for_each(drop);
+            while let Some((&object, _)) = self.resynced_objects.range(whole_slot(slot)).next() {
+                self.resynced_objects.remove(&object);
+            }
             self.review_catch_up(cx);
         }
         caught_up
     }
 
-    /// A slot that has too few trusted copies left to catch up from does not keep the node from `Up` (catch-up rule).
+    /// Reports the node as caught up once only lost slots remain. Those have too few trusted copies to catch
+    /// up from, and must not keep the node from becoming `Up` (catch-up rule).
     fn review_catch_up(&mut self, cx: &Context<impl BlockStore>) {
         if self.behind.iter().all(|&slot| cx.view.is_lost(slot)) {
-            self.notices.caught_up(cx);
+            self.reports.caught_up(cx);
         }
     }
 }

@@ -1,7 +1,8 @@
-//! How fast resyncs go. Guest I/O comes first, then slots that are short of a copy, then moves.
+//! Limits the rate of resyncs. Guest I/O comes first, then slots that lack a copy, then moves.
 //!
-//! No fixed rate suits every machine and load. A resync's queries and writes wait in the same queues as the
-//! guests' requests, so it takes a slow answer as the sign that guests are waiting too.
+//! No fixed rate suits every machine and load. A resync's queries and writes wait in the same queues as
+//! guests' requests, so a slow answer shows that guests are waiting too. As in delay-based congestion
+//! control, each prompt answer raises the rate a little, and each slow answer lowers it by more.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,80 +12,83 @@ use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, NodeId, Time};
 use paddock_wire::Query;
 
-use super::reason::Urgency;
+use super::reason::Priority;
 use crate::context::Context;
 
-/// Timers are no finer than this, so a pace may run this far ahead of itself.
+/// Timers are no finer than this, so queries may be sent in bursts that are worth this much time.
 const BURST: Duration = Duration::from_millis(2);
 
-/// A rate gains this fraction at a prompt answer, and loses one of those below at a slow one.
-const GAIN: u64 = 512;
+/// A prompt answer raises the rate by one part in this many. A slow answer lowers it by one of the parts
+/// below.
+const INCREASE: u64 = 512;
 /// Moves can last for hours, and settle where about one answer in 70 is slow.
-const MOVE_LOSS: u64 = 8;
-/// A slot that is short of a copy cannot wait for that. Its copying settles at one in 17.
-const COPY_LOSS: u64 = 32;
+const MOVE_DECREASE: u64 = 8;
+/// A slot that lacks a copy is more urgent. Its resync settles where about one answer in 17 is slow.
+const REPAIR_DECREASE: u64 = 32;
 
 #[derive(Debug, Default)]
-pub(super) struct Pace {
-    copies: Rate,
+pub(super) struct Pacer {
+    repairs: Rate,
     moves: Rate,
-    /// The operator's cap when moves were last charged. A query is charged in advance, for hours under a
-    /// cap that was mistyped, so what is owed lapses when the cap changes.
+    /// The operator's cap when moves were last charged. A query is charged in advance, which under a mistyped
+    /// cap can block moves for hours. So the charge is cancelled when the cap changes.
     cap: Option<u64>,
-    /// The quickest answer of each source, and of this node's store: what distance and device cost with no queue.
-    quickest: BTreeMap<NodeId, Duration>,
+    /// The fastest answer from each source and from the local store: the latency when nothing is queued.
+    min_latency: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Debug, Default)]
 struct Rate {
-    /// What the answers so far allow. It starts from the least.
+    /// The rate that the answers so far allow. It starts at the minimum.
     bytes_per_second: u64,
+    /// When the next query may be sent.
     free_at: Time,
 }
 
-impl Pace {
-    /// When the next query of this urgency may go.
-    pub(super) fn ready_at(&self, cx: &Context<impl BlockStore>, urgency: Urgency) -> Time {
-        match urgency {
-            Urgency::Read => Time::ZERO,
-            Urgency::Copy => self.copies.free_at,
-            Urgency::Move if cx.view.settings().recovery.paused => Time::NEVER,
-            Urgency::Move if self.cap != cap(cx) => self.copies.free_at,
-            Urgency::Move => self.moves.free_at.max(self.copies.free_at),
+impl Pacer {
+    /// When the next query of this priority may be sent.
+    pub(super) fn ready_at(&self, cx: &Context<impl BlockStore>, priority: Priority) -> Time {
+        match priority {
+            Priority::Read => Time::ZERO,
+            Priority::Repair => self.repairs.free_at,
+            Priority::Move if cx.view.settings().recovery.paused => Time::NEVER,
+            Priority::Move if self.cap != cap(cx) => self.repairs.free_at,
+            Priority::Move => self.moves.free_at.max(self.repairs.free_at),
         }
     }
 
     pub(super) fn answered(
         &mut self,
         cx: &Context<impl BlockStore>,
-        urgency: Urgency,
+        priority: Priority,
         by: NodeId,
         took: Duration,
     ) {
         let is_slow = self.queueing(by, took) > cx.tuning.slow_answer;
-        match urgency {
-            Urgency::Read => {}
-            Urgency::Copy => self.copies.adjust(copy_range(cx), is_slow.then_some(COPY_LOSS)),
-            Urgency::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_LOSS)),
+        match priority {
+            Priority::Read => {}
+            Priority::Repair => self.repairs.adjust(repair_range(cx), is_slow.then_some(REPAIR_DECREASE)),
+            Priority::Move => self.moves.adjust(move_range(cx), is_slow.then_some(MOVE_DECREASE)),
         }
     }
 
-    /// Moves do not listen to the store, whose prompt answers would outvote the sources' slow ones.
-    pub(super) fn stored(&mut self, cx: &Context<impl BlockStore>, urgency: Urgency, took: Duration) {
-        if urgency == Urgency::Copy {
-            self.answered(cx, urgency, cx.me, took);
+    /// Takes the latency of a local write. Moves ignore it, because the local store's prompt answers would
+    /// outweigh the sources' slow ones.
+    pub(super) fn stored(&mut self, cx: &Context<impl BlockStore>, priority: Priority, took: Duration) {
+        if priority == Priority::Repair {
+            self.answered(cx, priority, cx.me, took);
         }
     }
 
-    pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, urgency: Urgency, query: Query) {
+    pub(super) fn charge(&mut self, cx: &Context<impl BlockStore>, priority: Priority, query: Query) {
         if self.cap != cap(cx) {
             (self.cap, self.moves.free_at) = (cap(cx), Time::ZERO);
         }
         let cap = self.cap.unwrap_or(u64::MAX);
-        let (bytes_per_second, rate) = match urgency {
-            Urgency::Read => return,
-            Urgency::Copy => (self.copies.within(copy_range(cx)), &mut self.copies),
-            Urgency::Move => (self.moves.within(move_range(cx)).min(cap), &mut self.moves),
+        let (bytes_per_second, rate) = match priority {
+            Priority::Read => return,
+            Priority::Repair => (self.repairs.within(repair_range(cx)), &mut self.repairs),
+            Priority::Move => (self.moves.within(move_range(cx)).min(cap), &mut self.moves),
         };
         let earliest = Time::ZERO + (cx.now - (Time::ZERO + BURST));
         let micros = cost(query) as u64 * 1_000_000 / bytes_per_second.max(1);
@@ -93,16 +97,16 @@ impl Pace {
 
     /// How much of an answer's time was spent in queues.
     fn queueing(&mut self, by: NodeId, took: Duration) -> Duration {
-        let quickest = self.quickest.entry(by).or_insert(took);
-        *quickest = took.min(*quickest);
-        took - *quickest
+        let min_latency = self.min_latency.entry(by).or_insert(took);
+        *min_latency = took.min(*min_latency);
+        took - *min_latency
     }
 }
 
 impl Rate {
-    fn adjust(&mut self, range: RangeInclusive<u64>, loss: Option<u64>) {
+    fn adjust(&mut self, range: RangeInclusive<u64>, decrease: Option<u64>) {
         let rate = self.within(range);
-        self.bytes_per_second = loss.map_or(rate + rate / GAIN, |loss| rate - rate / loss);
+        self.bytes_per_second = decrease.map_or(rate + rate / INCREASE, |decrease| rate - rate / decrease);
     }
 
     /// The upper bound wins if the two cross.
@@ -115,8 +119,8 @@ fn cap(cx: &Context<impl BlockStore>) -> Option<u64> {
     cx.view.settings().recovery.cap_bytes_per_second
 }
 
-/// Twice that of moves, at both ends.
-fn copy_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
+/// Twice the range of moves, at both ends.
+fn repair_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
     busy_or_idle(cx, 2 * cx.tuning.min_bytes_per_second..=2 * cx.tuning.busy_bytes_per_second)
 }
 
@@ -124,8 +128,8 @@ fn move_range(cx: &Context<impl BlockStore>) -> RangeInclusive<u64> {
     busy_or_idle(cx, cx.tuning.min_bytes_per_second..=cx.tuning.busy_bytes_per_second)
 }
 
-/// With no guest of its own, a node may still be slowing its sources' guests. But then it keeps a
-/// brisker pace, since its device may simply be slow.
+/// A node with no guests of its own may still be slowing down the guests of its sources, so it still adapts.
+/// But its minimum is higher, because its slow answers may only mean that its drive is slow.
 fn busy_or_idle(cx: &Context<impl BlockStore>, busy: RangeInclusive<u64>) -> RangeInclusive<u64> {
     if cx.has_guests() { busy } else { *busy.end()..=cx.tuning.idle_bytes_per_second }
 }
@@ -145,24 +149,24 @@ mod tests {
 
     const RANGE: RangeInclusive<u64> = 24 << 20..=192 << 20;
 
-    fn mib_per_second_if_one_answer_is_slow_in(every: u32, loss: u64) -> u64 {
+    fn mib_per_second_if_one_answer_is_slow_in(every: u32, decrease: u64) -> u64 {
         let mut rate = Rate::default();
-        (1..10_000).for_each(|answer| rate.adjust(RANGE, (answer % every == 0).then_some(loss)));
+        (1..10_000).for_each(|answer| rate.adjust(RANGE, (answer % every == 0).then_some(decrease)));
         rate.within(RANGE) >> 20
     }
 
     #[test]
     fn moves_yield_to_a_few_slow_answers_and_missing_copies_only_to_many() {
-        assert!(mib_per_second_if_one_answer_is_slow_in(30, MOVE_LOSS) < 30);
-        assert!(mib_per_second_if_one_answer_is_slow_in(30, COPY_LOSS) > 180);
-        assert!(mib_per_second_if_one_answer_is_slow_in(10, COPY_LOSS) < 30);
+        assert!(mib_per_second_if_one_answer_is_slow_in(30, MOVE_DECREASE) < 30);
+        assert!(mib_per_second_if_one_answer_is_slow_in(30, REPAIR_DECREASE) > 180);
+        assert!(mib_per_second_if_one_answer_is_slow_in(10, REPAIR_DECREASE) < 30);
     }
 
     #[test]
     fn a_source_that_is_far_away_is_not_taken_for_a_busy_one() {
-        let (mut pace, near, far) = (Pace::default(), NodeId(1), NodeId(2));
+        let (mut pacer, near, far) = (Pacer::default(), NodeId(1), NodeId(2));
         let answers = [(near, 1), (far, 20), (far, 21), (near, 21)];
-        let queueing = answers.map(|(by, took)| pace.queueing(by, Duration::from_millis(took)).as_millis());
+        let queueing = answers.map(|(by, took)| pacer.queueing(by, Duration::from_millis(took)).as_millis());
         assert_eq!(queueing, [0, 0, 1, 20]);
     }
 }

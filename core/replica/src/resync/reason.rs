@@ -1,9 +1,10 @@
-//! What is resynced, why, and how urgently.
+//! What is resynced, why, and with which priority.
 
 use std::ops::RangeInclusive;
 
 use paddock_types::{Allowance, NodeId, ObjectId, SlotId, whole_slot};
 
+/// What one task brings up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
     Object(ObjectId),
@@ -11,34 +12,37 @@ pub(super) enum Scope {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Aim {
+pub(super) enum Reason {
     /// Catch up on one object, because a read is waiting for it.
     Read,
-    /// Get what was written during an absence. Both other replicas have it, so one source is enough.
+    /// Fetch what was written during an absence. Both other replicas have every such write, so one source is
+    /// enough.
     CatchUp,
-    /// Get back what the store lost. Each write may be on just one other replica, so it takes both.
+    /// Restore what the store has lost. A write may survive on only one other replica, so this needs both.
     Rebuild,
-    /// Get an incoming replica its copy. Each write is on two of the three old replicas, so it takes two.
-    Fill,
-    /// Get a write that a gateway says we missed, or a good copy of a damaged block.
+    /// Give an incoming replica its copy. Each write is on two of the three old replicas, so any two sources
+    /// will do.
+    Backfill,
+    /// Fetch a write that a gateway's hint says this node has missed, or a good copy of a damaged block.
     Repair,
     /// Compare with this replica, in case a hint was lost.
     AntiEntropy(NodeId),
 }
 
-/// Each urgency has its own passes and its own pace, so that none waits behind a lesser one.
+/// Highest first. Each priority has its own sessions and its own rate, so none waits behind a lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
+pub(super) enum Priority {
     Read,
     /// The slot is short of a copy.
-    Copy,
+    Repair,
     Move,
 }
 
-/// Where a goal waits for room. The anti-entropy never runs out of slots, so it waits behind all that does.
+/// Where a task waits for a free session. Anti-entropy never runs out of work, so it queues behind the other
+/// tasks of its priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Queue {
-    pub urgency: Urgency,
+    pub priority: Priority,
     pub is_anti_entropy: bool,
 }
 
@@ -58,28 +62,29 @@ impl Scope {
     }
 }
 
-impl Aim {
+impl Reason {
     pub(super) fn queue(self) -> Queue {
-        Queue { urgency: self.urgency(), is_anti_entropy: matches!(self, Self::AntiEntropy(_)) }
+        Queue { priority: self.priority(), is_anti_entropy: matches!(self, Self::AntiEntropy(_)) }
     }
 
-    /// While this node was absent, reads may have stored stamps in half of the other replicas' reserves (unclean-disk rule).
-    /// With less than that for the same stamps, it would never catch up in a full cluster.
+    /// How much of the store's reserve the resync may use. While this node was absent, read repairs may have
+    /// used half of the other replicas' reserves for stamps (unclean-disk rule). With a smaller allowance for
+    /// the same stamps, the node could never catch up in a full cluster.
     pub(super) fn allowance(self) -> Allowance {
         match self {
             Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => {
                 Allowance::HalfReserveForMetadata
             }
             // A read can do without the resync, and a move can wait.
-            Self::Read | Self::Fill => Allowance::Ordinary,
+            Self::Read | Self::Backfill => Allowance::Ordinary,
         }
     }
 
-    pub(super) fn urgency(self) -> Urgency {
+    pub(super) fn priority(self) -> Priority {
         match self {
-            Self::Read => Urgency::Read,
-            Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => Urgency::Copy,
-            Self::Fill => Urgency::Move,
+            Self::Read => Priority::Read,
+            Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => Priority::Repair,
+            Self::Backfill => Priority::Move,
         }
     }
 }

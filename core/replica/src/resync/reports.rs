@@ -1,7 +1,9 @@
-//! Tells the cluster what the resyncs have achieved, in batches, until the view shows that it has heard.
+//! Proposes the events that tell the cluster of completed resyncs, in batches, until the view shows their
+//! effect.
 //!
-//! A notice names only what is new, and all the rest is repeated seldom. If each named everything unheard,
-//! slow ordering would make them longer, and they would make it slower.
+//! A report normally names only the slots that are new since the last one, and the rest are repeated seldom.
+//! If each report named every unconfirmed slot, slow consensus would make the reports longer, and longer
+//! reports would make consensus slower.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -12,43 +14,45 @@ use paddock_types::{Epoch, SlotId, Time};
 
 use crate::context::Context;
 
-const SLOTS_PER_NOTICE: usize = 16_384;
+const MAX_SLOTS_PER_REPORT: usize = 16_384;
 
 #[derive(Debug, Default)]
-pub(super) struct Notices {
+pub(super) struct Reports {
     rebuilt: BTreeSet<SlotId>,
     rebuilt_stamps: BTreeSet<SlotId>,
-    filled: BTreeMap<SlotId, Epoch>,
-    /// Those of all three that no notice has named yet.
-    unsaid: BTreeSet<SlotId>,
+    /// Each with the epoch of its move.
+    backfilled: BTreeMap<SlotId, Epoch>,
+    /// The slots of the three collections above that no report has named yet.
+    unreported: BTreeSet<SlotId>,
     caught_up: bool,
     due: Option<Time>,
+    /// When everything that is still unconfirmed is reported again.
     repeat_at: Option<Time>,
 }
 
-impl Notices {
+impl Reports {
     pub(super) fn rebuilt(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         self.rebuilt.insert(slot);
-        self.unsaid.insert(slot);
-        self.soon(cx);
+        self.unreported.insert(slot);
+        self.schedule(cx);
     }
 
     pub(super) fn rebuilt_stamps(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
         self.rebuilt_stamps.insert(slot);
-        self.unsaid.insert(slot);
-        self.soon(cx);
+        self.unreported.insert(slot);
+        self.schedule(cx);
     }
 
-    pub(super) fn filled(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
-        self.filled.insert(slot, move_epoch);
-        self.unsaid.insert(slot);
-        self.soon(cx);
+    pub(super) fn backfilled(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, move_epoch: Epoch) {
+        self.backfilled.insert(slot, move_epoch);
+        self.unreported.insert(slot);
+        self.schedule(cx);
     }
 
     pub(super) fn caught_up(&mut self, cx: &Context<impl BlockStore>) {
         if !self.caught_up {
             self.caught_up = true;
-            self.soon(cx);
+            self.schedule(cx);
         }
     }
 
@@ -56,15 +60,15 @@ impl Notices {
         self.rebuilt.contains(&slot)
     }
 
-    pub(super) fn has_filled(&self, slot: SlotId, move_epoch: Epoch) -> bool {
-        self.filled.get(&slot) == Some(&move_epoch)
+    pub(super) fn has_backfilled(&self, slot: SlotId, move_epoch: Epoch) -> bool {
+        self.backfilled.get(&slot) == Some(&move_epoch)
     }
 
-    /// Drops what the view shows, or has overtaken.
+    /// Forgets the reports that the view has confirmed, or has made obsolete.
     pub(super) fn review(&mut self, cx: &Context<impl BlockStore>) {
         self.rebuilt.retain(|&slot| !(cx.view.trusts(cx.me, slot) && cx.view.is_verified(cx.me, slot)));
         self.rebuilt_stamps.retain(|&slot| !cx.view.trusts(cx.me, slot));
-        self.filled.retain(|&slot, &mut epoch| {
+        self.backfilled.retain(|&slot, &mut epoch| {
             cx.view
                 .slot(slot)
                 .and_then(|slot| slot.moving)
@@ -78,17 +82,18 @@ impl Notices {
         }
         self.review(cx);
         let repeats = self.repeat_at.take_if(|at| *at <= cx.now).is_some();
-        let (unsaid, node, mut events) = (mem::take(&mut self.unsaid), cx.me, Vec::new());
-        let is_due = |slot: &SlotId| repeats || unsaid.contains(slot);
-        for slots in Vec::from_iter(self.rebuilt.iter().copied().filter(is_due)).chunks(SLOTS_PER_NOTICE) {
+        let (unreported, node, mut events) = (mem::take(&mut self.unreported), cx.me, Vec::new());
+        let is_due = |slot: &SlotId| repeats || unreported.contains(slot);
+        for slots in Vec::from_iter(self.rebuilt.iter().copied().filter(is_due)).chunks(MAX_SLOTS_PER_REPORT)
+        {
             events.push(Event::Rebuilt { node, rejoin_epoch, slots: slots.to_vec() });
         }
         for slots in
-            Vec::from_iter(self.rebuilt_stamps.iter().copied().filter(is_due)).chunks(SLOTS_PER_NOTICE)
+            Vec::from_iter(self.rebuilt_stamps.iter().copied().filter(is_due)).chunks(MAX_SLOTS_PER_REPORT)
         {
             events.push(Event::RebuiltStamps { node, rejoin_epoch, slots: slots.to_vec() });
         }
-        let moves = Vec::from_iter(self.filled.clone().into_iter().filter(|(slot, _)| is_due(slot)));
+        let moves = Vec::from_iter(self.backfilled.clone().into_iter().filter(|(slot, _)| is_due(slot)));
         if !moves.is_empty() {
             events.push(Event::Filled { node, rejoin_epoch, moves });
         }
@@ -105,15 +110,19 @@ impl Notices {
             });
         }
         self.due = None;
-        self.repeat_at = self.repeat_at.or((!events.is_empty()).then(|| cx.now + cx.tuning.resend_interval));
-        events.into_iter().for_each(|event| cx.propose(event));
+        if self.repeat_at.is_none() && !events.is_empty() {
+            self.repeat_at = Some(cx.now + cx.tuning.resend_interval);
+        }
+        for event in events {
+            cx.propose(event);
+        }
     }
 
     pub(super) fn deadline(&self) -> Time {
         self.due.into_iter().chain(self.repeat_at).min().unwrap_or(Time::NEVER)
     }
 
-    pub(super) fn soon(&mut self, cx: &Context<impl BlockStore>) {
+    pub(super) fn schedule(&mut self, cx: &Context<impl BlockStore>) {
         self.due.get_or_insert(cx.now + cx.tuning.report_delay);
     }
 }

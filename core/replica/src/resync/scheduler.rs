@@ -1,4 +1,9 @@
-//! Schedules goals and their passes: a few at a time, the most urgent first, and never stuck behind a late source.
+//! Schedules resync tasks and their sessions: a few at a time, the highest priority first, and never stuck
+//! behind a late source.
+//!
+//! Every task either has a session running, or is in one of three sets that will wake it: `runnable`,
+//! `queued` or `parked`. The sets may also name tasks that have ended. Those are skipped when their turn
+//! comes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -9,36 +14,39 @@ use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
 
-use super::pacer::Pace;
-use super::reason::{Aim, Queue, Scope, Urgency};
-use super::session::{Failure, Pass};
-use super::sources::{Asked, Sources};
-use super::task::{Goal, Next};
+use super::pacer::Pacer;
+use super::reason::{Priority, Queue, Reason, Scope};
+use super::session::{Failure, Session};
+use super::sources::{SentQuery, Sources};
+use super::task::{Next, Task};
 use crate::context::{Context, StoreResult};
-use crate::job::{Local, PassId, Step};
+use crate::job::{SessionId, SessionJob, Step};
 
-/// Passes from late sources make room for others, up to this many times the usual number.
-const LATE_PASS_FACTOR: usize = 8;
+/// Sessions with late sources do not count against `max_sessions`, until there are this many times as many.
+const LATE_SESSION_FACTOR: usize = 8;
 
 #[derive(Debug, Default)]
-pub(super) struct Work {
-    goals: BTreeMap<Scope, Goal>,
-    /// Goals to look at now, which may start a pass without waiting for room: they have had their turn.
-    stirred: BTreeSet<Scope>,
-    /// Goals that wait for room.
+pub(super) struct Scheduler {
+    tasks: BTreeMap<Scope, Task>,
+    /// Tasks to advance now. They have already had their turn in a queue, so they may start a session at
+    /// once.
+    runnable: BTreeSet<Scope>,
+    /// Tasks that wait for a free session.
     queued: BTreeMap<Queue, BTreeSet<Scope>>,
-    /// Goals that wait for a source, or for space, and when they are all queued again.
+    /// Tasks that wait for a source or for space. All of them are woken at `unpark_at`.
     parked: BTreeSet<Scope>,
     unpark_at: Option<Time>,
-    /// Where the anti-entropy began its last pass.
-    patrolled: Option<Scope>,
-    passes: BTreeMap<PassId, Pass>,
+    /// The scope for which anti-entropy last began a session.
+    anti_entropy_cursor: Option<Scope>,
+    sessions: BTreeMap<SessionId, Session>,
     sources: Sources,
-    pace: Pace,
-    /// Replies from sources that are ahead of this node. Their stamps may be of generations it has not installed (fencing rule).
-    early: Vec<(Asked, Reply)>,
-    ended: VecDeque<Ended>,
-    /// For each slot and source, the latest complete pass over the whole slot.
+    pacer: Pacer,
+    /// Replies from sources that are ahead of this node in the log. They wait, because their stamps may be of
+    /// generations that this node has not installed (fencing rule).
+    replies_ahead_of_view: Vec<(SentQuery, Reply)>,
+    /// Tasks that have ended, until [`Scheduler::run`] returns them.
+    ended: VecDeque<EndedTask>,
+    /// For each slot and source, the latest completed session over the whole slot.
     completed: BTreeMap<(SlotId, NodeId), Completed>,
 }
 
@@ -46,66 +54,76 @@ pub(super) struct Work {
 struct Completed {
     began: Epoch,
     began_at: Time,
-    /// The source's assignment of the slot when the pass ended. `None` if it had left the slot by then.
+    /// The source's assignment of the slot when the session ended. `None` if it had left the slot by then.
     source_assignment: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Ended {
+pub(super) struct EndedTask {
     pub scope: Scope,
-    pub aim: Aim,
+    pub reason: Reason,
     pub assignment: Epoch,
     pub outcome: Outcome,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Outcome {
-    Reached,
-    /// A rebuild has every version, but had no room for all of their data. It goes on, to fetch that.
+    Complete,
+    /// A rebuild has stored every version, but had no space for all the data. The task continues, to fetch
+    /// the data.
     StampsOnly,
-    /// Only a read gives up for that. Any other goal waits for space.
-    NoRoom,
+    /// Only a task for a waiting read gives up for lack of space. Any other task waits.
+    NoSpace,
     AssignmentOver,
 }
 
-impl Work {
-    /// Makes `aim` the scope's goal, unless it already is.
-    pub(super) fn set(&mut self, cx: &Context<impl BlockStore>, scope: Scope, aim: Aim) {
+impl Scheduler {
+    /// Gives the scope a task with this reason, replacing any other. Does nothing if it has that task
+    /// already.
+    pub(super) fn set(&mut self, cx: &Context<impl BlockStore>, scope: Scope, reason: Reason) {
         let Some(assignment) = cx.assignment(scope.slot()) else { return };
-        if self.goals.get(&scope).is_none_or(|goal| (goal.aim, goal.assignment) != (aim, assignment)) {
+        if self.tasks.get(&scope).is_none_or(|task| (task.reason, task.assignment) != (reason, assignment)) {
             let earlier = self.remove(scope);
-            // A goal that gives way to another of the same assignment is part of it. One of an earlier assignment is over.
-            self.ended.extend(
-                earlier
-                    .filter(|goal| goal.assignment != assignment)
-                    .map(|goal| Ended::of(scope, &goal, Outcome::AssignmentOver)),
-            );
-            self.goals.insert(scope, Goal::new(aim, assignment));
-            self.queued.entry(aim.queue()).or_default().insert(scope);
+            // Under the same assignment, the new task does the replaced one's work too. The task of an
+            // earlier assignment has ended, and that must be reported.
+            if let Some(task) = earlier
+                && task.assignment != assignment
+            {
+                self.ended.push_back(EndedTask::of(scope, &task, Outcome::AssignmentOver));
+            }
+            self.tasks.insert(scope, Task::new(reason, assignment));
+            self.queued.entry(reason.queue()).or_default().insert(scope);
         }
     }
 
+    /// Makes sure that the slot is resynced by sessions that begin after now.
     pub(super) fn repair(&mut self, cx: &Context<impl BlockStore>, slot: SlotId) {
-        match self.goals.get_mut(&Scope::Slot(slot)).filter(|goal| !matches!(goal.aim, Aim::AntiEntropy(_))) {
-            Some(goal) => goal.repair_after |= !goal.resynced.is_empty() || !goal.running.is_empty(),
-            None => self.set(cx, Scope::Slot(slot), Aim::Repair),
+        match self
+            .tasks
+            .get_mut(&Scope::Slot(slot))
+            .filter(|task| !matches!(task.reason, Reason::AntiEntropy(_)))
+        {
+            Some(task) => task.repair_after |= !task.resynced.is_empty() || !task.running.is_empty(),
+            None => self.set(cx, Scope::Slot(slot), Reason::Repair),
         }
     }
 
     pub(super) fn note_waiting_read(&mut self, slot: SlotId) {
-        if let Some(goal) = self.goals.get_mut(&Scope::Slot(slot)) {
-            goal.has_waiting_read = true;
+        if let Some(task) = self.tasks.get_mut(&Scope::Slot(slot)) {
+            task.has_waiting_read = true;
         }
     }
 
     pub(super) fn anti_entropy(&mut self, cx: &Context<impl BlockStore>, slot: SlotId, peer: NodeId) {
-        match self.goals.get_mut(&Scope::Slot(slot)) {
-            Some(goal) if goal.aim == Aim::AntiEntropy(peer) => {}
-            Some(goal) => goal.anti_entropy_after = Some(peer),
-            None => self.set(cx, Scope::Slot(slot), Aim::AntiEntropy(peer)),
+        match self.tasks.get_mut(&Scope::Slot(slot)) {
+            Some(task) if task.reason == Reason::AntiEntropy(peer) => {}
+            Some(task) => task.anti_entropy_after = Some(peer),
+            None => self.set(cx, Scope::Slot(slot), Reason::AntiEntropy(peer)),
         }
     }
 
+    /// Whether a session from this source has completed that began in `since` or later, under the current
+    /// assignment.
     pub(super) fn has_resynced(
         &self,
         cx: &Context<impl BlockStore>,
@@ -113,239 +131,274 @@ impl Work {
         source: NodeId,
         since: Epoch,
     ) -> bool {
-        let (Some(pass), Some(assignment)) = (self.completed.get(&(slot, source)), cx.assignment(slot))
+        let (Some(session), Some(assignment)) = (self.completed.get(&(slot, source)), cx.assignment(slot))
         else {
             return false;
         };
-        pass.began >= since.max(assignment)
+        session.began >= since.max(assignment)
     }
 
-    /// Whether the latest complete pass read the copy that the source had in the epoch `held_at`. A source that left
-    /// the slot and was filled anew has lost every write of which it had the last copy (rejoin rule).
-    pub(super) fn was_source_filled_by(&self, slot: SlotId, source: NodeId, held_at: Epoch) -> bool {
-        let assignment = self.completed.get(&(slot, source)).and_then(|pass| pass.source_assignment);
+    /// Whether the latest completed session read the copy that the source had in the epoch `held_at`. A
+    /// source that left the slot and was backfilled again has lost every write of which it had the only copy
+    /// (rejoin rule).
+    pub(super) fn was_source_assigned_by(&self, slot: SlotId, source: NodeId, held_at: Epoch) -> bool {
+        let assignment = self.completed.get(&(slot, source)).and_then(|session| session.source_assignment);
         assignment.is_some_and(|assignment| assignment <= held_at)
     }
 
-    /// Since when this node has resynced every one of its slots from both other replicas. It goes through all of them.
+    /// The time since which every slot of this node has been resynced from both other replicas. The cost of
+    /// this call is linear in the number of slots.
     pub(super) fn all_resynced_since(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
         let mut since = cx.now;
         for slot in cx.view.slots_of(cx.me) {
             for source in cx.view.slot(slot)?.old_replicas().into_iter().filter(|&node| node != cx.me) {
-                let pass = self.completed.get(&(slot, source))?;
-                if pass.began < cx.assignment(slot)? {
+                let session = self.completed.get(&(slot, source))?;
+                if session.began < cx.assignment(slot)? {
                     return None;
                 }
-                since = since.min(pass.began_at);
+                since = since.min(session.began_at);
             }
         }
         Some(since)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.goals.is_empty()
+        self.tasks.is_empty()
     }
 
     pub(super) fn has_queued_anti_entropy(&self) -> bool {
         self.queued.iter().any(|(queue, scopes)| queue.is_anti_entropy && !scopes.is_empty())
     }
 
+    /// Ends the sessions that the new epoch has made obsolete, and wakes the parked tasks.
     pub(super) fn enter_epoch(&mut self, cx: &Context<impl BlockStore>) {
-        let void: Vec<_> =
-            self.passes.iter().filter(|(_, pass)| pass.check(cx).is_err()).map(|(&id, _)| id).collect();
-        void.into_iter().for_each(|id| self.settle(cx, id, Err(Failure::Void)));
+        let obsolete: Vec<_> = self
+            .sessions
+            .iter()
+            .filter(|(_, session)| session.check(cx).is_err())
+            .map(|(&id, _)| id)
+            .collect();
+        for id in obsolete {
+            self.end_session_if_over(cx, id, Err(Failure::Obsolete));
+        }
         self.unpark();
     }
 
     pub(super) fn reply(&mut self, cx: &mut Context<impl BlockStore>, from: NodeId, reply: Reply) {
-        let Some(asked) = self.sources.answered(cx, from, reply.id) else { return };
+        let Some(sent) = self.sources.answered(cx, from, reply.id) else { return };
         let received = &mut cx.counters.resync_received_bytes;
-        *match asked.aim {
-            Aim::Read | Aim::CatchUp => &mut received.catch_up,
-            Aim::Rebuild | Aim::Repair | Aim::AntiEntropy(_) => &mut received.repair,
-            Aim::Fill => &mut received.moves,
-        } += reply.frame_bytes() as u64;
-        self.pace.answered(cx, asked.aim.urgency(), from, cx.now - asked.at);
-        self.take_reply(cx, asked, reply);
+        let counter = match sent.reason {
+            Reason::Read | Reason::CatchUp => &mut received.catch_up,
+            Reason::Rebuild | Reason::Repair | Reason::AntiEntropy(_) => &mut received.repair,
+            Reason::Backfill => &mut received.moves,
+        };
+        *counter += reply.frame_bytes() as u64;
+        self.pacer.answered(cx, sent.reason.priority(), from, cx.now - sent.at);
+        self.take_reply(cx, sent, reply);
     }
 
+    /// Retries the replies that were waiting for a newer view.
     pub(super) fn release_replies(&mut self, cx: &mut Context<impl BlockStore>) {
-        for (asked, reply) in mem::take(&mut self.early) {
-            self.take_reply(cx, asked, reply);
+        for (sent, reply) in mem::take(&mut self.replies_ahead_of_view) {
+            self.take_reply(cx, sent, reply);
         }
     }
 
     pub(super) fn disconnected(&mut self, cx: &Context<impl BlockStore>, node: NodeId) {
-        for asked in self.sources.disconnect(cx, node) {
-            self.settle(cx, asked.pass, Err(Failure::Source));
+        for sent in self.sources.disconnect(cx, node) {
+            self.end_session_if_over(cx, sent.session, Err(Failure::Source));
         }
     }
 
     pub(super) fn store_done(
         &mut self,
         cx: &mut Context<impl BlockStore>,
-        local: Local,
+        job: SessionJob,
         result: StoreResult,
     ) {
-        let id = local.pass;
-        if let (Step::Store { since }, Some(pass)) = (&local.step, self.passes.get(&id)) {
-            self.pace.stored(cx, pass.aim.urgency(), cx.now - *since);
+        let id = job.session;
+        if let (Step::Store { since }, Some(session)) = (&job.step, self.sessions.get(&id)) {
+            self.pacer.stored(cx, session.reason.priority(), cx.now - *since);
         }
-        if let Some(result) = self.passes.get_mut(&id).map(|pass| pass.store_done(cx, local, result)) {
-            self.settle(cx, id, result);
+        if let Some(session) = self.sessions.get_mut(&id) {
+            let result = session.store_done(cx, job, result);
+            self.end_session_if_over(cx, id, result);
         }
     }
 
-    /// Does what is due, until a goal ends or nothing is.
-    pub(super) fn run(&mut self, cx: &mut Context<impl BlockStore>) -> Option<Ended> {
-        while let Some(Asked { pass, query, .. }) = self.sources.expire_one(cx) {
-            self.passes.get_mut(&pass).into_iter().for_each(|pass| pass.ask_again(query));
+    /// Does what is due. Returns as soon as a task ends, so call it until it returns `None`.
+    pub(super) fn run(&mut self, cx: &mut Context<impl BlockStore>) -> Option<EndedTask> {
+        while let Some(SentQuery { session, query, .. }) = self.sources.expire_one(cx) {
+            if let Some(session) = self.sessions.get_mut(&session) {
+                session.requeue(query);
+            }
         }
         if self.sources.newly_late(cx) {
-            self.stirred.extend(self.passes.values().map(|pass| pass.scope));
+            self.runnable.extend(self.sessions.values().map(|session| session.scope));
         }
         if self.unpark_at.is_some_and(|at| at <= cx.now) {
             self.unpark();
         }
         while self.ended.is_empty()
-            && let Some(scope) = self.stirred.pop_first().or_else(|| self.dequeue(cx))
+            && let Some(scope) = self.runnable.pop_first().or_else(|| self.dequeue(cx))
         {
-            self.pursue(cx, scope);
+            self.advance(cx, scope);
         }
-        self.ended.pop_front().or_else(|| {
-            self.ask(cx);
-            None
-        })
+        if self.ended.is_empty() {
+            self.send_queries(cx);
+        }
+        self.ended.pop_front()
     }
 
     pub(super) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
-        let asking = self.passes.values().filter(|pass| pass.wants_to_ask(cx));
-        let paced = asking.map(|pass| self.pace.ready_at(cx, pass.aim.urgency()));
+        let asking = self.sessions.values().filter(|session| session.has_query_ready(cx));
+        let paced = asking.map(|session| self.pacer.ready_at(cx, session.reason.priority()));
         paced.chain(self.unpark_at).fold(self.sources.deadline(cx), Time::min)
     }
 
-    pub(super) fn slots_short_of_a_copy(&self) -> usize {
-        self.goals
+    pub(super) fn degraded_slots(&self) -> usize {
+        self.tasks
             .values()
-            .filter(|goal| matches!(goal.aim, Aim::CatchUp | Aim::Rebuild | Aim::Repair))
+            .filter(|task| matches!(task.reason, Reason::CatchUp | Reason::Rebuild | Reason::Repair))
             .count()
     }
 
-    fn take_reply(&mut self, cx: &mut Context<impl BlockStore>, asked: Asked, reply: Reply) {
-        let Some(pass) = self.passes.get_mut(&asked.pass) else { return };
+    fn take_reply(&mut self, cx: &mut Context<impl BlockStore>, sent: SentQuery, reply: Reply) {
+        let Some(session) = self.sessions.get_mut(&sent.session) else { return };
         if reply.position > cx.view.position() {
-            cx.fall_behind(reply.position);
-            self.early.push((asked, reply));
+            cx.request_log_fetch(reply.position);
+            self.replies_ahead_of_view.push((sent, reply));
         } else {
-            let result = pass.answered(cx, asked.query, reply);
-            self.settle(cx, asked.pass, result);
+            let result = session.answered(cx, sent.query, reply);
+            self.end_session_if_over(cx, sent.session, result);
         }
     }
 
-    /// Ends a pass if it has failed or is complete, and tells its goal.
-    fn settle(&mut self, cx: &Context<impl BlockStore>, id: PassId, result: Result<(), Failure>) {
-        if result.is_ok() && self.passes.get(&id).is_some_and(|pass| !pass.is_complete()) {
+    /// Ends a session if it has failed or is complete, and passes the result to its task.
+    fn end_session_if_over(
+        &mut self,
+        cx: &Context<impl BlockStore>,
+        id: SessionId,
+        result: Result<(), Failure>,
+    ) {
+        if result.is_ok() && self.sessions.get(&id).is_some_and(|session| !session.is_complete()) {
             return;
         }
-        let Some(pass) = self.passes.remove(&id) else { return };
-        let goal = self.goals.get_mut(&pass.scope).expect("a goal's passes end with it");
-        goal.running.retain(|&mut (_, running)| running != id);
-        goal.saw_acknowledged_damage |= pass.saw_acknowledged_damage;
-        if pass.saw_damage && !goal.damaged.contains(&pass.source) {
-            goal.damaged.push(pass.source);
-            // Only a look at both other replicas can tell what to do about it.
-            goal.repair_after |= matches!(goal.aim, Aim::AntiEntropy(_));
+        let Some(session) = self.sessions.remove(&id) else { return };
+        let task = self.tasks.get_mut(&session.scope).expect("a task's sessions end with it");
+        task.running.retain(|&mut (_, running)| running != id);
+        task.saw_acknowledged_damage |= session.saw_acknowledged_damage;
+        if session.saw_damage && !task.damaged.contains(&session.source) {
+            task.damaged.push(session.source);
+            // Anti-entropy uses one source, and what to do about the damage depends on both.
+            task.repair_after |= matches!(task.reason, Reason::AntiEntropy(_));
         }
-        if let (Ok(()), Scope::Slot(slot)) = (result, pass.scope) {
-            let source_assignment = cx.view.slot(slot).and_then(|slot| slot.assignment(pass.source));
-            let completed = Completed { began: pass.began, began_at: pass.began_at, source_assignment };
-            self.completed.insert((slot, pass.source), completed);
+        if let (Ok(()), Scope::Slot(slot)) = (result, session.scope) {
+            let source_assignment = cx.view.slot(slot).and_then(|slot| slot.assignment(session.source));
+            let completed = Completed { began: session.began, began_at: session.began_at, source_assignment };
+            self.completed.insert((slot, session.source), completed);
         }
         match result {
-            Ok(()) => goal.resynced.push(pass.source),
-            Err(Failure::Source) => self.sources.shun(cx, pass.source),
-            Err(Failure::Store(OpError::Full)) if goal.aim == Aim::Read => {
-                self.ended.push_back(Ended::of(pass.scope, goal, Outcome::NoRoom));
-                return drop(self.remove(pass.scope));
+            Ok(()) => task.resynced.push(session.source),
+            Err(Failure::Source) => self.sources.back_off(cx, session.source),
+            Err(Failure::Store(OpError::Full)) if task.reason == Reason::Read => {
+                self.ended.push_back(EndedTask::of(session.scope, task, Outcome::NoSpace));
+                self.remove(session.scope);
+                return;
             }
-            Err(Failure::Store(OpError::Full)) if goal.may_leave_data(cx, pass.scope.slot()) => {
-                // The data is fetched once there is room, and until then status shows that it is missing.
-                (goal.leaves_data, goal.repair_after) = (true, true);
+            Err(Failure::Store(OpError::Full)) if task.may_store_stamps_only(cx, session.scope.slot()) => {
+                // The data is fetched once there is space. Until then, status shows that it is missing.
+                (task.is_stamps_only, task.repair_after) = (true, true);
             }
-            Err(Failure::Store(_)) => return self.park(cx, pass.scope, cx.tuning.resend_interval),
-            Err(Failure::Void) => {}
+            Err(Failure::Store(_)) => return self.park(cx, session.scope, cx.tuning.resend_interval),
+            Err(Failure::Obsolete) => {}
         }
-        self.stirred.insert(pass.scope);
+        self.runnable.insert(session.scope);
     }
 
+    /// Takes the next task from the highest-priority queue that may start another session.
     fn dequeue(&mut self, cx: &Context<impl BlockStore>) -> Option<Scope> {
-        let has_room = |urgency: Urgency| {
-            let running = || self.passes.values().filter(|pass| pass.aim.urgency() == urgency);
-            running().filter(|pass| !self.sources.is_late(cx, pass.source)).count() < cx.tuning.max_sessions
-                && running().count() < cx.tuning.max_sessions * LATE_PASS_FACTOR
+        let has_capacity = |priority: Priority| {
+            let running = || self.sessions.values().filter(|session| session.reason.priority() == priority);
+            running().filter(|session| !self.sources.is_late(cx, session.source)).count()
+                < cx.tuning.max_sessions
+                && running().count() < cx.tuning.max_sessions * LATE_SESSION_FACTOR
         };
-        let (queue, scopes) =
-            self.queued.iter_mut().find(|(queue, scopes)| !scopes.is_empty() && has_room(queue.urgency))?;
-        // The anti-entropy goes on from where it was. Otherwise each visit's low slots could overtake the high ones
-        // that a late peer has held up, for ever.
-        let last = self.patrolled.filter(|_| queue.is_anti_entropy);
+        let (queue, scopes) = self
+            .queued
+            .iter_mut()
+            .find(|(queue, scopes)| !scopes.is_empty() && has_capacity(queue.priority))?;
+        // Anti-entropy continues from where it was. If it always took the lowest slot, each visit's low slots
+        // could keep overtaking the high slots that a late peer has held up.
+        let last = self.anti_entropy_cursor.filter(|_| queue.is_anti_entropy);
         let next = last.and_then(|last| scopes.range((Bound::Excluded(last), Bound::Unbounded)).next());
         let scope = *next.or(scopes.first())?;
         scopes.take(&scope)
     }
 
-    fn pursue(&mut self, cx: &mut Context<impl BlockStore>, scope: Scope) {
-        let Some(goal) = self.goals.get_mut(&scope) else { return };
-        let slot = cx.view.slot(scope.slot()).filter(|slot| slot.assignment(cx.me) == Some(goal.assignment));
-        match slot.map(|slot| goal.next(cx, scope.slot(), slot, &self.sources)) {
-            Some(Next::Pass(source)) => {
-                let id = PassId(cx.new_request_id().0);
-                goal.running.push((source, id));
-                if let Aim::AntiEntropy(_) = goal.aim {
-                    self.patrolled = Some(scope);
+    /// Starts the task's next session, parks the task, or ends it.
+    fn advance(&mut self, cx: &mut Context<impl BlockStore>, scope: Scope) {
+        let Some(task) = self.tasks.get_mut(&scope) else { return };
+        let slot = cx.view.slot(scope.slot()).filter(|slot| slot.assignment(cx.me) == Some(task.assignment));
+        match slot.map(|slot| task.next(cx, scope.slot(), slot, &self.sources)) {
+            Some(Next::StartSession(source)) => {
+                let id = SessionId(cx.new_request_id().0);
+                task.running.push((source, id));
+                if let Reason::AntiEntropy(_) = task.reason {
+                    self.anti_entropy_cursor = Some(scope);
                 }
-                let mut pass = Pass::begin(cx, id, scope, goal.aim, source, goal.assignment);
-                (pass.copies_damage, pass.leaves_data) = (goal.copies_damage, goal.leaves_data);
-                self.passes.insert(id, pass);
-                // Nothing else will say so if this source is already late, and another is not.
-                self.stirred.extend(self.sources.is_late(cx, source).then_some(scope));
+                let mut session = Session::begin(cx, id, scope, task.reason, source, task.assignment);
+                (session.copies_damage, session.is_stamps_only) = (task.copies_damage, task.is_stamps_only);
+                self.sessions.insert(id, session);
+                // A source that is already late will not become late again and wake the task. So advance the
+                // task once more now, in case another source is available.
+                if self.sources.is_late(cx, source) {
+                    self.runnable.insert(scope);
+                }
             }
-            Some(Next::Reached) if goal.damage_to_copy(cx, scope.slot()) > goal.copies_damage => {
-                goal.copies_damage = goal.damage_to_copy(cx, scope.slot());
-                goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
-                goal.resynced.clear();
-                self.stirred.insert(scope);
+            Some(Next::Complete) if task.damage_to_copy(cx, scope.slot()) > task.copies_damage => {
+                task.copies_damage = task.damage_to_copy(cx, scope.slot());
+                for (_, session) in task.running.drain(..) {
+                    self.sessions.remove(&session);
+                }
+                task.resynced.clear();
+                self.runnable.insert(scope);
             }
             // After an accepted loss there may be no source left to fetch the data from, so the rebuild ends.
-            Some(Next::Reached) if goal.leaves_data && slot.is_some_and(|slot| !slot.loss_accepted) => {
-                self.ended.push_back(Ended::of(scope, goal, Outcome::StampsOnly));
-                goal.running.drain(..).for_each(|(_, pass)| drop(self.passes.remove(&pass)));
-                *goal = Goal { has_all_stamps: true, ..Goal::new(goal.aim, goal.assignment) };
+            Some(Next::Complete) if task.is_stamps_only && slot.is_some_and(|slot| !slot.loss_accepted) => {
+                self.ended.push_back(EndedTask::of(scope, task, Outcome::StampsOnly));
+                for (_, session) in task.running.drain(..) {
+                    self.sessions.remove(&session);
+                }
+                *task = Task { has_all_stamps: true, ..Task::new(task.reason, task.assignment) };
                 self.park(cx, scope, cx.tuning.resend_interval);
             }
-            Some(Next::AwaitPass) => {}
+            Some(Next::AwaitSession) => {}
             Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry_delay),
-            next @ (Some(Next::Reached) | None) => {
-                let goal = self.remove(scope).expect("the goal was just looked at");
-                let outcome = if next.is_some() { Outcome::Reached } else { Outcome::AssignmentOver };
-                self.ended.push_back(Ended::of(scope, &goal, outcome));
-                if goal.repair_after {
-                    self.set(cx, scope, Aim::Repair);
+            next @ (Some(Next::Complete) | None) => {
+                let task = self.remove(scope).expect("the task was just looked at");
+                let outcome = if next.is_some() { Outcome::Complete } else { Outcome::AssignmentOver };
+                self.ended.push_back(EndedTask::of(scope, &task, outcome));
+                if task.repair_after {
+                    self.set(cx, scope, Reason::Repair);
                 }
-                goal.anti_entropy_after
-                    .into_iter()
-                    .for_each(|peer| self.anti_entropy(cx, scope.slot(), peer));
+                if let Some(peer) = task.anti_entropy_after {
+                    self.anti_entropy(cx, scope.slot(), peer);
+                }
             }
         }
     }
 
-    fn ask(&mut self, cx: &mut Context<impl BlockStore>) {
-        for urgency in [Urgency::Read, Urgency::Copy, Urgency::Move] {
-            for (&id, pass) in self.passes.iter_mut().filter(|(_, pass)| pass.aim.urgency() == urgency) {
-                while pass.wants_to_ask(cx) && self.pace.ready_at(cx, urgency) <= cx.now {
-                    let query = pass.next_query();
-                    self.pace.charge(cx, urgency, query);
-                    self.sources.ask(cx, pass.source, id, pass.aim, query);
+    /// Sends as many queries as the pacer allows, the highest priority first.
+    fn send_queries(&mut self, cx: &mut Context<impl BlockStore>) {
+        for priority in [Priority::Read, Priority::Repair, Priority::Move] {
+            for (&id, session) in
+                self.sessions.iter_mut().filter(|(_, session)| session.reason.priority() == priority)
+            {
+                while session.has_query_ready(cx) && self.pacer.ready_at(cx, priority) <= cx.now {
+                    let query = session.next_query();
+                    self.pacer.charge(cx, priority, query);
+                    self.sources.send(cx, session.source, id, session.reason, query);
                 }
             }
         }
@@ -359,26 +412,26 @@ impl Work {
     fn unpark(&mut self) {
         self.unpark_at = None;
         for scope in mem::take(&mut self.parked) {
-            match self.goals.get(&scope) {
-                Some(goal) if goal.running.is_empty() => {
-                    self.queued.entry(goal.aim.queue()).or_default().insert(scope)
+            match self.tasks.get(&scope) {
+                Some(task) if task.running.is_empty() => {
+                    self.queued.entry(task.reason.queue()).or_default().insert(scope)
                 }
-                _ => self.stirred.insert(scope),
+                _ => self.runnable.insert(scope),
             };
         }
     }
 
-    fn remove(&mut self, scope: Scope) -> Option<Goal> {
-        let goal = self.goals.remove(&scope)?;
-        for (_, pass) in &goal.running {
-            self.passes.remove(pass);
+    fn remove(&mut self, scope: Scope) -> Option<Task> {
+        let task = self.tasks.remove(&scope)?;
+        for (_, session) in &task.running {
+            self.sessions.remove(session);
         }
-        Some(goal)
+        Some(task)
     }
 }
 
-impl Ended {
-    fn of(scope: Scope, goal: &Goal, outcome: Outcome) -> Self {
-        Self { scope, aim: goal.aim, assignment: goal.assignment, outcome }
+impl EndedTask {
+    fn of(scope: Scope, task: &Task, outcome: Outcome) -> Self {
+        Self { scope, reason: task.reason, assignment: task.assignment, outcome }
     }
 }

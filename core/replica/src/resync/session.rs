@@ -1,7 +1,7 @@
-//! One full pass over a slot, or one object, from one source.
+//! A session resyncs one slot, or one object, from one source.
 //!
-//! When it ends, this node durably has all that the source had when it began. It does not wait for
-//! the digests to rest: under live writes they never do.
+//! When it completes, this node durably has everything that the source had when the session began. It does
+//! not wait for the two digests to become equal, because under live writes they never would.
 
 use std::ops::RangeInclusive;
 
@@ -10,79 +10,83 @@ use paddock_types::{BlockRange, Blocks, Content, Digest, Epoch, NodeId, ObjectId
 use paddock_wire::{Part, Query, Refusal, Reply, ReplyBody, Summary};
 
 use super::compare;
-use super::reason::{Aim, Scope};
+use super::reason::{Reason, Scope};
 use super::task::CopiedDamage;
 use crate::context::{Context, StoreResult, after, read_one_layer};
-use crate::job::{Job, Local, PassId, Step};
+use crate::job::{Job, SessionId, SessionJob, Step};
 
 #[derive(Debug)]
-pub(super) struct Pass {
-    id: PassId,
+pub(super) struct Session {
+    id: SessionId,
     pub scope: Scope,
-    pub aim: Aim,
+    pub reason: Reason,
     pub source: NodeId,
     pub began: Epoch,
     pub began_at: Time,
-    /// A source that has returned since may have lost what it showed us, so the pass is void.
+    /// The source's rejoin epoch when the session began. A source that has rejoined since may have lost what
+    /// it showed, so the session is then obsolete.
     source_rejoin: Option<Epoch>,
     assignment: Epoch,
-    /// Queries not yet sent. Taking the newest first goes deep before wide, which keeps this short.
+    /// Queries not yet sent. The newest is sent first, which makes the search depth-first and keeps this list
+    /// short.
     queries: Vec<Query>,
-    /// Queries sent, and operations that the store has not finished.
-    busy: usize,
-    /// The source has a damaged block whose stamp is higher than ours.
+    /// Queries whose answers have not been processed, and operations that the store has not finished.
+    in_flight: usize,
+    /// The source has a damaged block with a higher stamp than the local copy's.
     pub saw_damage: bool,
     pub saw_acknowledged_damage: bool,
     pub copies_damage: CopiedDamage,
-    pub leaves_data: bool,
+    pub is_stamps_only: bool,
 }
 
-/// Why a pass was given up. What it has stored stays, so the next one is cheaper.
+/// Why a session was abandoned. What it has stored stays, so the next session has less to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Failure {
+    /// The source refused a query, sent an invalid answer, or was disconnected.
     Source,
     Store(OpError),
-    /// The view has moved on.
-    Void,
+    /// The source has left or rejoined, or the slot's replicas have changed.
+    Obsolete,
 }
 
-impl Pass {
+impl Session {
     pub(super) fn begin(
         cx: &mut Context<impl BlockStore>,
-        id: PassId,
+        id: SessionId,
         scope: Scope,
-        aim: Aim,
+        reason: Reason,
         source: NodeId,
         assignment: Epoch,
     ) -> Self {
         let source_rejoin = cx.view.member(source).map(|member| member.rejoin_epoch);
         let queries = Vec::new();
-        let mut pass = Self {
+        let mut session = Self {
             id,
             scope,
-            aim,
+            reason,
             source,
             began: cx.view.epoch(),
             began_at: cx.now,
             source_rejoin,
             assignment,
             queries,
-            busy: 0,
+            in_flight: 0,
             saw_damage: false,
             saw_acknowledged_damage: false,
             copies_damage: CopiedDamage::None,
-            leaves_data: false,
+            is_stamps_only: false,
         };
-        // Our digests mean nothing until what an earlier assignment left is gone.
-        cx.take_up(scope.slot(), assignment);
-        pass.submit(cx, Step::Begin, Op::Barrier);
-        pass
+        // The local digests mean nothing until the data of an earlier assignment is gone.
+        cx.ensure_assignment(scope.slot(), assignment);
+        session.submit(cx, Step::Begin, Op::Barrier);
+        session
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.busy == 0 && self.queries.is_empty()
+        self.in_flight == 0 && self.queries.is_empty()
     }
 
+    /// Fails if the view has made this session obsolete.
     pub(super) fn check(&self, cx: &Context<impl BlockStore>) -> Result<(), Failure> {
         let source = cx.view.member(self.source).filter(|member| member.state.is_present());
         let same_source = source.is_some_and(|member| Some(member.rejoin_epoch) == self.source_rejoin);
@@ -90,21 +94,21 @@ impl Pass {
         let same_slot = slot.is_some_and(|slot| {
             slot.assignment(cx.me) == Some(self.assignment) && slot.is_old_replica(self.source)
         });
-        (same_source && same_slot).then_some(()).ok_or(Failure::Void)
+        if same_source && same_slot { Ok(()) } else { Err(Failure::Obsolete) }
     }
 
-    pub(super) fn wants_to_ask(&self, cx: &Context<impl BlockStore>) -> bool {
-        !self.queries.is_empty() && self.busy < cx.tuning.max_steps_per_session
+    pub(super) fn has_query_ready(&self, cx: &Context<impl BlockStore>) -> bool {
+        !self.queries.is_empty() && self.in_flight < cx.tuning.max_steps_per_session
     }
 
     pub(super) fn next_query(&mut self) -> Query {
-        self.busy += 1;
-        self.queries.pop().expect("the pass wanted to ask")
+        self.in_flight += 1;
+        self.queries.pop().expect("the session wanted to ask")
     }
 
-    /// Takes back a query that got no usable answer.
-    pub(super) fn ask_again(&mut self, query: Query) {
-        self.busy -= 1;
+    /// Takes back a query that got no usable answer, to send it again.
+    pub(super) fn requeue(&mut self, query: Query) {
+        self.in_flight -= 1;
         self.queries.push(query);
     }
 
@@ -115,12 +119,13 @@ impl Pass {
         reply: Reply,
     ) -> Result<(), Failure> {
         self.check(cx)?;
-        // A page of an older epoch could carry a write that the replicas of this one have ruled out (fencing rule).
+        // An answer from an older epoch could carry an orphan write that the replicas of this epoch have
+        // already ruled out, and would bring that write back (fencing rule).
         if reply.epoch != cx.view.epoch() || matches!(reply.answer, ReplyBody::Refused(Refusal::Stale(_))) {
-            self.ask_again(query);
+            self.requeue(query);
             return Ok(());
         }
-        self.busy -= 1;
+        self.in_flight -= 1;
         match (query, reply.answer) {
             (Query::Summary { first, last, .. }, ReplyBody::Summary(summary)) => {
                 self.narrow(cx, first..=last, summary)?
@@ -141,7 +146,8 @@ impl Pass {
                 } else if with_data {
                     return Err(Failure::Source);
                 } else {
-                    // Ours are read after theirs, so that a guest's write on its way to both is not fetched.
+                    // The local versions are read after the source's. A guest's write that was on its way to
+                    // both replicas has probably arrived here by now, and need not be fetched.
                     let step = Step::CompareVersions { object, theirs, epoch: reply.epoch };
                     self.submit(cx, step, read_one_layer(object, range, false));
                 }
@@ -154,12 +160,12 @@ impl Pass {
     pub(super) fn store_done(
         &mut self,
         cx: &mut Context<impl BlockStore>,
-        local: Local,
+        job: SessionJob,
         result: StoreResult,
     ) -> Result<(), Failure> {
         self.check(cx)?;
-        self.busy -= 1;
-        match (local.step, result.map_err(Failure::Store)?) {
+        self.in_flight -= 1;
+        match (job.step, result.map_err(Failure::Store)?) {
             (Step::Begin, _) => self.compare_objects(cx, self.scope.objects(), None),
             (Step::CompareRuns { object, theirs }, Done::Blocks(ours)) => {
                 let ranges = compare::differing_runs(&compare::runs(object, &ours), &theirs);
@@ -172,14 +178,16 @@ impl Pass {
             (Step::CompareVersions { object, theirs, epoch }, _) if epoch != cx.view.epoch() => {
                 self.queries.push(Query::Blocks { object, range: theirs.range(), with_data: false });
             }
-            (Step::CompareVersions { object, theirs, .. }, _) if self.leaves_data => {
+            (Step::CompareVersions { object, theirs, .. }, _) if self.is_stamps_only => {
                 self.store(cx, object, theirs)
             }
             (Step::CompareVersions { object, theirs, .. }, Done::Blocks(ours)) => {
-                let lacking = compare::lacking(&ours, &theirs, cx.tuning.page_blocks);
-                let fetches = lacking.to_fetch.into_iter().rev();
+                let missing = compare::missing(&ours, &theirs, cx.tuning.page_blocks);
+                let fetches = missing.to_fetch.into_iter().rev();
                 self.queries.extend(fetches.map(|range| Query::Blocks { object, range, with_data: true }));
-                lacking.bare.into_iter().for_each(|bare| self.store(cx, object, bare));
+                if let Some(without_data) = missing.without_data {
+                    self.store(cx, object, without_data);
+                }
             }
             (Step::Store { .. }, _) => {}
             (step, done) => unreachable!("the store answered {step:?} with {done:?}"),
@@ -187,10 +195,11 @@ impl Pass {
         Ok(())
     }
 
+    /// Takes the source's summary of a range, and queues finer queries for the parts that differ.
     fn narrow(
         &mut self,
         cx: &Context<impl BlockStore>,
-        asked: RangeInclusive<ObjectId>,
+        range: RangeInclusive<ObjectId>,
         summary: Summary,
     ) -> Result<(), Failure> {
         let (parts, grouped) = match summary {
@@ -198,10 +207,10 @@ impl Pass {
             Summary::Objects(parts) => (parts, false),
             Summary::Groups(parts) => (parts, true),
         };
-        let mut first = Some(*asked.start());
+        let mut first = Some(*range.start());
         for Part { layer, index, digest } in parts {
             let last = ObjectId { slot: self.scope.slot(), layer, index };
-            let start = first.filter(|_| asked.contains(&last)).ok_or(Failure::Source)?;
+            let start = first.filter(|_| range.contains(&last)).ok_or(Failure::Source)?;
             if grouped {
                 self.compare_objects(cx, start..=last, Some(digest));
             } else if cx.view.layer(layer).is_some() {
@@ -222,6 +231,7 @@ impl Pass {
         Ok(())
     }
 
+    /// Queues a summary query for the range, unless its local digest equals the source's.
     fn compare_objects(
         &mut self,
         cx: &Context<impl BlockStore>,
@@ -234,6 +244,8 @@ impl Pass {
         }
     }
 
+    /// Writes fetched blocks to the store, leaving out the damaged stamps that the task has not chosen to
+    /// copy.
     fn store(&mut self, cx: &mut Context<impl BlockStore>, object: ObjectId, mut blocks: Blocks) {
         for span in blocks.spans.iter_mut().filter(|span| span.version.content == Content::Damaged) {
             self.saw_damage = true;
@@ -248,19 +260,20 @@ impl Pass {
                 span.version = Version::UNWRITTEN;
             }
         }
-        if self.leaves_data {
-            let with_data = blocks.spans.iter_mut().filter(|span| span.version.has_data());
-            with_data.for_each(|span| span.version.content = Content::Damaged);
+        if self.is_stamps_only {
+            for span in blocks.spans.iter_mut().filter(|span| span.version.has_data()) {
+                span.version.content = Content::Damaged;
+            }
             blocks.data.clear();
         }
         if cx.view.layer(object.layer).is_some() {
-            let write = Op::Write { object, blocks, allowance: self.aim.allowance() };
+            let write = Op::Write { object, blocks, allowance: self.reason.allowance() };
             self.submit(cx, Step::Store { since: cx.now }, write);
         }
     }
 
     fn submit(&mut self, cx: &mut Context<impl BlockStore>, step: Step, op: Op) {
-        self.busy += 1;
-        cx.submit(Job::Resync(Local { pass: self.id, step }), op);
+        self.in_flight += 1;
+        cx.submit(Job::Resync(SessionJob { session: self.id, step }), op);
     }
 }

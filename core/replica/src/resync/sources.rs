@@ -1,4 +1,4 @@
-//! The queries in flight, and which sources are answering them.
+//! Tracks the resync queries in flight, and which sources are late or have failed.
 
 use std::collections::BTreeMap;
 
@@ -6,53 +6,53 @@ use paddock_store_api::BlockStore;
 use paddock_types::{NodeId, Time};
 use paddock_wire::{Query, Request, RequestBody, RequestId};
 
-use super::reason::Aim;
+use super::reason::Reason;
 use crate::Output;
 use crate::context::Context;
-use crate::job::PassId;
+use crate::job::SessionId;
 
 #[derive(Debug, Default)]
 pub(super) struct Sources {
-    /// Those that owe answers, or are shunned.
+    /// Only the sources that have unanswered queries, or are being avoided after a failure.
     sources: BTreeMap<NodeId, Source>,
-    /// Ids rise with time, so the oldest comes first.
-    asked: BTreeMap<RequestId, Asked>,
+    /// Request ids rise with time, so the first entry is the oldest query.
+    sent: BTreeMap<RequestId, SentQuery>,
 }
 
 #[derive(Debug, Default)]
 struct Source {
-    owes: usize,
+    unanswered: usize,
     heard_at: Time,
-    /// Whether the goals that wait for it have been told that it is late.
+    /// The source is late, and the tasks that wait for it have been woken.
     known_late: bool,
-    shunned_until: Time,
+    back_off_until: Time,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Asked {
+pub(super) struct SentQuery {
     pub source: NodeId,
-    pub pass: PassId,
-    pub aim: Aim,
+    pub session: SessionId,
+    pub reason: Reason,
     pub query: Query,
     pub at: Time,
 }
 
 impl Sources {
-    pub(super) fn ask(
+    pub(super) fn send(
         &mut self,
         cx: &mut Context<impl BlockStore>,
         source: NodeId,
-        pass: PassId,
-        aim: Aim,
+        session: SessionId,
+        reason: Reason,
         query: Query,
     ) {
         let state = self.sources.entry(source).or_default();
-        if state.owes == 0 {
+        if state.unanswered == 0 {
             (state.heard_at, state.known_late) = (cx.now, false);
         }
-        state.owes += 1;
+        state.unanswered += 1;
         let id = cx.new_request_id();
-        self.asked.insert(id, Asked { source, pass, aim, query, at: cx.now });
+        self.sent.insert(id, SentQuery { source, session, reason, query, at: cx.now });
         let request = Request {
             id,
             epoch: cx.view.epoch(),
@@ -67,68 +67,73 @@ impl Sources {
         cx: &Context<impl BlockStore>,
         source: NodeId,
         id: RequestId,
-    ) -> Option<Asked> {
-        self.asked.get(&id).filter(|asked| asked.source == source)?;
+    ) -> Option<SentQuery> {
+        if self.sent.get(&id)?.source != source {
+            return None;
+        }
         let state = self.sources.entry(source).or_default();
         (state.heard_at, state.known_late) = (cx.now, false);
         self.take(cx, id)
     }
 
-    /// The queries that were lost with the link to `source`.
-    pub(super) fn disconnect(&mut self, cx: &Context<impl BlockStore>, source: NodeId) -> Vec<Asked> {
+    /// Removes and returns the queries that were lost with the link to `source`.
+    pub(super) fn disconnect(&mut self, cx: &Context<impl BlockStore>, source: NodeId) -> Vec<SentQuery> {
         let lost: Vec<_> =
-            self.asked.iter().filter(|(_, asked)| asked.source == source).map(|(&id, _)| id).collect();
+            self.sent.iter().filter(|(_, sent)| sent.source == source).map(|(&id, _)| id).collect();
         lost.into_iter().filter_map(|id| self.take(cx, id)).collect()
     }
 
-    pub(super) fn shun(&mut self, cx: &Context<impl BlockStore>, source: NodeId) {
-        self.sources.entry(source).or_default().shunned_until = cx.now + cx.tuning.retry_delay;
+    /// Avoids a source for a while after it has failed.
+    pub(super) fn back_off(&mut self, cx: &Context<impl BlockStore>, source: NodeId) {
+        self.sources.entry(source).or_default().back_off_until = cx.now + cx.tuning.retry_delay;
     }
 
-    /// A query that has gone unanswered for so long that it is taken for lost.
-    pub(super) fn expire_one(&mut self, cx: &Context<impl BlockStore>) -> Option<Asked> {
-        let (&id, _) = self
-            .asked
-            .first_key_value()
-            .filter(|(_, asked)| asked.at + cx.tuning.resend_interval <= cx.now)?;
+    /// Removes and returns a query that has been unanswered for so long that it is presumed lost.
+    pub(super) fn expire_one(&mut self, cx: &Context<impl BlockStore>) -> Option<SentQuery> {
+        let (&id, _) =
+            self.sent.first_key_value().filter(|(_, sent)| sent.at + cx.tuning.resend_interval <= cx.now)?;
         self.take(cx, id)
     }
 
-    /// Whether any source has become late since this was last asked.
+    /// Whether any source has become late since the last call.
     pub(super) fn newly_late(&mut self, cx: &Context<impl BlockStore>) -> bool {
-        let late =
-            self.sources.values_mut().filter(|source| source.late_at(cx).is_some_and(|at| at <= cx.now));
-        late.map(|source| source.known_late = true).count() > 0
+        let mut any_became_late = false;
+        for source in self.sources.values_mut() {
+            if source.late_at(cx).is_some_and(|at| at <= cx.now) {
+                (source.known_late, any_became_late) = (true, true);
+            }
+        }
+        any_became_late
     }
 
     pub(super) fn deadline(&self, cx: &Context<impl BlockStore>) -> Time {
-        let lost = self.asked.first_key_value().map(|(_, asked)| asked.at + cx.tuning.resend_interval);
+        let lost = self.sent.first_key_value().map(|(_, sent)| sent.at + cx.tuning.resend_interval);
         self.sources.values().filter_map(|source| source.late_at(cx)).chain(lost).min().unwrap_or(Time::NEVER)
     }
 
     pub(super) fn is_late(&self, cx: &Context<impl BlockStore>, node: NodeId) -> bool {
-        self.is_shunned(cx, node)
-            || self.sources.get(&node).is_some_and(|source| source.owes > 0 && source.known_late)
+        self.is_backing_off(cx, node)
+            || self.sources.get(&node).is_some_and(|source| source.unanswered > 0 && source.known_late)
     }
 
-    pub(super) fn is_shunned(&self, cx: &Context<impl BlockStore>, node: NodeId) -> bool {
-        self.sources.get(&node).is_some_and(|source| cx.now < source.shunned_until)
+    pub(super) fn is_backing_off(&self, cx: &Context<impl BlockStore>, node: NodeId) -> bool {
+        self.sources.get(&node).is_some_and(|source| cx.now < source.back_off_until)
     }
 
     pub(super) fn load(&self, node: NodeId) -> usize {
-        self.sources.get(&node).map_or(0, |source| source.owes)
+        self.sources.get(&node).map_or(0, |source| source.unanswered)
     }
 
-    fn take(&mut self, cx: &Context<impl BlockStore>, id: RequestId) -> Option<Asked> {
-        let asked = self.asked.remove(&id)?;
-        self.sources.entry(asked.source).or_default().owes -= 1;
-        self.sources.retain(|_, source| source.owes > 0 || cx.now < source.shunned_until);
-        Some(asked)
+    fn take(&mut self, cx: &Context<impl BlockStore>, id: RequestId) -> Option<SentQuery> {
+        let sent = self.sent.remove(&id)?;
+        self.sources.entry(sent.source).or_default().unanswered -= 1;
+        self.sources.retain(|_, source| source.unanswered > 0 || cx.now < source.back_off_until);
+        Some(sent)
     }
 }
 
 impl Source {
     fn late_at(&self, cx: &Context<impl BlockStore>) -> Option<Time> {
-        (self.owes > 0 && !self.known_late).then(|| self.heard_at + cx.tuning.late_after)
+        (self.unanswered > 0 && !self.known_late).then(|| self.heard_at + cx.tuning.late_after)
     }
 }

@@ -1,42 +1,46 @@
-//! How many sources each aim takes, and which is asked next (catch-up, rejoin and joint-quorum rules).
+//! A task brings one slot or object up to date. This module decides when it has heard enough sources, and
+//! which source to use next (catch-up, rejoin and joint-quorum rules).
 
 use paddock_membership::{MemberState, ReplicaSet, Slot};
 use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, NodeId, SlotId};
 use smallvec::SmallVec;
 
-use super::reason::Aim;
+use super::reason::Reason;
 use super::sources::Sources;
 use crate::context::Context;
-use crate::job::PassId;
+use crate::job::SessionId;
 
-/// All of a goal's passes begin after it does, and so under its return epoch or its move's, or later.
+/// A task's sessions all begin after the task does. So they run under the epoch of the rejoin or the move
+/// that caused the task, or a later one, and see every write that was acknowledged before that epoch.
 #[derive(Debug)]
-pub(super) struct Goal {
-    pub aim: Aim,
+pub(super) struct Task {
+    pub reason: Reason,
     pub assignment: Epoch,
-    /// The sources of the passes that have ended well.
+    /// The sources whose sessions have completed.
     pub resynced: SmallVec<[NodeId; 3]>,
-    pub running: SmallVec<[(NodeId, PassId); 2]>,
-    /// The sources that have shown a damaged block with a higher stamp than ours.
+    /// The sessions in progress, with their sources.
+    pub running: SmallVec<[(NodeId, SessionId); 2]>,
+    /// The sources that have shown a damaged block with a higher stamp than the local copy's.
     pub damaged: SmallVec<[NodeId; 3]>,
-    /// One of those stamps is of a write that is known to have been acknowledged.
+    /// One of those stamps belongs to a write that is known to have been acknowledged.
     pub saw_acknowledged_damage: bool,
-    /// Which such stamps to store, over our good data. See [`Goal::damage_to_copy`].
+    /// Which of those stamps to store, although they replace good local data. See [`Task::damage_to_copy`].
     pub copies_damage: CopiedDamage,
-    /// Whether to store stamps without their data. See [`Goal::may_leave_data`].
-    pub leaves_data: bool,
-    /// The rebuild has done so, and now waits for room for the data.
+    /// Whether to store stamps without their data. See [`Task::may_store_stamps_only`].
+    pub is_stamps_only: bool,
+    /// The rebuild has stored all stamps in that way, and is now waiting for space for the data.
     pub has_all_stamps: bool,
     /// This node has refused a read of the slot, because it is not trusted.
     pub has_waiting_read: bool,
-    /// A hint came too late for this goal's passes.
+    /// A repair must follow, for example because a hint arrived after this task's sessions had begun.
     pub repair_after: bool,
-    /// The anti-entropy came by while the slot was busy, as it may on every round.
+    /// Anti-entropy reached the slot while this task was running. The comparison follows the task, because a
+    /// slot that is busy in every cycle would otherwise never be compared.
     pub anti_entropy_after: Option<NodeId>,
 }
 
-/// Which of a source's damaged stamps a pass stores, fewest first.
+/// Which of a source's damaged stamps a session stores. Ordered from fewest to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CopiedDamage {
     None,
@@ -46,25 +50,35 @@ pub(super) enum CopiedDamage {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Next {
-    Reached,
-    Pass(NodeId),
-    /// For a pass to end, or its source to be late.
-    AwaitPass,
+    Complete,
+    StartSession(NodeId),
+    /// Wait until a running session ends, or its source becomes late.
+    AwaitSession,
+    /// No source can be used now. Try again later.
     AwaitSource,
 }
 
-impl Goal {
-    pub(super) fn new(aim: Aim, assignment: Epoch) -> Self {
+/// The order in which sources are preferred, lowest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct SourceRank {
+    is_late: bool,
+    unanswered_queries: usize,
+    /// Depends on the slot. The first source sends most of the data, so it must not always be the same node.
+    tie_break: u32,
+}
+
+impl Task {
+    pub(super) fn new(reason: Reason, assignment: Epoch) -> Self {
         let (resynced, running, damaged) = Default::default();
         Self {
-            aim,
+            reason,
             assignment,
             resynced,
             running,
             damaged,
             saw_acknowledged_damage: false,
             copies_damage: CopiedDamage::None,
-            leaves_data: false,
+            is_stamps_only: false,
             has_all_stamps: false,
             has_waiting_read: false,
             repair_after: false,
@@ -72,45 +86,54 @@ impl Goal {
         }
     }
 
-    /// A damaged stamp that only one replica has may never have been acknowledged, and must not destroy the good copies
-    /// of the write before it. One that two replicas have, or may have had, must not be forgotten, or a read
-    /// would return that earlier write. Then the passes are made again, to copy it.
+    /// Decides whether to copy the stamps of blocks that are damaged at the sources. If so, the sessions run
+    /// again.
     ///
-    /// An unverified copy may itself have had the stamp that its verifier shows, and lost it in a rollback (rejoin rule).
-    /// So may a copy whose rollback nobody noticed, if the write is known to have been acknowledged.
+    /// Suppose that the local copy has v1, and a source has v2 but its data is damaged. If only that source
+    /// ever had v2, the write was never acknowledged, and copying its stamp would destroy a good copy of v1.
+    /// But if two replicas have or may have had v2, it may have been acknowledged. Its stamp must then be
+    /// copied, so that a read fails and does not return v1.
+    ///
+    /// An unverified copy may itself have had the stamp that its verifier shows, and have lost it when its
+    /// drive was rolled back (rejoin rule). The same holds after an unnoticed rollback of a drive, if the
+    /// write is known to have been acknowledged.
     pub(super) fn damage_to_copy(&self, cx: &Context<impl BlockStore>, id: SlotId) -> CopiedDamage {
         let may_have_had_it = || cx.view.verifiers(cx.me, id).any(|node| self.damaged.contains(&node));
-        let unknown = match self.aim {
-            Aim::Fill | Aim::Rebuild => ReplicaSet::COPIES.saturating_sub(self.resynced.len()),
-            Aim::Read | Aim::CatchUp => usize::from(may_have_had_it()),
-            Aim::Repair | Aim::AntiEntropy(_) => 0,
+        let unknown = match self.reason {
+            Reason::Backfill | Reason::Rebuild => ReplicaSet::COPIES.saturating_sub(self.resynced.len()),
+            Reason::Read | Reason::CatchUp => usize::from(may_have_had_it()),
+            Reason::Repair | Reason::AntiEntropy(_) => 0,
         };
         let may_be_acknowledged =
             |slot: Slot| !slot.replica_set().was_never_acknowledged(self.damaged.len() + unknown);
         let has_heard_all_others = self.resynced.len() == ReplicaSet::COPIES - 1;
         if !self.damaged.is_empty() && cx.view.slot(id).is_some_and(may_be_acknowledged) {
             CopiedDamage::All
-        } else if self.aim == Aim::Repair && has_heard_all_others && self.saw_acknowledged_damage {
+        } else if self.reason == Reason::Repair && has_heard_all_others && self.saw_acknowledged_damage {
             CopiedDamage::Acknowledged
         } else {
             CopiedDamage::None
         }
     }
 
-    /// Reads may have to wait for a rebuild: after an accepted loss, if this node is another replica's verifier, or if
-    /// a gateway has evidence of a rollback (rejoin rule). If the data does not fit, they would wait until somebody makes room.
-    /// So the rebuild stores the stamps alone, as those of damaged blocks: a read then knows which version is the
-    /// newest, and waits for the replica that has its data.
+    /// Whether a rebuild whose data does not fit may store the stamps alone, marked as damaged.
     ///
-    /// Any other rebuild waits for room, because the stamps could take the place of older data that is still of use.
-    pub(super) fn may_leave_data(&self, cx: &Context<impl BlockStore>, id: SlotId) -> bool {
+    /// Reads have to wait for a rebuild in three cases: after an accepted loss, if this node is another
+    /// replica's verifier, and if a gateway has evidence that a drive was rolled back (rejoin rule). They
+    /// would wait until somebody frees space. With the stamps alone, a read can tell which version is the
+    /// newest, and take the data from another replica.
+    ///
+    /// Any other rebuild waits for space, because the stamps could replace older data that is still useful.
+    pub(super) fn may_store_stamps_only(&self, cx: &Context<impl BlockStore>, id: SlotId) -> bool {
         let is_awaited = self.has_waiting_read || cx.view.is_verifier(cx.me, id);
         let is_accepted = cx.view.slot(id).is_some_and(|slot| slot.loss_accepted);
-        !self.leaves_data && self.aim == Aim::Rebuild && (is_accepted || is_awaited && !self.has_all_stamps)
+        !self.is_stamps_only
+            && self.reason == Reason::Rebuild
+            && (is_accepted || (is_awaited && !self.has_all_stamps))
     }
 
-    /// Sources are resynced one after another, so that each block comes from one of them. Only when one
-    /// is late does the next start beside it.
+    /// What the task should do now. Sources are used one after another, so that each block is fetched only
+    /// once. A second session starts beside the first only if the first source is late.
     pub(super) fn next(
         &self,
         cx: &Context<impl BlockStore>,
@@ -118,61 +141,69 @@ impl Goal {
         slot: Slot,
         sources: &Sources,
     ) -> Next {
-        let eligible = |node: NodeId| match self.aim {
-            Aim::AntiEntropy(peer) => node == peer && cx.view.is_source(node, id),
-            Aim::Rebuild if slot.loss_accepted => cx.view.is_present(node),
-            // That copy may lack the very write that ours has lost, and ours would then verify it.
-            Aim::Rebuild if cx.view.has_lost_verifier(node, id, cx.me) => false,
-            Aim::Fill => cx.view.is_verified_source(node, id),
-            Aim::Read | Aim::CatchUp | Aim::Rebuild | Aim::Repair => cx.view.is_source(node, id),
+        let eligible = |node: NodeId| match self.reason {
+            Reason::AntiEntropy(peer) => node == peer && cx.view.is_source(node, id),
+            Reason::Rebuild if slot.loss_accepted => cx.view.is_present(node),
+            // This node is that copy's verifier. The copy may lack the very write that this node has lost,
+            // and after a rebuild from it this node would wrongly verify it.
+            Reason::Rebuild if cx.view.has_lost_verifier(node, id, cx.me) => false,
+            Reason::Backfill => cx.view.is_verified_source(node, id),
+            Reason::Read | Reason::CatchUp | Reason::Rebuild | Reason::Repair => cx.view.is_source(node, id),
         };
         let others = slot.old_replicas().into_iter().filter(|&node| node != cx.me);
         let (resynced, unresynced): (SmallVec<[_; 3]>, SmallVec<[_; 3]>) =
             others.partition(|node| self.resynced.contains(node));
         let candidates = || unresynced.iter().copied().filter(|&node| eligible(node));
-        let none_prompt = candidates().all(|node| sources.is_late(cx, node));
+        let are_all_late = candidates().all(|node| sources.is_late(cx, node));
         let is_out = |node| cx.view.member(node).is_none_or(|member| member.state == MemberState::Out);
         let replicas = slot.replica_set();
-        let reached = match self.aim {
-            // Only both other replicas together can say what becomes of a damaged stamp.
-            Aim::Repair if !self.damaged.is_empty() => {
+        let is_complete = match self.reason {
+            // What to do with a damaged stamp depends on both other replicas, so wait even for a late one.
+            Reason::Repair if !self.damaged.is_empty() => {
                 replicas.can_catch_up_from(&self.resynced) && candidates().next().is_none()
             }
             // This node's drive could not be checked, and only a verifier has the writes that it may have lost.
-            Aim::Read | Aim::CatchUp if cx.view.verifiers(cx.me, id).any(|it| !resynced.contains(&it)) => {
+            Reason::Read | Reason::CatchUp
+                if cx.view.verifiers(cx.me, id).any(|it| !resynced.contains(&it)) =>
+            {
                 false
             }
-            // The second source is for slack: it covers a disk that was rolled back too little to notice.
-            Aim::Read | Aim::CatchUp | Aim::Repair => {
-                replicas.can_catch_up_from(&self.resynced) && none_prompt
+            // One source is enough. The second is used unless it is late, in case a drive was rolled back by
+            // too little to be noticed.
+            Reason::Read | Reason::CatchUp | Reason::Repair => {
+                replicas.can_catch_up_from(&self.resynced) && are_all_late
             }
-            // A peer that is merely slow is waited for, or a slow network would never be patrolled at all.
-            Aim::AntiEntropy(_) => candidates().all(|node| sources.is_shunned(cx, node)),
-            Aim::Rebuild if slot.loss_accepted => unresynced.iter().all(|&node| is_out(node)),
-            Aim::Rebuild => replicas.can_rebuild_from(cx.me, |node| resynced.contains(&node)),
-            // The only good copy of a damaged block may be the third, which the handover may delete.
-            Aim::Fill => {
+            // Wait for a peer that is merely slow, or anti-entropy would never complete on a slow network.
+            Reason::AntiEntropy(_) => candidates().all(|node| sources.is_backing_off(cx, node)),
+            Reason::Rebuild if slot.loss_accepted => unresynced.iter().all(|&node| is_out(node)),
+            Reason::Rebuild => replicas.can_rebuild_from(cx.me, |node| resynced.contains(&node)),
+            // If a block is damaged at both sources, the third replica may have the only good copy, and the
+            // handover may delete it. So the third is then needed too.
+            Reason::Backfill => {
                 replicas.can_backfill_from(|node| resynced.contains(&node))
                     && (self.damaged.is_empty()
                         || unresynced.iter().all(|&node| is_out(node) || !cx.view.trusts(node, id)))
             }
         };
-        if reached {
-            return Next::Reached;
+        if is_complete {
+            return Next::Complete;
         }
         if self.running.iter().any(|&(node, _)| !sources.is_late(cx, node)) {
-            return Next::AwaitPass;
+            return Next::AwaitSession;
         }
-        // An anti-entropy must not fill the room for passes with a source that may be dead, nor skip one that is slow.
-        if matches!(self.aim, Aim::AntiEntropy(_)) && none_prompt {
+        // Anti-entropy must not use up the sessions on a source that may be dead. Nor may it skip a slow
+        // source, so it tries again later.
+        if matches!(self.reason, Reason::AntiEntropy(_)) && are_all_late {
             return Next::AwaitSource;
         }
         let idle = |node: &NodeId| {
-            self.running.iter().all(|(running, _)| running != node) && !sources.is_shunned(cx, *node)
+            self.running.iter().all(|(running, _)| running != node) && !sources.is_backing_off(cx, *node)
         };
-        // The slot breaks ties, so that the first source, which sends the data, is not always the same node.
-        let rank =
-            |&node: &NodeId| (sources.is_late(cx, node), sources.load(node), (node.0 ^ id.0).reverse_bits());
-        candidates().filter(idle).min_by_key(rank).map_or(Next::AwaitSource, Next::Pass)
+        let rank = |&node: &NodeId| SourceRank {
+            is_late: sources.is_late(cx, node),
+            unanswered_queries: sources.load(node),
+            tie_break: (node.0 ^ id.0).reverse_bits(),
+        };
+        candidates().filter(idle).min_by_key(rank).map_or(Next::AwaitSource, Next::StartSession)
     }
 }

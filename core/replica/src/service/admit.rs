@@ -1,4 +1,4 @@
-//! The way in: whether a request may be served now, and what the store must do for it.
+//! Decides whether a request may be served now, and which store operation serves it.
 
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, Op, Requester};
@@ -8,42 +8,45 @@ use paddock_types::{
 use paddock_wire::{FencingToken, Query, Refusal, ReplyBody, Request, RequestBody, Target, WriteKind};
 use smallvec::SmallVec;
 
-use super::{Caller, Parts, reply};
+use super::{Caller, ServiceContext, reply};
 use crate::context::{Context, read_one_layer};
 use crate::fencing::{
-    Halt, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
+    Blocked, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
 };
-use crate::job::{Address, Admitted, Job, Shape};
-use crate::rejoin::Standing;
+use crate::job::{AdmittedRequest, Job, ReplyAddress, ReplyKind};
+use crate::rejoin::Rejoin;
 use crate::resync::{Readiness, Resync};
 
-const INVALID: Halt = Halt::Refuse(Refusal::Invalid);
-const NOT_READY: Halt = Halt::Refuse(Refusal::NotReady);
+const INVALID: Blocked = Blocked::Refuse(Refusal::Invalid);
+const NOT_READY: Blocked = Blocked::Refuse(Refusal::NotReady);
 
-/// Hands the request to the store, or answers it at once.
+/// Submits the request to the store, or answers it at once if it needs no store operation.
 pub(super) fn admit(
-    Parts { cx, standing, resync }: &mut Parts<impl BlockStore>,
+    ServiceContext { cx, rejoin, resync }: &mut ServiceContext<impl BlockStore>,
     caller: Caller,
     request: &Request,
-) -> Result<(), Halt> {
+) -> Result<(), Blocked> {
     check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
-    let resync = resync.as_deref_mut().ok_or(Halt::Wait)?;
-    check_capacity(cx, standing, caller.peer, &request.ask)?;
-    let to = Address::of(caller, request);
-    let Plan { slot, fence, shape, op } = match &request.ask {
+    let resync = resync.as_deref_mut().ok_or(Blocked::Wait)?;
+    check_capacity(cx, rejoin, caller.peer, &request.ask)?;
+    let to = ReplyAddress::of(caller, request);
+    let Plan { slot, fence, reply_kind, op } = match &request.ask {
         RequestBody::Ping => {
-            // The answer follows those to every earlier write, which tells the gateway which ones were lost.
+            // The barrier puts this reply behind the replies to all earlier writes. A gateway that gets it
+            // therefore knows that any earlier write without a reply was lost.
             let (epoch, slot) = (request.epoch, SlotId::default());
             cx.submit(
-                Job::Answer(Admitted { to, epoch, slot, fence: None, shape: Shape::Stored }),
+                Job::Request(AdmittedRequest { to, epoch, slot, fence: None, reply_kind: ReplyKind::Stored }),
                 Op::Barrier,
             );
             return Ok(());
         }
         RequestBody::Missed { slots } => {
-            slots.iter().for_each(|&slot| resync.repair(cx, slot));
-            reply(cx, to, request.epoch, cx.done());
+            for &slot in slots {
+                resync.repair(cx, slot);
+            }
+            reply(cx, to, request.epoch, cx.done_reply());
             return Ok(());
         }
         &RequestBody::ResyncedFrom { source, since, ref slots, held_at } => {
@@ -59,7 +62,7 @@ pub(super) fn admit(
                 WriteKind::Expected => Allowance::WholeReserve,
             };
             let op = Op::Write { object, blocks: blocks.clone(), allowance };
-            Plan { slot: object.slot, fence: Some(fence), shape: Shape::Stored, op }
+            Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Stored, op }
         }
         &RequestBody::Room { fence, index, ref versions, kind, allowance } => {
             let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
@@ -68,7 +71,7 @@ pub(super) fn admit(
                 None => Op::Release { object, versions },
                 Some(allowance) => Op::Reserve { object, versions, allowance, until },
             };
-            Plan { slot: object.slot, fence: Some(fence), shape: Shape::Room, op }
+            Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Reserved, op }
         }
         &RequestBody::Read { target, index, range, with_data } => {
             check_reader(&cx.view, target, caller.peer, request.position)?;
@@ -77,47 +80,60 @@ pub(super) fn admit(
         &RequestBody::Survey { fence, slot, from } => {
             let layer = check_generation(&cx.view, fence)?.top;
             check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
-            if !may_vouch(cx, slot)? || resync.is_behind(slot) {
+            if !is_trusted_to_answer(cx, slot)? || resync.is_behind(slot) {
                 return Err(NOT_READY);
             }
-            Plan { slot, fence: Some(fence), shape: Shape::Survey { layer, from }, op: Op::Barrier }
+            Plan { slot, fence: Some(fence), reply_kind: ReplyKind::Survey { layer, from }, op: Op::Barrier }
         }
         RequestBody::Resync(_) | RequestBody::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => {
             return Err(INVALID);
         }
-        // Slots and layers come and go without an epoch, and both sides must mean the same ones.
+        // Slots and layers are created and deleted without a new epoch. This node must have applied what the
+        // sender has, or the two could mean different ones.
         RequestBody::Resync(_) | RequestBody::List { .. } if request.position > cx.view.position() => {
-            return Err(Halt::Behind);
+            return Err(Blocked::Behind);
         }
         &RequestBody::List { layer, with_chain, slot, from } => {
-            if !may_vouch(cx, slot)? {
+            if !is_trusted_to_answer(cx, slot)? {
                 return Err(NOT_READY);
             }
-            Plan { slot, fence: None, shape: Shape::List { layer, with_chain, from }, op: Op::Barrier }
+            Plan {
+                slot,
+                fence: None,
+                reply_kind: ReplyKind::List { layer, with_chain, from },
+                op: Op::Barrier,
+            }
         }
         &RequestBody::Resync(query) => plan_query(cx, query)?,
     };
-    cx.take_up(slot, cx.assignment(slot).ok_or(NOT_READY)?);
-    if let Shape::Stored | Shape::Blocks | Shape::NotResynced | Shape::Uncompared = shape {
-        cx.guest_seen = Some(cx.now);
-        *(if let Shape::Stored = shape { &mut cx.counters.writes } else { &mut cx.counters.reads }) += 1;
-    }
-    cx.counters.snapshot_reads +=
-        u64::from(matches!(request.ask, RequestBody::Read { target: Target::Sealed(_), .. }));
-    let job = Job::Answer(Admitted { to, epoch: request.epoch, slot, fence, shape });
+    cx.ensure_assignment(slot, cx.assignment(slot).ok_or(NOT_READY)?);
+    count_guest_io(cx, reply_kind, request);
+    let job = Job::Request(AdmittedRequest { to, epoch: request.epoch, slot, fence, reply_kind });
     cx.submit_for(Requester::Gateway(caller.peer), job, op);
     Ok(())
+}
+
+fn count_guest_io(cx: &mut Context<impl BlockStore>, reply_kind: ReplyKind, request: &Request) {
+    match reply_kind {
+        ReplyKind::Stored => cx.counters.writes += 1,
+        ReplyKind::Blocks | ReplyKind::NotResynced | ReplyKind::Uncompared => cx.counters.reads += 1,
+        _ => return,
+    }
+    cx.last_guest_io = Some(cx.now);
+    if matches!(request.ask, RequestBody::Read { target: Target::Sealed(_), .. }) {
+        cx.counters.snapshot_reads += 1;
+    }
 }
 
 /// Whether this node can take one more request from the peer now.
 fn check_capacity(
     cx: &mut Context<impl BlockStore>,
-    standing: &Standing,
+    rejoin: &Rejoin,
     peer: Peer,
     ask: &RequestBody,
-) -> Result<(), Halt> {
-    if !standing.has_lease(cx) {
-        return Err(Halt::Refuse(Refusal::NotServing));
+) -> Result<(), Blocked> {
+    if !rejoin.has_lease(cx) {
+        return Err(Blocked::Refuse(Refusal::NotServing));
     }
     if cx.is_overloaded_by(peer) {
         return Err(NOT_READY);
@@ -132,10 +148,11 @@ fn check_capacity(
     }
 }
 
+/// The store operation for a request, and what is needed to reply afterwards.
 struct Plan {
     slot: SlotId,
     fence: Option<FencingToken>,
-    shape: Shape,
+    reply_kind: ReplyKind,
     op: Op,
 }
 
@@ -146,7 +163,7 @@ fn destination(
     sender: Position,
     (fence, index, blocks): (FencingToken, ObjectIndex, &Blocks),
     kind: WriteKind,
-) -> Result<ObjectId, Halt> {
+) -> Result<ObjectId, Blocked> {
     let (disk, layer) = match kind {
         WriteKind::Transfer(into) => (check_transfer(&cx.view, fence, into, caller.peer)?, into),
         WriteKind::Ordinary | WriteKind::Expected => {
@@ -163,8 +180,8 @@ fn destination(
         }
     };
     if index.offset() >= disk.size || blocks.highest_stamp().generation > fence.generation {
-        // A disk can grow without an epoch.
-        return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
+        // A disk can grow without a new epoch, so a sender that is ahead in the log may be right.
+        return Err(if sender > cx.view.position() { Blocked::Behind } else { INVALID });
     }
     Ok(ObjectId { slot: disk.slot_of(index), layer, index })
 }
@@ -175,39 +192,42 @@ fn plan_read(
     sender: Position,
     target: Target,
     (index, range, with_data): (ObjectIndex, BlockRange, bool),
-) -> Result<Plan, Halt> {
+) -> Result<Plan, Blocked> {
     let (top, fence) = match target {
         Target::Disk(fence) => (check_generation(&cx.view, fence)?.top, Some(fence)),
         Target::Sealed(layer) | Target::Layer(layer) | Target::Base { layer, .. } => (layer, None),
     };
-    let unknown = if sender > cx.view.position() { Halt::Behind } else { Halt::Stale };
+    let unknown = if sender > cx.view.position() { Blocked::Behind } else { Blocked::Stale };
     let lineage = cx.view.layer(top).map(|layer| layer.lineage);
     let disk = lineage.and_then(|lineage| cx.view.disk_of(lineage));
-    // A seal makes no epoch. Until this node has installed it, the disk's gateway can still change the layer here.
+    // Sealing a layer makes no new epoch. Until this node has installed the seal, the disk's gateway can
+    // still change the layer here, so the layer cannot be read as a snapshot yet (reconciliation rule).
     let disk = disk.filter(|disk| fence.is_some() || disk.top != top).ok_or(unknown)?;
-    // A node that is catching up resyncs whatever object a read names, and remembers that it has.
+    // A node that is catching up resyncs every object that a read names, and remembers it. Without this
+    // bound, a gateway could fill the node's memory by naming objects that do not exist.
     if index.offset() >= disk.size {
-        return Err(if sender > cx.view.position() { Halt::Behind } else { INVALID });
+        return Err(if sender > cx.view.position() { Blocked::Behind } else { INVALID });
     }
     let slot = disk.slot_of(index);
-    if !may_vouch(cx, slot)? {
+    if !is_trusted_to_answer(cx, slot)? {
         resync.note_waiting_read(slot);
         return Err(NOT_READY);
     }
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
-    let shape = match resync.catch_up(cx, slot, &layers, index) {
-        Readiness::Resynced if resync.is_compared(cx, slot) => Shape::Blocks,
-        Readiness::Resynced => Shape::Uncompared,
-        Readiness::NoRoom => Shape::NotResynced,
-        Readiness::Resyncing => return Err(Halt::Wait),
+    let reply_kind = match resync.catch_up(cx, slot, &layers, index) {
+        Readiness::Resynced if resync.is_compared(cx, slot) => ReplyKind::Blocks,
+        Readiness::Resynced => ReplyKind::Uncompared,
+        Readiness::NoSpace => ReplyKind::NotResynced,
+        Readiness::Resyncing => return Err(Blocked::Wait),
     };
-    Ok(Plan { slot, fence, shape, op: Op::Read { slot, layers, index, range, with_data } })
+    Ok(Plan { slot, fence, reply_kind, op: Op::Read { slot, layers, index, range, with_data } })
 }
 
-/// A source is a trusted old replica. It need not have caught up, so two returning nodes can help each other.
-fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Halt> {
-    let (id, slot) = (query.slot(), holding(cx, query.slot())?);
+/// Only a trusted old replica may be the source of a resync. It need not have caught up itself, so two nodes
+/// that rejoin together can resync from each other.
+fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Blocked> {
+    let (id, slot) = (query.slot(), assigned_slot(cx, query.slot())?);
     if !slot.is_old_replica(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
         return Err(NOT_READY);
     }
@@ -216,14 +236,15 @@ fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Halt>
         Query::Runs { object } => read_one_layer(object, BlockRange::OBJECT, false),
         Query::Blocks { object, range, with_data } => read_one_layer(object, range, with_data),
     };
-    Ok(Plan { slot: id, fence: None, shape: Shape::Query(query), op })
+    Ok(Plan { slot: id, fence: None, reply_kind: ReplyKind::Query(query), op })
 }
 
-/// An incoming replica may always say what it has: its answer never counts among the two old ones.
-fn may_vouch(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<bool, Halt> {
-    Ok(!holding(cx, slot)?.is_old_replica(cx.me) || cx.view.trusts(cx.me, slot))
+/// An old replica must be trusted with the slot (rejoin rule). An incoming replica may always say what it
+/// has, because its answer never counts towards the quorum of the old replicas.
+fn is_trusted_to_answer(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<bool, Blocked> {
+    Ok(!assigned_slot(cx, slot)?.is_old_replica(cx.me) || cx.view.trusts(cx.me, slot))
 }
 
-fn holding(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<Slot, Halt> {
+fn assigned_slot(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<Slot, Blocked> {
     cx.view.slot(slot).filter(|slot| slot.assignment(cx.me).is_some()).ok_or(NOT_READY)
 }

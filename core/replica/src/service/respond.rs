@@ -1,4 +1,4 @@
-//! The way out: makes an answer of the store's result, if the fence still lets it be given (write-barrier rule).
+//! Builds a reply from the store's result, if the epoch and generation still allow one (write-barrier rule).
 
 use std::collections::BTreeSet;
 
@@ -6,61 +6,70 @@ use paddock_store_api::{BlockStore, Done, OpError};
 use paddock_types::{LayerId, ObjectId, ObjectIndex, SlotId, whole_layer};
 use paddock_wire::{IndexPage, ObjectPage, Query, Refusal, ReplyBody};
 
-use super::Parts;
+use super::ServiceContext;
 use crate::context::{Context, StoreResult};
-use crate::fencing::{Halt, check_epoch, check_generation};
-use crate::job::{Admitted, Shape};
+use crate::fencing::{Blocked, check_epoch, check_generation};
+use crate::job::{AdmittedRequest, ReplyKind};
 use crate::resync::compare;
 
-pub(super) fn conclude(
-    Parts { cx, resync, .. }: &mut Parts<impl BlockStore>,
-    admitted: &Admitted,
+pub(super) fn build_reply(
+    ServiceContext { cx, resync, .. }: &mut ServiceContext<impl BlockStore>,
+    admitted: &AdmittedRequest,
     result: StoreResult,
-) -> Result<ReplyBody, Halt> {
+) -> Result<ReplyBody, Blocked> {
     let done = result.map_err(|error| match error {
-        OpError::Full => Halt::Refuse(Refusal::Full),
-        OpError::AwaitsSpace => Halt::Refuse(Refusal::AwaitsSpace),
-        OpError::LostStamps => Halt::Refuse(Refusal::NotServing),
+        OpError::Full => Blocked::Refuse(Refusal::Full),
+        OpError::AwaitsSpace => Blocked::Refuse(Refusal::AwaitsSpace),
+        OpError::LostStamps => Blocked::Refuse(Refusal::NotServing),
     })?;
-    // A write stands under the epoch that admitted it, because nothing was answered under a later one until now.
-    if let Shape::Stored | Shape::Room = admitted.shape {
-        return Ok(cx.done());
+    // A write is acknowledged under the epoch that admitted it, even if that epoch has ended. This is safe
+    // because every answer about its blocks under a later epoch has waited for the write.
+    if let ReplyKind::Stored | ReplyKind::Reserved = admitted.reply_kind {
+        return Ok(cx.done_reply());
     }
     check_epoch(&cx.view, admitted.epoch)?;
-    admitted.fence.map(|fence| check_generation(&cx.view, fence)).transpose()?;
-    let resync = resync.as_deref_mut().ok_or(Halt::Refuse(Refusal::NotServing))?;
-    // A peer's look at the versions finds nothing new. If it began a repair, two damaged replicas would never stop.
-    let is_look =
-        matches!(admitted.shape, Shape::Query(Query::Runs { .. } | Query::Blocks { with_data: false, .. }));
-    if let (Done::Blocks(blocks), false) = (&done, is_look) {
-        resync.mend(cx, admitted.slot, blocks);
+    if let Some(fence) = admitted.fence {
+        check_generation(&cx.view, fence)?;
     }
-    Ok(match (admitted.shape, done) {
-        (Shape::Blocks | Shape::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => {
+    let resync = resync.as_deref_mut().ok_or(Blocked::Refuse(Refusal::NotServing))?;
+    // A peer that reads only versions sees damage that is already known. If that started a repair, two
+    // replicas with the same damaged block would make each other repair for ever.
+    let reads_versions_only = matches!(
+        admitted.reply_kind,
+        ReplyKind::Query(Query::Runs { .. } | Query::Blocks { with_data: false, .. })
+    );
+    if let Done::Blocks(blocks) = &done
+        && !reads_versions_only
+    {
+        resync.repair_damage(cx, admitted.slot, blocks);
+    }
+    Ok(match (admitted.reply_kind, done) {
+        (ReplyKind::Blocks | ReplyKind::Query(Query::Blocks { .. }), Done::Blocks(blocks)) => {
             ReplyBody::Blocks(blocks)
         }
-        (Shape::NotResynced, Done::Blocks(blocks)) => ReplyBody::NotResynced(blocks),
-        (Shape::Uncompared, Done::Blocks(blocks)) => ReplyBody::Uncompared(blocks),
-        (Shape::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
+        (ReplyKind::NotResynced, Done::Blocks(blocks)) => ReplyBody::NotResynced(blocks),
+        (ReplyKind::Uncompared, Done::Blocks(blocks)) => ReplyBody::Uncompared(blocks),
+        (ReplyKind::Query(Query::Runs { object }), Done::Blocks(blocks)) => {
             ReplyBody::Runs(compare::runs(object, &blocks))
         }
-        (Shape::Query(Query::Summary { first, last, digest }), Done::Ok) => {
+        (ReplyKind::Query(Query::Summary { first, last, digest }), Done::Ok) => {
             ReplyBody::Summary(compare::summarise(&cx.store, first..=last, digest, cx.tuning.summary_parts))
         }
-        (Shape::Survey { layer, from }, Done::Ok) => {
+        (ReplyKind::Survey { layer, from }, Done::Ok) => {
             ReplyBody::Objects(survey(cx, admitted.slot, layer, from))
         }
-        (Shape::List { layer, with_chain, from }, Done::Ok) => {
-            // A layer that is gone has no objects, which must not pass for an empty one.
-            cx.view.layer(layer).ok_or(Halt::Stale)?;
+        (ReplyKind::List { layer, with_chain, from }, Done::Ok) => {
+            // A deleted layer has no objects either, and the caller must not mistake it for an empty one.
+            cx.view.layer(layer).ok_or(Blocked::Stale)?;
             let layers = cx.view.chain(layer).take(if with_chain { usize::MAX } else { 1 });
             let page = list(cx, admitted.slot, layers, from);
             ReplyBody::Listed { page, caught_up: !resync.is_behind(admitted.slot) }
         }
-        (shape, done) => unreachable!("the store answered {shape:?} with {done:?}"),
+        (reply_kind, done) => unreachable!("the store answered {reply_kind:?} with {done:?}"),
     })
 }
 
+/// One page of a layer's objects in the slot, with their digests.
 fn survey(cx: &Context<impl BlockStore>, slot: SlotId, layer: LayerId, from: ObjectIndex) -> ObjectPage {
     let range = ObjectId { slot, layer, index: from }..=*whole_layer(slot, layer).end();
     let mut objects = cx.store.objects(range).map(|(object, digest)| (object.index, digest));
@@ -68,6 +77,7 @@ fn survey(cx: &Context<impl BlockStore>, slot: SlotId, layer: LayerId, from: Obj
     ObjectPage { objects: page, next: objects.next().map(|(index, _)| index) }
 }
 
+/// One page of the indexes at which any of the layers has an object in the slot.
 fn list(
     cx: &Context<impl BlockStore>,
     slot: SlotId,
