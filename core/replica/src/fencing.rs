@@ -15,9 +15,35 @@ pub(crate) enum Blocked {
     Stale,
     /// The sender has applied log entries that this node lacks. The request is held while they are fetched.
     Behind,
-    /// This node is about to be able to answer.
-    Wait,
+    /// This node has not completed its rejoin. The request is held until it has.
+    NotRejoined,
+    /// The object must be resynced before it is read (catch-up rule). The request is held until it has been.
+    Resyncing,
+    /// The request is refused with [`Refusal::NotReady`], and its sender may try again.
+    NotReady(#[expect(dead_code, reason = "trace events print it")] NotReady),
     Refuse(Refusal),
+}
+
+/// Why a request is refused as not ready. The reason appears in trace events, and is not sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NotReady {
+    /// The sender has more than its share of the store's outstanding work.
+    Overloaded,
+    /// The sender has exceeded its rate limit for hints.
+    TooManyHints,
+    /// This node is not a replica of the slot.
+    NotAssigned,
+    /// This node's copy may have lost writes, or is still being backfilled.
+    Untrusted,
+    /// This node has not caught up on the slot.
+    CatchingUp,
+}
+
+impl Blocked {
+    /// Whether the obstacle will soon pass, so that holding the request is better than refusing it.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Behind | Self::NotRejoined | Self::Resyncing)
+    }
 }
 
 /// The other checks identify a node's built-in gateway by the node's name. A gateway whose credential has the

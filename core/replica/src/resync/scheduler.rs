@@ -13,6 +13,7 @@ use std::time::Duration;
 use paddock_store_api::{BlockStore, OpError};
 use paddock_types::{Epoch, NodeId, SlotId, Time};
 use paddock_wire::Reply;
+use tracing::debug;
 
 use super::pacer::Pacer;
 use super::reason::{Priority, Queue, Reason, Scope};
@@ -286,6 +287,9 @@ impl Scheduler {
         }
         let Some(session) = self.sessions.remove(&id) else { return };
         let task = self.tasks.get_mut(&session.scope).expect("a task's sessions end with it");
+        if let Err(failure) = result {
+            debug!(scope = ?session.scope, source = session.source.0, ?failure, "abandoned a resync session");
+        }
         task.running.retain(|&mut (_, running)| running != id);
         task.saw_acknowledged_damage |= session.saw_acknowledged_damage;
         if session.saw_damage && !task.damaged.contains(&session.source) {
@@ -374,7 +378,12 @@ impl Scheduler {
                 self.park(cx, scope, cx.tuning.resend_interval);
             }
             Some(Next::AwaitSession) => {}
-            Some(Next::AwaitSource) => self.park(cx, scope, cx.tuning.retry_delay),
+            Some(Next::AwaitSource) => {
+                if task.reason == Reason::Read {
+                    debug!(?scope, "a held read has no source to resync from");
+                }
+                self.park(cx, scope, cx.tuning.retry_delay);
+            }
             next @ (Some(Next::Complete) | None) => {
                 let task = self.remove(scope).expect("the task was just looked at");
                 let outcome = if next.is_some() { Outcome::Complete } else { Outcome::AssignmentOver };

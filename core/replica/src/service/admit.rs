@@ -11,14 +11,16 @@ use smallvec::SmallVec;
 use super::{Caller, ServiceContext, reply};
 use crate::context::{Context, read_one_layer};
 use crate::fencing::{
-    Blocked, check_epoch, check_generation, check_reader, check_sender, check_transfer, check_writer,
+    Blocked, NotReady, check_epoch, check_generation, check_reader, check_sender, check_transfer,
+    check_writer,
 };
 use crate::job::{AdmittedRequest, Job, ReplyAddress, ReplyKind};
 use crate::rejoin::Rejoin;
 use crate::resync::{Readiness, Resync};
 
 const INVALID: Blocked = Blocked::Refuse(Refusal::Invalid);
-const NOT_READY: Blocked = Blocked::Refuse(Refusal::NotReady);
+const NOT_ASSIGNED: Blocked = Blocked::NotReady(NotReady::NotAssigned);
+const UNTRUSTED: Blocked = Blocked::NotReady(NotReady::Untrusted);
 
 /// Submits the request to the store, or answers it at once if it needs no store operation.
 pub(super) fn admit(
@@ -28,7 +30,7 @@ pub(super) fn admit(
 ) -> Result<(), Blocked> {
     check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
-    let resync = resync.as_deref_mut().ok_or(Blocked::Wait)?;
+    let resync = resync.as_deref_mut().ok_or(Blocked::NotRejoined)?;
     check_capacity(cx, rejoin, caller.peer, &request.ask)?;
     let to = ReplyAddress::of(caller, request);
     let Plan { slot, fence, reply_kind, op } = match &request.ask {
@@ -80,9 +82,7 @@ pub(super) fn admit(
         &RequestBody::Survey { fence, slot, from } => {
             let layer = check_generation(&cx.view, fence)?.top;
             check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
-            if !is_trusted_to_answer(cx, slot)? || resync.is_behind(slot) {
-                return Err(NOT_READY);
-            }
+            check_can_survey(cx, resync, slot)?;
             Plan { slot, fence: Some(fence), reply_kind: ReplyKind::Survey { layer, from }, op: Op::Barrier }
         }
         RequestBody::Resync(_) | RequestBody::List { .. } if matches!(caller.peer, Peer::Gateway(_)) => {
@@ -95,7 +95,7 @@ pub(super) fn admit(
         }
         &RequestBody::List { layer, with_chain, slot, from } => {
             if !is_trusted_to_answer(cx, slot)? {
-                return Err(NOT_READY);
+                return Err(UNTRUSTED);
             }
             Plan {
                 slot,
@@ -106,7 +106,7 @@ pub(super) fn admit(
         }
         &RequestBody::Resync(query) => plan_query(cx, query)?,
     };
-    cx.ensure_assignment(slot, cx.assignment(slot).ok_or(NOT_READY)?);
+    cx.ensure_assignment(slot, cx.assignment(slot).ok_or(NOT_ASSIGNED)?);
     count_guest_io(cx, reply_kind, request);
     let job = Job::Request(AdmittedRequest { to, epoch: request.epoch, slot, fence, reply_kind });
     cx.submit_for(Requester::Gateway(caller.peer), job, op);
@@ -136,13 +136,13 @@ fn check_capacity(
         return Err(Blocked::Refuse(Refusal::NotServing));
     }
     if cx.is_overloaded_by(peer) {
-        return Err(NOT_READY);
+        return Err(Blocked::NotReady(NotReady::Overloaded));
     }
     match ask {
         RequestBody::Missed { slots } | RequestBody::ResyncedFrom { slots, .. }
             if !cx.accept_hints(peer, slots.len()) =>
         {
-            Err(NOT_READY)
+            Err(Blocked::NotReady(NotReady::TooManyHints))
         }
         _ => Ok(()),
     }
@@ -211,7 +211,7 @@ fn plan_read(
     let slot = disk.slot_of(index);
     if !is_trusted_to_answer(cx, slot)? {
         resync.note_waiting_read(slot);
-        return Err(NOT_READY);
+        return Err(UNTRUSTED);
     }
     let layers: SmallVec<_> =
         cx.view.chain(top).take(if let Target::Layer(_) = target { 1 } else { usize::MAX }).collect();
@@ -219,9 +219,20 @@ fn plan_read(
         Readiness::Resynced if resync.is_compared(cx, slot) => ReplyKind::Blocks,
         Readiness::Resynced => ReplyKind::Uncompared,
         Readiness::NoSpace => ReplyKind::NotResynced,
-        Readiness::Resyncing => return Err(Blocked::Wait),
+        Readiness::Resyncing => return Err(Blocked::Resyncing),
     };
     Ok(Plan { slot, fence, reply_kind, op: Op::Read { slot, layers, index, range, with_data } })
+}
+
+/// A survey speaks for a whole slot, so the slot must have caught up as a whole.
+fn check_can_survey(cx: &Context<impl BlockStore>, resync: &Resync, slot: SlotId) -> Result<(), Blocked> {
+    if !is_trusted_to_answer(cx, slot)? {
+        return Err(UNTRUSTED);
+    }
+    if resync.is_behind(slot) {
+        return Err(Blocked::NotReady(NotReady::CatchingUp));
+    }
+    Ok(())
 }
 
 /// Only a trusted old replica may be the source of a resync. It need not have caught up itself, so two nodes
@@ -229,7 +240,7 @@ fn plan_read(
 fn plan_query(cx: &Context<impl BlockStore>, query: Query) -> Result<Plan, Blocked> {
     let (id, slot) = (query.slot(), assigned_slot(cx, query.slot())?);
     if !slot.is_old_replica(cx.me) || !(cx.view.trusts(cx.me, id) || slot.loss_accepted) {
-        return Err(NOT_READY);
+        return Err(UNTRUSTED);
     }
     let op = match query {
         Query::Summary { .. } => Op::Barrier,
@@ -246,5 +257,5 @@ fn is_trusted_to_answer(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<b
 }
 
 fn assigned_slot(cx: &Context<impl BlockStore>, slot: SlotId) -> Result<Slot, Blocked> {
-    cx.view.slot(slot).filter(|slot| slot.assignment(cx.me).is_some()).ok_or(NOT_READY)
+    cx.view.slot(slot).filter(|slot| slot.assignment(cx.me).is_some()).ok_or(NOT_ASSIGNED)
 }

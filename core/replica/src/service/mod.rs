@@ -18,6 +18,7 @@ use paddock_membership::Entry;
 use paddock_store_api::BlockStore;
 use paddock_types::{Epoch, Peer, Position, Time};
 use paddock_wire::{Refusal, Reply, ReplyBody, Request, RequestBody};
+use tracing::debug;
 
 use self::admit::admit;
 use self::respond::build_reply;
@@ -50,11 +51,19 @@ pub(crate) struct Service {
     entries_sent: BTreeMap<u64, Position>,
 }
 
+/// A request that has not been admitted yet, and the time at which it will be refused.
 #[derive(Debug)]
-struct Held {
+struct Pending {
     caller: Caller,
     request: Request,
     until: Time,
+}
+
+/// A held request, and what it was waiting for when it was last tried.
+#[derive(Debug)]
+struct Held {
+    pending: Pending,
+    reason: Blocked,
 }
 
 /// The rest of the replica, as far as answering needs it.
@@ -68,19 +77,19 @@ pub(crate) struct ServiceContext<'a, S> {
 impl Service {
     pub(crate) fn request(
         &mut self,
-        parts: &mut ServiceContext<impl BlockStore>,
+        service_cx: &mut ServiceContext<impl BlockStore>,
         caller: Caller,
         request: Request,
     ) {
-        let until = parts.cx.now + parts.cx.tuning.hold_timeout;
-        self.try_request(parts, Held { caller, request, until });
+        let until = service_cx.cx.now + service_cx.cx.tuning.hold_timeout;
+        self.try_request(service_cx, Pending { caller, request, until }, None);
     }
 
     /// Tries every held request again. Call it after anything that a request may be waiting for.
-    pub(crate) fn retry_held(&mut self, parts: &mut ServiceContext<impl BlockStore>) {
+    pub(crate) fn retry_held(&mut self, service_cx: &mut ServiceContext<impl BlockStore>) {
         self.held_bytes = FairShares::default();
-        for held in mem::take(&mut self.held) {
-            self.try_request(parts, held);
+        for Held { pending, reason } in mem::take(&mut self.held) {
+            self.try_request(service_cx, pending, Some(reason));
         }
     }
 
@@ -90,48 +99,79 @@ impl Service {
 
     /// Refuses the requests that have been held for too long.
     pub(crate) fn expire(&mut self, cx: &mut Context<impl BlockStore>) {
-        while let Some(Held { caller, request, .. }) = self.held.pop_front_if(|held| held.until <= cx.now) {
+        while let Some(Held { pending, reason }) = self.held.pop_front_if(|held| held.pending.until <= cx.now)
+        {
+            let Pending { caller, request, .. } = pending;
+            debug!(peer = ?caller.peer, request = request.id.0, ?reason, "a held request has timed out");
             self.held_bytes.remove(caller.peer, held_size(&request));
-            self.refuse(cx, ReplyAddress::of(caller, &request), Blocked::Wait);
+            self.refuse(cx, ReplyAddress::of(caller, &request), reason);
         }
     }
 
     pub(crate) fn deadline(&self) -> Time {
-        self.held.front().map_or(Time::NEVER, |held| held.until)
+        self.held.front().map_or(Time::NEVER, |held| held.pending.until)
     }
 
     pub(crate) fn store_done(
         &mut self,
-        parts: &mut ServiceContext<impl BlockStore>,
+        service_cx: &mut ServiceContext<impl BlockStore>,
         admitted: &AdmittedRequest,
         result: StoreResult,
     ) {
-        match build_reply(parts, admitted, result) {
-            Ok(answer) => reply(parts.cx, admitted.to, admitted.epoch, answer),
-            Err(blocked) => self.refuse(parts.cx, admitted.to, blocked),
+        match build_reply(service_cx, admitted, result) {
+            Ok(answer) => reply(service_cx.cx, admitted.to, admitted.epoch, answer),
+            Err(blocked) => self.refuse(service_cx.cx, admitted.to, blocked),
         }
     }
 
-    fn try_request(&mut self, parts: &mut ServiceContext<impl BlockStore>, held: Held) {
-        let Err(blocked) = admit(parts, held.caller, &held.request) else { return };
-        if let Blocked::Behind = blocked {
-            parts.cx.request_log_fetch(held.request.position);
+    /// Admits, holds or refuses a request. `held_for` is the reason for which it has been held so far, if it has.
+    fn try_request(
+        &mut self,
+        service_cx: &mut ServiceContext<impl BlockStore>,
+        pending: Pending,
+        held_for: Option<Blocked>,
+    ) {
+        let (caller, request) = (pending.caller, &pending.request);
+        let Err(reason) = admit(service_cx, caller, request) else {
+            if let Some(held_for) = held_for {
+                debug!(peer = ?caller.peer, request = request.id.0, ?held_for, "admitted a held request");
+            }
+            return;
+        };
+        let cx = &mut *service_cx.cx;
+        if let Blocked::Behind = reason {
+            cx.request_log_fetch(request.position);
         }
-        if matches!(blocked, Blocked::Behind | Blocked::Wait)
-            && self.held_bytes.admits(held.caller.peer, parts.cx.tuning.max_held_bytes)
-        {
-            self.held_bytes.add(held.caller.peer, held_size(&held.request));
-            self.held.push_back(held);
+        if reason.is_transient() && self.held_bytes.admits(caller.peer, cx.tuning.max_held_bytes) {
+            if held_for.as_ref().map(mem::discriminant) != Some(mem::discriminant(&reason)) {
+                debug!(
+                    peer = ?caller.peer,
+                    request = request.id.0,
+                    ?reason,
+                    request_epoch = request.epoch.0,
+                    request_position = request.position.0,
+                    epoch = cx.view.epoch().0,
+                    position = cx.view.position().0,
+                    "holding a request"
+                );
+            }
+            self.held_bytes.add(caller.peer, held_size(request));
+            self.held.push_back(Held { pending, reason });
         } else {
-            parts.cx.counters.stale_epoch_refusals += u64::from(held.request.epoch < parts.cx.view.epoch());
-            self.refuse(parts.cx, ReplyAddress::of(held.caller, &held.request), blocked);
+            if request.epoch < cx.view.epoch() {
+                cx.counters.stale_epoch_refusals += 1;
+            }
+            self.refuse(cx, ReplyAddress::of(caller, request), reason);
         }
     }
 
     fn refuse(&mut self, cx: &mut Context<impl BlockStore>, to: ReplyAddress, blocked: Blocked) {
+        debug!(peer = ?to.peer, request = to.id.0, reason = ?blocked, "refused a request");
         let refusal = match blocked {
             Blocked::Stale => Refusal::Stale(self.missing_entries(cx, to)),
-            Blocked::Behind | Blocked::Wait => Refusal::NotReady,
+            Blocked::Behind | Blocked::NotRejoined | Blocked::Resyncing | Blocked::NotReady(_) => {
+                Refusal::NotReady
+            }
             Blocked::Refuse(refusal) => refusal,
         };
         reply(cx, to, cx.view.epoch(), ReplyBody::Refused(refusal));
