@@ -1,14 +1,16 @@
-//! A process's own clock, which starts anywhere and runs at its own pace.
+//! A process's own clock, which starts at any reading and may run faster or slower than true time.
 
 use paddock_types::Time;
 
-/// The pace of a clock that keeps true time.
+/// The rate of a clock that keeps true time. Rates are fixed-point numbers, so twice this is a clock that runs
+/// twice as fast.
 pub(crate) const TRUE_RATE: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
-    /// When the pace was last set, in true time and by this clock.
+    /// When the rate was last set, in true time.
     set_at: Time,
+    /// What this clock showed at `set_at`.
     reading: Time,
     rate: u64,
 }
@@ -23,7 +25,7 @@ impl Clock {
         Time::from_micros(self.reading.as_micros() + passed * self.rate / TRUE_RATE)
     }
 
-    /// The first true time at which this clock shows `reading`, if it keeps its pace.
+    /// The first true time at which this clock shows `reading`, if its rate does not change.
     pub(crate) fn reaches(self, reading: Time) -> Time {
         let ahead = reading.as_micros().saturating_sub(self.reading.as_micros());
         ahead.checked_mul(TRUE_RATE).map_or(Time::NEVER, |scaled| {

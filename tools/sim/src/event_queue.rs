@@ -1,4 +1,7 @@
-//! True time, and what is due when. Things due at the same instant happen in the order they were planned.
+//! The discrete-event queue: simulated time, and what is due when.
+//!
+//! Items that are due at the same instant come out in the order in which they were added, which keeps runs
+//! deterministic.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,8 +13,10 @@ use slab::Slab;
 #[derive(Debug)]
 pub(crate) struct EventQueue<T> {
     now: Time,
+    /// How many items have been added. It breaks ties between items that are due at the same time.
     planned: u64,
-    /// The items stay outside the heap, which then moves only three words at a time.
+    /// Each item's due time, sequence number and key in `items`. Keeping the items outside the heap makes sifting
+    /// cheap.
     order: BinaryHeap<Reverse<(Time, u64, usize)>>,
     items: Slab<T>,
 }
@@ -34,6 +39,7 @@ impl<T> EventQueue<T> {
         self.at(self.now + delay, item);
     }
 
+    /// When the next item is due, or [`Time::NEVER`] if there is none.
     pub(crate) fn due(&self) -> Time {
         self.order.peek().map_or(Time::NEVER, |next| next.0.0)
     }

@@ -43,7 +43,7 @@ pub enum Feature {
 }
 
 impl Feature {
-    /// One seed in so many has the feature. The rare ones are those that take long to simulate.
+    /// The feature is on in one seed out of this many. The rare features are those that take long to simulate.
     fn rarity(self) -> u32 {
         match self {
             Self::Snapshots | Self::Reconnection => 2,

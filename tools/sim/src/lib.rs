@@ -1,13 +1,15 @@
 //! A deterministic simulator for whole clusters.
 //!
-//! It runs the production cores (group layer, membership, replica, store, gateway) over a simulated
-//! network, clocks and devices, and checks the promises while it breaks things. A seed decides everything.
+//! It runs the production cores (consensus, membership, replica, store and gateway) over a simulated network,
+//! clocks and drives, and checks the promises while it injects faults. A seed decides everything, so any failure
+//! can be replayed.
 //!
-//! - [`run`](mod@run) plays one seed: a random cluster, load and storm of faults, then a calm.
-//! - [`story`] plays what a test tells it to, under the same checks.
+//! There are two ways to drive it. [`run`](mod@run) plays one seed: a random cluster and load, a fault phase, and
+//! then a healing phase in which the cluster must converge. [`story`] plays what a directed test tells it to, under
+//! the same checks.
 //!
-//! Underneath both, `world` moves time and messages between each `host`, `guest` keeps the record
-//! of what was asked and answered, and `check` judges.
+//! Underneath both, `world` advances time and carries messages between each `host`, `guest` records what was
+//! requested and answered, and `check` judges.
 
 mod check;
 mod clock;

@@ -13,7 +13,8 @@ use std::{fs, io, thread};
 use clap::Parser;
 use paddock_sim::{Detail, Feature, Features, Totals, Trace};
 
-/// The cores allocate a great deal, on every thread at once.
+/// The cores allocate a great deal, on every thread at once, which mimalloc handles faster than the system's
+/// allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -81,7 +82,11 @@ fn run(arguments: &Arguments) -> io::Result<Totals> {
             }
         }
     };
-    thread::scope(|scope| (0..threads.get()).for_each(|_| drop(scope.spawn(work))));
+    thread::scope(|scope| {
+        for _ in 0..threads.get() {
+            scope.spawn(work);
+        }
+    });
     eprintln!("took {:.1?} on {threads} threads", began.elapsed());
     Ok(totals.into_inner().expect("adding does not panic"))
 }

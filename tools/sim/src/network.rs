@@ -1,4 +1,5 @@
-//! Decides whether, when and how often a message arrives. It never looks inside one.
+//! The simulated network, which decides whether, when and how often a message arrives. It never looks inside a
+//! message.
 
 use std::time::Duration;
 
@@ -11,19 +12,21 @@ pub(crate) struct Network {
     pub(crate) link_faults: Vec<LinkFault>,
 }
 
-/// What befalls every message. Each chance is one in so many, and 0 is never.
+/// The background conditions that apply to every message. Each probability is given as one in so many, and 0 means
+/// never.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Conditions {
-    /// The longest usual delay. Each message draws its own, so messages pass each other.
+    /// The longest usual delay. Each message draws its own delay, so messages can overtake each other.
     pub(crate) latency: Duration,
     pub(crate) loss: u32,
     pub(crate) duplication: u32,
+    /// The probability that a message takes much longer than `latency`.
     pub(crate) long_delay: u32,
-    /// The longest delay of a straggler or a duplicate.
+    /// The longest extra delay of such a message, or of a duplicate.
     pub(crate) max_long_delay: Duration,
 }
 
-/// The kinds of connection between two processes. They fail apart.
+/// The kinds of connection between two processes. Each can fail independently of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
     Control,
@@ -41,17 +44,21 @@ impl Lane {
 /// Drops or delays what some hosts send to some others.
 #[derive(Clone, Debug)]
 pub(crate) struct LinkFault {
+    /// Identifies the fault to [`Network::clear`].
     pub(crate) name: u64,
     pub(crate) from: Vec<HostId>,
     pub(crate) to: Vec<HostId>,
     pub(crate) lanes: &'static [Lane],
-    /// `None` lets nothing through.
+    /// The longest extra delay. `None` drops every message.
     pub(crate) delay: Option<Duration>,
 }
 
+/// What becomes of one message.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Delivery {
+    /// Dropped by a [`LinkFault`].
     Blocked,
+    /// Dropped at random.
     Lost,
     Arrives(Duration),
     Delayed(Duration),
@@ -81,7 +88,7 @@ impl Network {
         self.link_faults.retain(|link_fault| link_fault.name != name);
     }
 
-    /// From now on every message arrives, once and soon.
+    /// Ends every network fault. From now on each message arrives exactly once, within the usual latency.
     pub(crate) fn heal(&mut self) {
         *self = Self {
             conditions: Conditions { latency: self.conditions.latency, ..Conditions::default() },

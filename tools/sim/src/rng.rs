@@ -1,18 +1,19 @@
-//! The only source of chance in a run.
+//! The only source of randomness in a run, so that a seed decides everything.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// A seeded generator with the few kinds of throw that the simulator needs.
+/// A seeded random number generator, with the few distributions that the simulator needs.
 #[derive(Clone, Debug)]
 pub(crate) struct Rng(fastrand::Rng);
 
 impl Rng {
     pub(crate) fn new(seed: u64) -> Self {
-        // Neighbouring seeds must not begin alike.
+        // Forking mixes the seed, so that neighbouring seeds do not begin with similar numbers.
         Self(fastrand::Rng::with_seed(seed).fork())
     }
 
+    /// An independent generator. Giving each part of a run its own keeps one part's draws from shifting another's.
     pub(crate) fn fork(&mut self) -> Self {
         Self(self.0.fork())
     }
@@ -29,7 +30,7 @@ impl Rng {
         self.0.usize(..bound)
     }
 
-    /// True once in `n` throws; never if `n` is 0.
+    /// True with a probability of one in `n`; never if `n` is 0.
     pub(crate) fn one_in(&mut self, n: u32) -> bool {
         n > 0 && self.0.u32(..n) == 0
     }
@@ -59,7 +60,7 @@ impl Rng {
         Duration::from_micros(self.within(0..=longest.as_micros().try_into().unwrap_or(u64::MAX)))
     }
 
-    /// A span whose order of magnitude is drawn too, since races hide at every scale.
+    /// A random span whose order of magnitude is random too, since races occur at every time scale.
     pub(crate) fn any_scale(&mut self, longest: Duration) -> Duration {
         let scale = self.0.u32(..8);
         self.up_to(longest / (1 << scale))

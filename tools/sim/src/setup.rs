@@ -1,4 +1,5 @@
-//! What a world is made of, before anything happens in it.
+//! The configuration of a simulated cluster: its size, its network and drives, and the bounds and timers of its
+//! cores.
 
 use std::time::Duration;
 
@@ -9,28 +10,31 @@ use crate::guest::Sectors;
 use crate::network::Conditions;
 use crate::rng::Rng;
 
+/// A capacity that no run can fill.
 pub(crate) const AMPLE_BYTES: u64 = 1 << 40;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
     pub(crate) nodes: usize,
-    /// Nodes take these in turn. With none, each node is a zone of its own.
+    /// How many zones the nodes are dealt into. With 0, each node is a zone of its own.
     pub(crate) zones: usize,
     pub(crate) gateways: usize,
     pub(crate) settings: Settings,
     pub(crate) tunings: Tunings,
     pub(crate) conditions: Conditions,
-    /// The longest that a device takes, and that one thread takes to wake another.
+    /// The longest that one operation of a drive takes.
     pub(crate) drive_delay: Duration,
+    /// The longest that one thread takes to wake another.
     pub(crate) hop: Duration,
+    /// Whether the stores have bounds so small that a few writes reach a checkpoint.
     pub(crate) tiny_stores: bool,
     pub(crate) capacity_bytes: u64,
-    /// Nodes take these in turn, as multiples of that.
+    /// The nodes' capacities, in turn, as multiples of `capacity_bytes`.
     pub(crate) sizes: &'static [u64],
     /// Whether messages pass through their encodings.
     pub(crate) encode: bool,
     pub(crate) sectors: Sectors,
-    /// One acknowledgement in so many is audited at once.
+    /// One acknowledged write in this many has its copies audited at once. 0 audits none.
     pub(crate) audit_gap: u32,
 }
 
@@ -68,7 +72,7 @@ impl Setup {
     pub(crate) fn draw(rng: &mut Rng, features: &Features) -> Self {
         let mut setup = Self::draw_plain(rng);
         if features.has(Feature::Duel) {
-            // Enough voters that events are still ordered while two replicas hear nothing.
+            // Enough voters that entries are still committed while two replicas hear nothing.
             (setup.nodes, setup.zones, setup.gateways) = (rng.pick(&[4, 5, 5]), 0, 2);
         }
         if features.has(Feature::SmallScheduler) {
@@ -134,6 +138,7 @@ impl Setup {
 }
 
 impl Tunings {
+    /// Shrinks the gateway's scheduler until a few requests must wait, be throttled or be cut into slices.
     pub(crate) fn shrink_scheduler(&mut self, rng: &mut Rng, lease: Duration) {
         self.gateway.fairness = paddock_gateway::Fairness {
             window: rng.pick(&[2, 2, 4, 12]),

@@ -10,12 +10,13 @@ use crate::features::Feature;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
-    /// All that were run. Each has passed, failed, been cut short, or been checked only in part.
+    /// How many seeds were run. Each has passed, failed, been cut short, or been checked only in part.
     pub seeds: u64,
     pub passed: u64,
     /// Runs that met a wrong answer which the limits of promise 7 allow, and so were not checked to their end.
     pub cut_short_seeds: Vec<u64>,
-    /// Runs that failed no check, but gave up those of their VMs or their archive, as after an accepted loss there.
+    /// Runs that failed no check, but turned off the checks of their virtual machines or their snapshot load, as
+    /// after a loss was accepted on those disks.
     pub partly_checked_seeds: Vec<u64>,
     pub failed_seeds: Vec<u64>,
     pub simulated_millis: u64,
@@ -55,19 +56,21 @@ pub enum Work {
     HungReplicaTrials,
     /// Runs in which the trial beside a paused node was made again: a second node left.
     TrialsRepeated,
-    /// Waits of the calm that went on for longer than usual, because the seed's bounds made the work slow.
+    /// Waits of the healing phase that went on for longer than usual, because the seed's bounds made the work slow.
     DeadlinesExtended,
     /// Runs in which every disk was read through before the stores were made larger.
     FullStoreTrials,
     /// Runs in which a read had to wait for that, as the limits of promise 4 say.
     StallsForRoom,
-    /// Runs that stalled as the voter-recovery rule says, until the operator vouched for the disks.
+    /// Runs that stalled as the voter-recovery rule says, until the operator used `force-quorum`.
     StallsForVouching,
     /// Runs that stalled as the no-silent-loss rule says, until the operator accepted the loss.
     StallsForLoss,
-    /// A node came back with an old drive and was trusted, because no voter knew a watermark that would have shown it.
+    /// Nodes that rejoined with an old drive and were trusted, because no voter knew a watermark that would have
+    /// shown it.
     UnnoticedRollbacks,
-    /// Runs in which the trial beside a hung replica stalled as the rejoin rule says: an unverified copy needed that replica.
+    /// Runs in which the trial beside a hung replica stalled as the rejoin rule says: an unverified copy needed
+    /// that replica.
     StallsForVerification,
     /// Runs in which a gateway that had seen a rollback waited for a replica that was gone, until it was restarted.
     StallsForGatewayRestart,
@@ -95,6 +98,7 @@ pub enum Work {
     LateWrites,
 }
 
+/// The kinds of fault that a run counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::EnumIter)]
 pub enum Fault {
     MessageLost,
@@ -103,7 +107,7 @@ pub enum Fault {
     MessageReordered,
     LinkReset,
     SlowLinks,
-    /// One kind of message is held back for a while, and then arrives all at once, or never.
+    /// One kind of message is intercepted for a while, and then arrives all at once, or never.
     HeldTraffic,
     Partition,
     OneWayPartition,
@@ -122,19 +126,19 @@ pub enum Fault {
     ColdStart,
     FailedSync,
     BitRot,
-    /// Two or three copies of one block rot at once. It counts as bit rot too, and as a second loss.
+    /// Two or three copies of one block are corrupted at once. This also counts as bit rot, and as a second loss.
     SharedRot,
     /// A run whose stores are too small for its load.
     SmallStores,
     /// Another program takes all of a file system's free space.
     FullDrive,
-    /// The node's ballast is used up too, so that the node's writes get `ENOSPC` and wait.
+    /// The node's overflow area is used up too, so that its writes get `ENOSPC` and wait.
     ExhaustedDrive,
     Wipe,
     Rollback,
-    /// A wipe or rollback that takes a voter's log with it. It counts as one of those too.
+    /// A wipe or a drive rollback that takes a voter's log with it. This also counts as the wipe or the rollback.
     OldVoterDisk,
-    /// A loss before the last one was made good, which is beyond what the design survives.
+    /// A loss of data before the previous one was repaired, which is beyond what the design survives.
     SecondLoss,
     /// A node vanishes for good.
     Destruction,
@@ -199,13 +203,17 @@ impl fmt::Display for Totals {
         let in_words =
             |name: &dyn fmt::Debug| heck::AsSnakeCase(format!("{name:?}")).to_string().replace('_', " ");
         writeln!(f, "Features")?;
-        self.features
-            .iter()
-            .try_for_each(|(feature, count)| writeln!(f, "{count:>14}  {}", in_words(feature)))?;
+        for (feature, count) in &self.features {
+            writeln!(f, "{count:>14}  {}", in_words(feature))?;
+        }
         writeln!(f, "Work")?;
-        self.work.iter().try_for_each(|(work, count)| writeln!(f, "{count:>14}  {}", in_words(work)))?;
+        for (work, count) in &self.work {
+            writeln!(f, "{count:>14}  {}", in_words(work))?;
+        }
         writeln!(f, "Faults")?;
-        self.faults.iter().try_for_each(|(fault, count)| writeln!(f, "{count:>14}  {}", in_words(fault)))?;
+        for (fault, count) in &self.faults {
+            writeln!(f, "{count:>14}  {}", in_words(fault))?;
+        }
         let (hours, failed) = (self.simulated_millis as f64 / 3.6e6, self.failed_seeds.len());
         let (seeds, passed, cut_short) = (self.seeds, self.passed, self.cut_short_seeds.len());
         let in_part = self.partly_checked_seeds.len();

@@ -1,4 +1,4 @@
-//! A readable account of a run, for whoever must find out why it failed.
+//! A readable trace of a run, for whoever must find out why it failed.
 
 use std::fmt::{self, Write as _};
 use std::io::Write;
@@ -9,7 +9,7 @@ use regex::{Captures, Regex};
 
 use crate::host::Host;
 
-/// Where the account goes, and how much of it.
+/// Where the trace goes, and how detailed it is.
 pub struct Trace {
     sink: Box<dyn Write>,
     detail: Detail,
@@ -18,13 +18,13 @@ pub struct Trace {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
 pub enum Detail {
-    /// Faults, and the events in their order.
+    /// Faults, and the events of the consensus log.
     Events,
     /// Also the guests' operations.
     Guests,
     /// Also the requests and replies of gateways and replicas.
     Data,
-    /// Also the group layer's messages and heartbeats.
+    /// Also the messages of consensus, and heartbeats.
     Everything,
 }
 
@@ -54,7 +54,7 @@ impl Trace {
     }
 }
 
-/// The members, voters and moves in a line.
+/// The epoch and the members in one line. `*` marks a voter, and `?` a node that is distrusted with some slot.
 pub(crate) fn summary(state: &State) -> String {
     let mut line = format!("epoch {} ({}):", state.epoch(), state.epoch_record().cause);
     for (node, member) in state.members() {

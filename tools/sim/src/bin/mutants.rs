@@ -1,7 +1,7 @@
-//! `cargo sim-mutants`: shows that the simulator has teeth.
+//! `cargo sim-mutants`: mutation testing, which shows that the simulator's checks can fail.
 //!
-//! It breaks a scratch copy of the code in each of the ways that `mutants.toml` lists, and prints
-//! which story and which seed notice. No broken code is ever part of the real build.
+//! The program breaks a scratch copy of the code in each of the ways that `mutants.toml` lists, and prints which
+//! story and which seed notice. No broken code is ever part of the real build.
 
 use std::error::Error;
 use std::path::Path;
@@ -20,7 +20,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 #[derive(Parser)]
 #[command(name = "cargo sim-mutants")]
 struct Arguments {
-    /// Defaults to all of them.
+    /// The mutants to try. Defaults to all of them.
     names: Vec<String>,
     /// How many seeds to try on each.
     #[arg(long, default_value_t = 2000)]
@@ -38,7 +38,9 @@ struct Table {
 #[derive(Deserialize)]
 struct Mutant {
     name: String,
+    /// What the broken code does wrong, and which rule forbids that.
     breaks: String,
+    /// The test in `tests/stories` that must fail.
     story: String,
     /// A file under `core/`, the code to find, and what to put in its place.
     edits: Vec<[String; 3]>,
@@ -81,7 +83,7 @@ fn mutants() -> Result<Vec<Mutant>> {
     Ok(toml::from_str::<Table>(include_str!("../../mutants.toml"))?.mutant)
 }
 
-/// Leaves files that have not changed alone, so that the last build is still of use.
+/// Copies the tree to `scratch`. Unchanged files keep their timestamps, so that cargo can reuse its last build.
 fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
     for file in cmd!(shell, "git ls-files --cached --others --exclude-standard").quiet().read()?.lines() {
         let copy = Path::new(scratch).join(file);
@@ -94,7 +96,7 @@ fn copy_sources(shell: &Shell, scratch: &str) -> Result<()> {
     Ok(())
 }
 
-/// Builds the copy, and runs the stories whose names contain `filter`. Returns the first one's complaint.
+/// Builds the copy, and runs the stories whose names contain `filter`. Returns the first panic message, if any.
 fn failed_story(shell: &Shell, filter: &str) -> Result<Option<String>> {
     let profile = ["--quiet", "--profile", "sim", "--package", "paddock-sim", "--test", "stories"];
     cmd!(shell, "cargo build {profile...} --bin paddock-sim").quiet().run()?;
@@ -102,6 +104,7 @@ fn failed_story(shell: &Shell, filter: &str) -> Result<Option<String>> {
     Ok(report.lines().skip_while(|line| !line.contains(" panicked at ")).nth(1).map(str::to_owned))
 }
 
+/// Runs the first `count` seeds on the copy. Returns the lowest that failed, with its violation.
 fn failed_seed(shell: &Shell, count: u64) -> Result<Option<String>> {
     let seeds = format!("0..{count}");
     let report = cmd!(shell, "target/sim/paddock-sim --max-failures 1 --seeds {seeds}")
@@ -114,7 +117,7 @@ fn failed_seed(shell: &Shell, count: u64) -> Result<Option<String>> {
 }
 
 impl Mutant {
-    /// Runs `trial` on the broken code, and then mends it.
+    /// Runs `trial` on the broken code, and then restores the files.
     fn applied<T>(&self, shell: &Shell, trial: impl FnOnce() -> Result<T>) -> Result<T> {
         let mut originals = Vec::new();
         for [file, find, replacement] in &self.edits {
@@ -124,10 +127,14 @@ impl Mutant {
             originals.push((file, original));
         }
         let outcome = trial();
-        originals.into_iter().rev().try_for_each(|(file, original)| shell.write_file(file, original))?;
+        for (file, original) in originals.into_iter().rev() {
+            shell.write_file(file, original)?;
+        }
         outcome
     }
 
+    /// Replaces the one occurrence of `find`. White space and trailing commas are ignored, so that reformatting the
+    /// code does not invalidate a mutant.
     fn edit(&self, code: &str, find: &str, replacement: &str) -> Result<String> {
         let tokens: Vec<_> =
             Regex::new(r"\w+|\S")?.find_iter(find).map(|token| regex::escape(token.as_str())).collect();

@@ -11,6 +11,7 @@ use paddock_types::{Generation, Position};
 use super::{Anomaly, History, Rank};
 use crate::guest::Value;
 
+/// A way in which a disk changed under a guest that only reconnected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Discontinuity {
     #[error("a running guest read write {0}, which a later guest made")]
@@ -25,14 +26,17 @@ pub enum Discontinuity {
     History(#[from] Anomaly),
 }
 
+/// The record of one disk name, across every disk and guest that has had it.
 #[derive(Debug, Default)]
 pub(crate) struct Continuity {
-    /// Where the name began to mean an empty disk again, by a roll-back or a removal.
+    /// The log positions at which the name began to mean an empty disk again, because the disk was rolled back to
+    /// an empty snapshot or removed.
     resets: BTreeSet<Position>,
+    /// The log position at which each guest first opened the name.
     guests: BTreeSet<Position>,
-    /// By the last reset before the guests that used it, and by block.
+    /// The history of each block since each reset, keyed by the position of the reset and the block's number.
     histories: BTreeMap<(Position, u64), History>,
-    /// The guest that made each write.
+    /// The guest that made each write, by the write's tag.
     writers: BTreeMap<u64, Position>,
     /// The latest guest that has had a request succeed.
     served: Position,
@@ -44,8 +48,9 @@ pub(crate) struct Attempt {
     guest: Position,
     tag: u64,
     block: u64,
-    /// Where the gateway stood when it accepted the connection that carries the request.
+    /// The gateway's log position when it accepted the connection that carries the request.
     connected: Position,
+    /// The block's [`History::floor`] when the request was sent.
     floor: Rank,
     served: Position,
 }
@@ -103,7 +108,8 @@ impl Continuity {
         Ok(())
     }
 
-    /// Judges a read at a migration's destination before its first write, which promise 6 does not make stable.
+    /// Judges a read at a migration's destination before its first write. The source may still be writing, so
+    /// promise 6 does not make such a read stable.
     pub(crate) fn read_unstably(&mut self, read: Attempt, value: Value) -> Result<(), Discontinuity> {
         self.judge(read, value, |history| history.allows(read.floor, value))
     }

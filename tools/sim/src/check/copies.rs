@@ -1,7 +1,7 @@
-//! An acknowledged write is durable on two replicas, then and ever after (promises 1 and 4).
+//! Checks that an acknowledged write is durable on two replicas, then and ever after (promises 1 and 4).
 //!
-//! The audit asks no process. It cuts the power to a copy of each replica's device, recovers the store
-//! from that, and reads the sectors back.
+//! The audit asks no process, since a process could answer from memory. It cuts the power to a copy of each
+//! replica's drive, recovers the store from that copy, and reads the sectors back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,6 +18,7 @@ use crate::host::{HostId, Inspection, locate};
 use crate::totals::Work;
 use crate::world::World;
 
+/// The stores that one audit has recovered so far. `None` for a store that does not open.
 type Inspections = BTreeMap<HostId, Option<Inspection>>;
 
 impl World {
@@ -63,9 +64,11 @@ impl World {
                     Some(values) => history.is_kept_by(values[within]),
                     None => self.may_stay_damaged(disk, sector, tag),
                 };
-                // A replica that a fault has robbed counts until it is rebuilt: the other copy must carry the write.
+                // A replica that has lost its data to a fault counts as a copy until it is rebuilt. The design
+                // survives one such loss, so one other replica must still have the write.
                 let kept = copies.iter().filter(|copy| self.has_open_loss(copy.0) || has_it(copy)).count();
-                // A rollback that nobody noticed takes a copy that a move may then fail to replace.
+                // An unnoticed drive rollback takes a copy away, and a later move may fail to replace it. One copy
+                // is then all that promise 7 allows us to require.
                 let is_last_copy =
                     || copies.iter().any(has_it) && self.has_moved_without(disk, sector / in_a_block, tag);
                 if kept < 2 && !is_last_copy() {
@@ -95,7 +98,8 @@ impl World {
             let host = self.host_of(node);
             let found = match inspections.entry(host).or_insert_with(|| self.inspect(host).ok()) {
                 Some(copy) if copy.store.assignment(slot) == Some(assignment) => copy.read_block(disk, block),
-                // What is left from another assignment is about to be thrown away.
+                // Data that is left from an earlier assignment of the slot is about to be discarded, so it is no
+                // copy.
                 _ => Some(Blocks::uniform(range, Version::UNWRITTEN, Bytes::new())),
             };
             (host, found.and_then(|found| self.values(block, &found)))

@@ -1,7 +1,8 @@
-//! The history of one sector, as the guests saw it (promises 2, 6 and 7).
+//! Checks the history of one sector, as the guests saw it (promises 2, 6 and 7).
 //!
-//! A disk has one writer at a time, which keeps the order of overlapping writes. So the only order in
-//! which writes may take effect is known beforehand, and each answer is judged as it arrives, with no search.
+//! This is a linearizability check for a register with one writer. A disk has one writer at a time, which keeps the
+//! order of overlapping writes. The only order in which writes may take effect is therefore known beforehand, and
+//! each answer is judged as it arrives, with no search.
 
 use paddock_types::Generation;
 
@@ -9,13 +10,14 @@ use crate::guest::Value;
 
 #[derive(Clone, Debug)]
 pub(crate) struct History {
-    /// In order of rank. The first is the zeroes of a new disk.
+    /// Every write that was begun, in order of rank. The first stands for the zeroes of a new disk.
     writes: Vec<Write>,
     /// The latest write that was acknowledged.
     acknowledged: Rank,
     /// The latest write that was acknowledged or read. Nothing earlier may be read again.
     floor: Rank,
-    /// The floor was raised by a read of zeroes that a later write can explain as well.
+    /// The floor was raised by a read of zeroes that more than one zeroing can explain. The floor is then the
+    /// earliest of them, and that zeroing is not proven to have taken effect.
     floor_is_guessed: bool,
     /// The latest generation that has read the sector. Earlier ones can no longer change it.
     reader: Generation,
@@ -32,12 +34,15 @@ pub(crate) struct Rank {
 struct Write {
     rank: Rank,
     value: Value,
-    /// The first tag that was drawn after the write was answered with an error.
+    /// If the write failed, the first tag that was drawn afterwards. Reads from that tag on began after the
+    /// failure.
     failed_before: Option<u64>,
-    /// It was over, and a read found that it had not happened. So it never may.
+    /// The write had ended, and a later read found that it had not taken effect. Promise 6 forbids it to appear
+    /// afterwards.
     void: bool,
 }
 
+/// An answer that no correct disk could have given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Anomaly {
     #[error("promise 7: a read returned bytes that nobody wrote there")]
@@ -73,11 +78,12 @@ impl Default for History {
 }
 
 impl History {
-    /// What a read that begins now must not go behind.
+    /// The oldest write that a read which begins now may return.
     pub(crate) fn floor(&self) -> Rank {
         self.floor
     }
 
+    /// Records a write that has been sent. One that a later generation has already overtaken may never take effect.
     pub(crate) fn begin_write(&mut self, rank: Rank, value: Value) {
         let void = rank.generation < self.reader || rank < self.floor;
         let place = self.writes.partition_point(|write| write.rank < rank);
@@ -100,11 +106,11 @@ impl History {
 
     /// Judges the answer to the read `rank`, which began when the floor was `floor`.
     pub(crate) fn read(&mut self, rank: Rank, floor: Rank, value: Value) -> Result<(), Anomaly> {
-        // Zeroes are not unique, so a read of them stands for any of several writes.
+        // Zeroes are not unique, so a read of zeroes may have returned any of several writes.
         let mut candidates = self.since(floor).filter(|write| write.value == value && !write.void);
         let Some(earliest) = candidates.next() else { return Err(self.explain(floor, value)) };
         let (earliest, latest) = (earliest.rank, candidates.last().unwrap_or(earliest).rank);
-        if earliest > self.floor || earliest == self.floor && earliest == latest {
+        if earliest > self.floor || (earliest == self.floor && earliest == latest) {
             (self.floor, self.floor_is_guessed) = (earliest, earliest != latest);
         }
         self.reader = self.reader.max(rank.generation);
@@ -121,7 +127,7 @@ impl History {
         Ok(())
     }
 
-    /// Judges a read that need not be stable, and so binds no later one.
+    /// Judges a read that need not be stable. Its answer does not restrict what later reads may return.
     pub(crate) fn allows(&self, floor: Rank, value: Value) -> Result<(), Anomaly> {
         if self.since(floor).any(|write| write.value == value) {
             Ok(())
@@ -147,7 +153,10 @@ impl History {
     /// An operator has accepted a loss (no-silent-loss rule): any value that the sector ever had may come back.
     pub(crate) fn forgive(&mut self) {
         (self.acknowledged, self.floor) = Default::default();
-        self.writes.iter_mut().for_each(|write| (write.void, write.failed_before) = (false, None));
+        for write in &mut self.writes {
+            write.void = false;
+            write.failed_before = None;
+        }
     }
 
     fn since(&self, rank: Rank) -> impl Iterator<Item = &Write> {
@@ -163,6 +172,7 @@ impl History {
         self.writes.iter().any(|write| write.rank < floor && write.value == value && !write.void)
     }
 
+    /// Names the anomaly, for a read whose value no permitted write has.
     fn explain(&self, floor: Rank, read: Value) -> Anomaly {
         match self.writes.iter().rfind(|write| write.value == read) {
             None => Anomaly::Garbage,

@@ -1,4 +1,4 @@
-//! No client gets more done than its disk's limits allow, by its gateway's own clock.
+//! Checks that no client gets more done than its disk's limits allow, by its gateway's own clock.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -10,10 +10,10 @@ use paddock_types::Time;
 
 use crate::host::ToGateway;
 
-/// What a gateway saves up for a disk whose limits name no burst.
+/// The burst that a gateway allows a disk whose limits name none.
 const MIN_BURST: Duration = Duration::from_millis(20);
 
-/// Watches what goes into one gateway, and what comes out.
+/// Watches the requests that enter one gateway and the answers that leave it, with a meter for each client.
 #[derive(Debug, Default)]
 pub(crate) struct Meters(BTreeMap<ClientId, Meter>);
 
@@ -23,7 +23,7 @@ struct Meter {
     limits: Limits,
     /// When each request under these limits was made, and how many bytes it has.
     asked: BTreeMap<u64, (Time, u64)>,
-    /// Those that have succeeded, by tag and so oldest first.
+    /// The same for the requests that have succeeded, by tag and so oldest first.
     done: BTreeMap<u64, (Time, u64)>,
 }
 
@@ -45,13 +45,13 @@ impl Meters {
         }
     }
 
-    /// What waits when a client closes starts at once, also for the others of its disk.
+    /// When a client closes, the gateway starts all the waiting requests of its disk at once, including those of
+    /// other clients. Those requests are therefore no longer metered.
     fn close(&mut self, client: ClientId) {
         let Some(closed) = self.0.remove(&client) else { return };
-        self.0
-            .values_mut()
-            .filter(|meter| meter.export == closed.export)
-            .for_each(|meter| meter.asked.clear());
+        for meter in self.0.values_mut().filter(|meter| meter.export == closed.export) {
+            meter.asked.clear();
+        }
     }
 
     fn install(&mut self, state: &State) {
@@ -69,7 +69,7 @@ impl Meters {
         }
     }
 
-    /// Says whether a request that has succeeded kept to its limits, if it had any.
+    /// Whether a request that has just succeeded kept to its disk's limits. `None` if it was not metered.
     pub(crate) fn judge(&mut self, now: Time, client: ClientId, tag: u64) -> Option<bool> {
         let meter = self.0.get_mut(&client)?;
         let request = meter.asked.remove(&tag)?;
@@ -89,7 +89,7 @@ impl Meter {
 
     /// Over any span that ends now, all but the last request must fit the burst and the rate.
     fn keeps_to(&self, now: Time, per_second: Option<NonZeroU64>, cost: impl Fn(u64) -> u64) -> bool {
-        // Times are whole microseconds, and costs are not.
+        // Times are whole microseconds and costs are not, so two microseconds are allowed for rounding.
         let slack = self.limits.burst.max(MIN_BURST) + Duration::from_micros(2);
         let mut spent = 0;
         self.done.values().rev().skip(1).all(|&(asked, bytes)| {

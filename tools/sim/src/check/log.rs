@@ -1,4 +1,5 @@
-//! One sequence of epochs (promise 3), in which nothing moves without cause (promise 5).
+//! Checks the consensus log: every process installs one sequence of states (promise 3), in which no node goes `Out`
+//! early and no slot moves without cause (promise 5).
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -17,13 +18,16 @@ use crate::world::World;
 #[derive(Debug)]
 pub(crate) struct LogCheck {
     views: BTreeMap<Position, Arc<View>>,
+    /// The newest of `views`.
     head: Arc<View>,
+    /// When `head` was first installed, in true time.
     head_since: Time,
     /// When each epoch was first installed, in true time.
     began: BTreeMap<Epoch, Time>,
     /// For how long each node has been `Away` since it was last `Up`, in true time.
     away: BTreeMap<NodeId, Duration>,
-    /// Slots that came into use after the last change that may move any.
+    /// The slots that came into use after the last change of membership. They were placed at their targets, so none
+    /// of them may move.
     at_rest: Vec<SlotId>,
     ownership: OwnershipCheck,
     /// Some clock has not kept true time, so leases and grace may have been short.
@@ -49,11 +53,12 @@ impl LogCheck {
         &self.head
     }
 
+    /// When this epoch, or the first later one that anybody installed, was first installed.
     pub(crate) fn began(&self, epoch: Epoch) -> Time {
         self.began.range(epoch..).next().map_or(Time::NEVER, |(_, &at)| at)
     }
 
-    /// Checks what a process has installed. If that is a new head, returns the one before.
+    /// Checks a state that `host` has installed. If it is newer than any so far, returns the previous newest.
     pub(crate) fn install(
         &mut self,
         now: Time,
@@ -83,6 +88,7 @@ impl LogCheck {
         Ok(Some(earlier))
     }
 
+    /// Checks that a node which has just gone `Out` was `Away` for its whole grace period.
     fn check_grace(&mut self, now: Time, earlier: &State) -> Result<(), Violation> {
         let lasted = now - std::mem::replace(&mut self.head_since, now);
         for (node, was) in earlier.members() {
@@ -100,13 +106,16 @@ impl LogCheck {
         Ok(())
     }
 
+    /// Checks that no slot moves unless a member's zone, weight or eligibility has changed since the slot was
+    /// placed.
     fn check_moves(&mut self, earlier: &State) -> Result<(), Violation> {
         fn shape(state: &State) -> impl Iterator<Item = (NodeId, &str, u32)> {
             let targets = state.members().filter(|(_, member)| member.is_target());
             targets.map(|(node, member)| (node, member.zone.as_str(), member.weight))
         }
         if shape(earlier).eq(shape(&self.head)) {
-            // A change may be made and taken back between the two, and a slot be placed while it held.
+            // A member may be changed and changed back between the two states. A slot that was placed in between is
+            // off its target, and may rightly move.
             let entries = self.head.entries_after(earlier.position());
             let changed_back =
                 entries.iter().flat_map(|entry| &entry.proposals).any(|proposal| reshapes(&proposal.event));
@@ -125,7 +134,8 @@ impl LogCheck {
 }
 
 impl World {
-    /// Each process's own record of the epochs is consecutive, and says what everyone else installed.
+    /// Checks that each process's own record of the epochs is consecutive, and agrees with what the others
+    /// installed.
     pub(crate) fn check_records(&self) -> Result<(), Violation> {
         let installed: BTreeMap<_, _> =
             self.log.views.values().map(|view| (view.epoch(), view.epoch_record())).collect();
@@ -145,6 +155,7 @@ impl World {
     }
 }
 
+/// Checks that no disk is owned by a host that its access setting excludes.
 fn check_access(state: &State) -> Result<(), Violation> {
     let has_forbidden_owner =
         |disk: &&Disk| disk.ownership.owner().is_some_and(|owner| !disk.access.allows(owner.host()));
@@ -166,8 +177,9 @@ fn is_on_target(state: &State, id: SlotId) -> bool {
     both.is_some_and(|(slot, target)| target.into_iter().all(|node| slot.is_old_replica(node)))
 }
 
-/// Whether the node has gone `Out`, and not by a removal. The events tell, and not its intent afterwards:
-/// an operator may take a removal back within the entry that completes it.
+/// Whether the node has gone `Out` because its grace ran out, as opposed to being removed. This looks at the events
+/// instead of the node's intent afterwards, because an operator may take a removal back within the entry that
+/// completes it.
 fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
     let Some((was, is)) = earlier.member(node).zip(later.member(node)) else { return false };
     if was.state == MemberState::Out || is.state != MemberState::Out {
@@ -177,15 +189,16 @@ fn has_expired(earlier: &State, later: &View, node: NodeId) -> bool {
         let departs =
             matches!(*event, Event::Retire { node: it } | Event::Leave { node: it, .. } if it == node);
         *event == Event::Command(Command::SetIntent { node, intent: Intent::Remove })
-            || departs && was.intent == Intent::Remove
+            || (departs && was.intent == Intent::Remove)
     };
     match &later.entries_after(earlier.position())[..] {
-        // The head has come from a snapshot.
+        // The later state came from a snapshot of the log, so there are no events to look at.
         [] => is.intent != Intent::Remove,
         entries => !entries.iter().flat_map(|entry| &entry.proposals).any(|it| removes(&it.event)),
     }
 }
 
+/// Adds what happened between the two states to the run's totals.
 fn count(earlier: &State, later: &View, totals: &mut Totals) {
     totals.add_work(Work::VoterChanges, usize::from(earlier.voters().ne(later.voters())));
     let clean = earlier.disks().filter(|was| was.unclean && later.disk(was.id).is_some_and(|is| !is.unclean));

@@ -1,5 +1,7 @@
-//! The checks of the promises. They judge from outside: by what guests are told, what devices hold,
-//! and what passes between processes.
+//! The checks of the promises.
+//!
+//! They judge from outside: by what guests are told, what drives hold, and what passes between processes. A core
+//! that is wrong therefore cannot excuse itself.
 
 mod continuity;
 mod copies;
@@ -25,7 +27,7 @@ pub use self::ownership::OwnershipError;
 pub(crate) use self::progress::Progress;
 pub(crate) use self::stale_requests::StaleRequestCheck;
 
-/// A broken promise.
+/// A broken promise or rule, which ends the run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Violation {
     #[error("{anomaly} (operation {tag}, sector {sector} of disk {disk})")]
@@ -48,12 +50,12 @@ pub enum Violation {
     GraceCutShort { host: String, away: Duration },
     #[error("promise 5: slot {slot} began to move, although no node had joined, changed or gone Out")]
     NeedlessMove { slot: SlotId },
-    #[error("promise 7: {host} came back with an old disk, and was trusted")]
+    #[error("promise 7: {host} came back with an old drive, and was trusted")]
     OldDriveTrusted { host: String },
-    /// No broken promise, but the end of the run, which then counts as cut short.
+    /// A wrong answer that the limits of promise 7 allow. The run ends, and counts as cut short instead of failed.
     #[error("{0}; that follows a rollback that nobody could notice, which is a stated limit")]
     LateRollback(Box<Violation>),
-    #[error("The rejoin rule: {host} came back with all that it had, and was not trusted")]
+    #[error("rejoin rule: {host} came back with all that it had, and was not trusted")]
     IntactDriveDistrusted { host: String },
     #[error("operation {tag} got an answer of the wrong kind or length, or two answers")]
     WrongAnswer { tag: u64 },

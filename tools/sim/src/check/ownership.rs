@@ -1,5 +1,8 @@
-//! A host loses a disk only by releasing it, by an admin's order, by a migration, or after its hold. Unless it released
-//! the disk it is then barred, and nobody is barred otherwise.
+//! Checks every change of a disk's owner.
+//!
+//! A host loses a disk only by releasing it, by an admin's command, by a migration, or after its hold has expired.
+//! Unless the host released the disk it must then be barred, so that its guest cannot reconnect and write over a
+//! successor's data. No host may be barred for any other reason.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,7 +33,7 @@ pub(super) struct OwnershipCheck {
     holds: BTreeMap<Position, Time>,
 }
 
-/// What was ordered between two states. Some of these events may have been refused.
+/// Two consecutive states, and the events between them. Some of those events may have been refused.
 struct Step<'a> {
     earlier: &'a State,
     later: &'a State,
@@ -38,7 +41,7 @@ struct Step<'a> {
 }
 
 impl OwnershipCheck {
-    /// Holds are timed only if `clocks_are_true`.
+    /// Checks the change from `earlier` to `later`. The length of a hold is checked only if `clocks_are_true`.
     pub(super) fn check(
         &mut self,
         now: Time,
@@ -53,7 +56,7 @@ impl OwnershipCheck {
         }
         let entries = later.entries_after(earlier.position());
         if entries.is_empty() {
-            // The head has come from a snapshot, which does not say what happened.
+            // The later state came from a snapshot of the log, which does not say what happened.
             return Ok(());
         }
         let events =
@@ -74,6 +77,7 @@ impl OwnershipCheck {
 }
 
 impl Step<'_> {
+    /// The same claim in the later state, if it has survived.
     fn successor(&self, disk: DiskId, claim: &Claim) -> Option<&Claim> {
         self.later.disk(disk)?.ownership.claim_of(claim.host()).filter(|later| later.since == claim.since)
     }
@@ -84,6 +88,7 @@ impl Step<'_> {
         (self.successor(disk, claim)?.hold == Hold::Expired).then(|| age(since))
     }
 
+    /// Checks that a claim which has disappeared was released, or was taken for a valid reason and left a bar.
     fn check_claim(&self, disk: &Disk, claim: &Claim) -> Result<(), OwnershipError> {
         if self.successor(disk.id, claim).is_some() || self.has_released(disk.id, claim.host()) {
             return Ok(());
@@ -93,7 +98,7 @@ impl Step<'_> {
         }
         let is_barred = match self.later.bar(&disk.name, claim.host()) {
             Some(Bar::Host) => true,
-            // A list that was ordered just before may have left some out.
+            // The host may have dropped some of those clients from its list earlier in the same step.
             Some(Bar::Clients { clients, .. }) => {
                 self.has_listed(disk.id, claim.host()) || claim.clients.iter().all(|it| clients.contains(it))
             }
@@ -106,12 +111,13 @@ impl Step<'_> {
         }
     }
 
+    /// Whether the claim no longer protected the disk, or some event of this step is entitled to end it.
     fn may_take(&self, disk: &Disk, claim: &Claim) -> bool {
         let is_destination = disk.ownership.is_destination(claim.host());
         // A migration that was cancelled, or whose source was taken over, no longer protects its destination.
         let is_abandoned = disk.ownership.migration().is_some_and(|migration| migration.is_abandoned);
         !claim.protects()
-            || is_destination && is_abandoned
+            || (is_destination && is_abandoned)
             || self.any(|event| match *event {
                 Event::Command(
                     Command::TakeOver { disk: id } | Command::RemoveDisk { disk: id, force: true },
@@ -136,6 +142,7 @@ impl Step<'_> {
             || self.any(|event| matches!(*event, Event::SwitchOver { disk: id, .. } if id == disk.id))
     }
 
+    /// Checks that only an admin lifts a host's bar, and that every new bar has a cause.
     fn check_bars(&self) -> Result<(), Finding> {
         for (name, host) in self.earlier.host_bars() {
             if self.later.bar(name, host) != Some(&Bar::Host) && !self.readmits(name, host) {
@@ -148,7 +155,7 @@ impl Step<'_> {
                 disk.ownership.claim_of(host).is_some_and(|it| self.successor(disk.id, it).is_none());
             let has_cause = has_lost
                 || self.earlier.bar(name, host) == Some(&Bar::Host)
-                || self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(_)))
+                || (self.has_listed(disk.id, host) && self.any(|event| matches!(event, Event::Command(_))))
                 || self.any(|event| *event == Event::Command(Command::Evict { host }));
             if !has_cause {
                 return Err((name.into(), host, OwnershipError::BarredWithoutCause));

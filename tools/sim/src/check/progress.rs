@@ -1,7 +1,8 @@
 //! Tells work that is slow from work that is stuck, by the requests that pass between processes.
 //!
-//! A seed may draw bounds under which a resync or a guest's request goes one block at a time. The checks of the calm
-//! allow for that, but only while requests keep asking for something new. One that is sent again is no progress.
+//! A seed may draw bounds under which a resync or a guest's request goes one block at a time. The checks of the
+//! healing phase allow extra time for that, but only while requests keep asking for something new. A request that
+//! is merely sent again is no progress.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -15,7 +16,8 @@ use crate::host::HostId;
 pub(crate) struct Progress {
     /// The pages of data that each node has asked other replicas for, by their first block.
     pages: BTreeSet<(HostId, ObjectId, u16)>,
-    /// When a gateway first sent the piece of a guest's request that begins at each block, and whether it writes.
+    /// When a gateway first sent each piece of a guest's request, keyed by disk, first block, and whether it is a
+    /// write.
     pieces: BTreeMap<(DiskId, u64, bool), Time>,
 }
 

@@ -1,4 +1,4 @@
-//! No replica serves a request under a stale epoch (promise 3, the fencing rule).
+//! Checks that no replica serves a request under a stale epoch (promise 3, fencing rule).
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use paddock_wire::{Reply, ReplyBody, RequestId};
 
 use crate::host::{HostId, Link};
 
-/// The requests that replicas may serve: those that were not stale when they arrived.
+/// The requests that replicas may serve: those whose epoch was not stale when they arrived.
 #[derive(Debug, Default)]
 pub(crate) struct StaleRequestCheck {
     admissible: BTreeSet<(HostId, u64, RequestId, Epoch)>,
@@ -18,6 +18,7 @@ impl StaleRequestCheck {
         self.admissible.insert((replica, link.number(), request, epoch));
     }
 
+    /// Whether the reply is a refusal, or answers an admissible request under that request's own epoch.
     pub(crate) fn allows(&self, replica: HostId, link: Link, reply: &Reply) -> bool {
         matches!(reply.answer, ReplyBody::Refused(_))
             || self.admissible.contains(&(replica, link.number(), reply.id, reply.epoch))

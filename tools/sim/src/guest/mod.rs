@@ -1,4 +1,5 @@
-//! The guests: who has which disk open, what they have asked, and whether the answers were right.
+//! The record of the main load's guests: which client has which disk open, what each has requested, and whether the
+//! answers were right.
 
 mod sector;
 
@@ -18,10 +19,11 @@ use crate::world::process_identity;
 pub(crate) struct Guests {
     pub(crate) sectors: Sectors,
     pub(crate) clients: BTreeMap<ClientId, Client>,
+    /// The operations that have not been answered, by tag.
     pub(crate) pending: BTreeMap<u64, Operation>,
-    /// Of every sector that was ever read or written.
+    /// The history of every sector that was ever read or written.
     pub(crate) histories: BTreeMap<(DiskId, u64), History>,
-    /// Numbers both clients and operations.
+    /// The next unused number. Clients and operations draw from the same sequence.
     pub(crate) next_tag: u64,
 }
 
@@ -42,11 +44,11 @@ pub(crate) struct Operation {
     pub(crate) kind: Kind,
     pub(crate) sectors: Range<u64>,
     pub(crate) admission: Admission,
-    /// The newest as it began.
+    /// The cluster's newest epoch when the operation began.
     pub(crate) epoch: Epoch,
     pub(crate) began: Time,
     pub(crate) rank: Rank,
-    /// For a read, each sector's floor as it began.
+    /// For a read, each sector's [`History::floor`] when the read began.
     floors: Vec<Rank>,
 }
 
@@ -153,13 +155,14 @@ impl Guests {
         Ok((operation, seen.into_iter().map(|(_, value)| value).collect()))
     }
 
-    /// The host's process has ended. Its writes stay in progress for ever.
+    /// Forgets the clients of a host whose process has ended, and returns them. Their unanswered writes stay in
+    /// progress for ever, because each may or may not have taken effect.
     pub(crate) fn lose_host(&mut self, host: HostId) -> Vec<(ClientId, Client)> {
         self.pending.retain(|_, operation| operation.host != host);
         self.clients.extract_if(.., |_, client| client.host == host).collect()
     }
 
-    /// Block status is a read: a sector that lies in an extent of zeroes counts as read as zeroes.
+    /// The sectors that lie in extents of zeroes. Block status counts as a read that returned zeroes for those.
     fn zeroes(&self, sectors: &Range<u64>, extents: &[Extent]) -> Vec<(u64, Value)> {
         let mut start = self.sectors.offset(sectors.start);
         let mut zeroes = Vec::new();
@@ -181,7 +184,7 @@ impl Guests {
     }
 }
 
-/// Where some sectors lie among the histories.
+/// The keys of these sectors in [`Guests::histories`].
 pub(crate) fn keys(disk: DiskId, sectors: &Range<u64>) -> Range<(DiskId, u64)> {
     (disk, sectors.start)..(disk, sectors.end)
 }

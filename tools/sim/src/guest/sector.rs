@@ -9,7 +9,7 @@ use paddock_types::BLOCK_BYTES;
 
 use crate::rng::Rng;
 
-/// Where a block is cut.
+/// The offsets within a block at which this run's sectors begin.
 #[derive(Clone, Debug)]
 pub(crate) struct Sectors {
     starts: Vec<usize>,
@@ -42,6 +42,7 @@ impl Sectors {
         Self { starts }
     }
 
+    /// How many sectors a block has.
     pub(crate) fn in_a_block(&self) -> u64 {
         self.starts.len() as u64
     }
@@ -60,7 +61,8 @@ impl Sectors {
         usize::try_from(self.offset(sectors.end) - self.offset(sectors.start)).expect("operations are small")
     }
 
-    /// The data of a write. It names the write and the sector, so it is wrong anywhere else.
+    /// The data of the write `tag`. It encodes both the tag and the sector, so misplaced data is recognised as
+    /// garbage.
     pub(crate) fn encode(&self, sectors: Range<u64>, tag: u64) -> Vec<u8> {
         let mut data = Vec::with_capacity(self.bytes(&sectors));
         for sector in sectors {

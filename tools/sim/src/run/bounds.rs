@@ -1,4 +1,6 @@
-//! How long the bounds that a seed has drawn make work take, with every node well.
+//! How long work takes under the bounds that a seed has drawn, if every node is healthy.
+//!
+//! The healing phase uses these estimates to extend its deadlines for runs that are slow by construction.
 
 use std::time::Duration;
 
@@ -20,12 +22,13 @@ impl Setup {
         times(self.tunings.replica.report_delay + self.tunings.group.epoch_gap, batches)
     }
 
-    /// A resync has only so many pages under way at a time.
+    /// The time to copy so many pages, given that a resync has a bounded number of them under way.
     pub(super) fn time_to_copy(&self, pages: u64) -> Duration {
         times(self.round_trip(), pages / self.tunings.replica.max_steps_per_session as u64)
     }
 
-    /// A gateway has one slice of a disk under way, or as many blocks as its scheduler and its links both allow.
+    /// The time to serve a request of so many blocks. A gateway has one slice of a disk under way at a time, or
+    /// more if both its scheduler and its links allow that.
     pub(super) fn time_to_serve(&self, blocks: u64) -> Duration {
         let gateway = &self.tunings.gateway;
         let allowed =

@@ -1,4 +1,4 @@
-//! What it means for a cluster to have come to rest.
+//! What it means for a cluster to have converged.
 
 use paddock_membership::{Intent, MemberState};
 use paddock_replica::Replica;
@@ -7,8 +7,8 @@ use paddock_types::{NodeId, SlotId};
 
 use crate::world::World;
 
-/// What is still to be done, in words. `None` once every node is `Up` or gone for good, and every slot
-/// is at its target with three equal copies and no fourth.
+/// Describes what keeps the cluster from having converged. `None` once every node is `Up` or gone for good, and
+/// every slot is at its target with three equal copies and no fourth.
 pub(crate) fn unconverged(world: &World) -> Option<String> {
     members(world).or_else(|| placement(world)).or_else(|| copies(world))
 }
@@ -26,7 +26,7 @@ fn members(world: &World) -> Option<String> {
             Some(MemberState::Up) if is_back && !leaves => {}
             state => {
                 return Some(format!(
-                    "{name} is {state:?}; has returned: {is_back}; a voter: {}",
+                    "{name} is {state:?}; has rejoined: {is_back}; a voter: {}",
                     head.is_voter(node)
                 ));
             }
@@ -39,7 +39,7 @@ fn members(world: &World) -> Option<String> {
         return Some(format!("{} is not verified in slot {slot}", head.name_of(node)));
     }
     if let Some(host) = world.gateways_waiting_after_rollback().next() {
-        return Some(format!("the gateway of {} still minds a rollback", world.host(host).name));
+        return Some(format!("the gateway of {} still waits after a rollback", world.host(host).name));
     }
     (head.voters().len() < 3).then(|| format!("there are {} voters", head.voters().len()))
 }

@@ -1,4 +1,7 @@
-//! What each fault does. One that finds nothing to strike, or would pass the design's limits, yields `None`.
+//! What each fault does.
+//!
+//! Each function returns `None` if the fault is not to be counted now: it found no victim, it would exceed what the
+//! design survives, or it takes effect later.
 
 use paddock_membership::{Command, Intent};
 use paddock_types::{DiskId, ObjectIndex, Time};
@@ -47,7 +50,7 @@ impl Nemesis {
         }
     }
 
-    /// Fills the file system of one node or of all, for a while or until the storm is over.
+    /// Fills the file system of one node or of all, for a while or until the fault phase is over.
     fn fill_file_systems(&mut self, fault: Fault, world: &mut World) -> Option<()> {
         let mut nodes = Vec::from_iter(world.nodes().map(|(host, _)| host));
         if self.rng.one_in(2) {
@@ -110,12 +113,14 @@ impl Nemesis {
         Some(())
     }
 
-    /// Aims at the replicas of a block in use, and at its gateway.
+    /// Intercepts one kind of traffic around a block that is in use: that of some of its replicas, or of a gateway.
     fn intercept_traffic(&mut self, world: &mut World, workload: &Workload) -> Option<()> {
         let plan = &workload.disks[self.rng.below(workload.disks.len())];
         let mut replicas = replicas(world, plan.id?, self.rng.pick(&plan.patches).start)?;
         let spared = self.rng.pick(&[1, 2, 2]).min(replicas.len() - 1);
-        (0..spared).for_each(|_| _ = replicas.swap_remove(self.rng.below(replicas.len())));
+        for _ in 0..spared {
+            replicas.swap_remove(self.rng.below(replicas.len()));
+        }
         let (everyone, until) = (Vec::from_iter(world.all()), self.later(world));
         let gateways = Vec::from_iter(self.rng.any(world.guests.clients.values().map(|client| client.host)));
         let (traffic, ends) = match self.rng.below(10) {
@@ -143,7 +148,7 @@ impl Nemesis {
         trace!(
             world,
             Events,
-            "obstacle {}: {} to {}, {traffic:?} held",
+            "fault {}: {} to {}, {traffic:?} held",
             self.last_fault_id,
             names(world, &from),
             names(world, &to)
@@ -232,7 +237,8 @@ impl Nemesis {
         }
     }
 
-    /// Rot at random seldom meets the same block twice, so a reckless run aims at its other copies too.
+    /// Corrupts one block. Random corruption seldom hits two copies of the same block, so a run that allows a
+    /// second loss aims at the other copies too.
     fn corrupt_block(&mut self, world: &mut World, victim: HostId) -> Option<()> {
         let is_member = |&(host, node): &_| host != victim && world.head().member(node).is_some();
         let mut others = Vec::from_iter(world.nodes().filter(is_member).map(|(host, _)| host));
@@ -283,18 +289,23 @@ impl Nemesis {
             1 => world.nodes().map(|(node, _)| node).collect(),
             _ => world.all().collect(),
         };
-        victims.into_iter().for_each(|victim| world.stop(victim, Ending::PowerLoss));
+        for victim in victims {
+            world.stop(victim, Ending::PowerLoss);
+        }
         let until = self.later(world) + self.rng.up_to(world.lease() * 4);
         self.add_link_fault(world, [vec![partner], world.all().collect()], DATA_LANES, false, until);
     }
 
-    /// Whether the node may lose its store now, and if so whether it may lose its file as well.
-    /// The order of events survives one old disk among three voters or more, and is never put to more than that.
+    /// `None` if the node may not lose its store now, and otherwise whether it may lose its consensus log as well.
+    ///
+    /// Consensus survives one old drive among three or more voters, so no run has two voters lose their logs at
+    /// once.
     fn may_lose(&self, world: &mut World, host: HostId) -> Option<bool> {
         world.review_rot();
         let is_member =
             world.head().member(world.host(host).node()?).is_some() && !world.retired.contains(&host);
-        // The founder orders the seating of the others alone, so for a moment longer its disk is the only one.
+        // The founder commits the addition of the other voters alone. Until one of them has written that down, the
+        // founder's drive has the only copy of the log.
         let knows_of_voters = |other| matches!(paddock_consensus::recorded_view(&world.host(other).media.file), Ok(Some(view)) if view.voters().len() >= 3);
         let may_take_log = !world.has_lost_a_log()
             && world.head().voters().len() >= 3
@@ -312,7 +323,8 @@ impl Nemesis {
             }
             Fault::DiskRemoval => world.command(self.node(world)?, Command::RemoveDisk { disk, force: true }),
             Fault::Takeover => {
-                // The old gateway is kept from hearing of it, or at least from being heard.
+                // The old gateway must go on serving its guest. Either the voters stop hearing it, so that its hold
+                // expires, or it does not hear of the take-over.
                 let everyone: Vec<_> = world.all().collect();
                 if self.rng.one_in(3) {
                     self.add_link_fault(
@@ -324,7 +336,7 @@ impl Nemesis {
                     );
                 } else {
                     world.command(self.node(world)?, Command::TakeOver { disk });
-                    // So are some of the replicas, which then go on serving it.
+                    // Some replicas do not hear of the take-over either, and go on serving the old gateway.
                     let plan = workload.disks.iter().find(|plan| plan.id == Some(disk))?;
                     let mut deaf = replicas(world, disk, plan.patches[0].start)?;
                     deaf.retain(|_| self.rng.one_in(2));
@@ -342,7 +354,7 @@ impl Nemesis {
                 let slow = self.rng.one_in(3);
                 self.add_link_fault(world, [vec![host], replicas], &[Lane::Guest], slow, until);
                 if self.rng.one_in(2) {
-                    // Nor do the others hear of the write from whoever has it, for a while.
+                    // For a while, the replicas that have the write cannot pass it to the others either.
                     let (everyone, until) =
                         (world.all().filter(|&other| other != host).collect(), self.later(world));
                     self.add_link_fault(world, [reached.clone(), everyone], DATA_LANES, false, until);
@@ -385,6 +397,7 @@ impl Nemesis {
         Some(())
     }
 
+    /// Drops messages from some hosts to others until the given time, or only delays them if `slow`.
     fn add_link_fault(
         &mut self,
         world: &mut World,
@@ -398,7 +411,7 @@ impl Nemesis {
         trace!(
             world,
             Events,
-            "obstacle {name}: {} to {}, {lanes:?}, delay {delay:?}",
+            "fault {name}: {} to {}, {lanes:?}, delay {delay:?}",
             names(world, &from),
             names(world, &to)
         );
@@ -410,6 +423,7 @@ impl Nemesis {
         self.victim(world.running().filter(|&host| world.host(host).node().is_some()))
     }
 
+    /// Picks one of the hosts: the current target if it is among them, and otherwise a random one.
     fn victim(&mut self, hosts: impl Iterator<Item = HostId>) -> Option<HostId> {
         let hosts: Vec<_> = hosts.collect();
         self.target.filter(|target| hosts.contains(target)).or_else(|| self.rng.any(hosts))

@@ -1,4 +1,4 @@
-//! A cluster that is full can be read, although nobody makes room, within the limits of promise 4.
+//! Checks that a full cluster can be read although nobody frees space, within the limits of promise 4.
 
 use std::iter;
 
@@ -24,7 +24,7 @@ impl Run {
     }
 }
 
-/// Whether a read must settle what a dead writer may have left, and finds its share of the reserve gone.
+/// Whether some read must resolve a dead writer's orphan write, and finds its share of the reserve used up.
 fn may_await_space(world: &World) -> bool {
     let is_stuck = |read: &Operation| {
         let in_a_block = world.guests.sectors.in_a_block();
@@ -36,6 +36,8 @@ fn may_await_space(world: &World) -> bool {
     world.guests.pending.values().any(|operation| operation.kind == Kind::Read && is_stuck(operation))
 }
 
+/// Whether resolving the block needs a write of `bytes` for which some replica has no space. A block whose newest
+/// version is on a write quorum, with every replica answering, needs none.
 fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let (head, id) = (world.head(), locate(disk, block).0.slot);
     let slot = head.slot(id).expect("a disk's slots are in use");

@@ -1,4 +1,8 @@
-//! After the storm: once faults stop, everything completes, or stalls exactly as the voter-recovery rule or the no-silent-loss rule says.
+//! The healing phase of a run, which checks liveness.
+//!
+//! Once faults stop, every request must end and the cluster must converge. It may stall only as the voter-recovery,
+//! rejoin and no-silent-loss rules say, and then a simulated operator takes the last resort that the guides
+//! prescribe.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -11,7 +15,6 @@ use paddock_membership::{Access, BlockId, Command, Disk, Intent, MemberState, St
 use paddock_types::{ObjectIndex, Time};
 
 use super::snapshot_load::SnapshotLoad;
-use super::vms::Vms;
 use super::workload::Activity;
 use super::{Run, unconverged};
 use crate::check::{Progress, Violation};
@@ -23,13 +26,16 @@ use crate::totals::{Fault, Work};
 use crate::trace::trace;
 use crate::world::{Ending, World};
 
-/// How many leases anything may take, grace and the seed's own bounds aside. The operator looks in after each few.
+/// How many leases any wait may take, not counting the grace period and the time that the seed's own bounds need.
 const TIMEOUT_LEASES: u32 = 60;
+/// How many leases pass between two of the operator's looks at a cluster that is not done. It also bounds retries.
 const OPERATOR_INTERVAL_LEASES: u32 = 10;
 
 impl Run {
+    /// Ends the faults, and then runs every check that needs a healthy cluster.
     pub(super) fn heal_and_check(&mut self) -> Result<(), Violation> {
-        // Without its ballast a node may neither start nor write until there is space.
+        // A node whose overflow area is used up is allowed neither to start nor to write, so it gets space back
+        // first.
         for host in self.world.all() {
             if self.world.host(host).media.device.is_exhausted() {
                 self.world.free_drive(host);
@@ -39,9 +45,13 @@ impl Run {
         if self.world.setup.capacity_bytes < AMPLE_BYTES || is_any_filled {
             self.end_faults()?;
             self.read_while_full()?;
-            self.world.all().for_each(|host| self.world.free_drive(host));
+            for host in self.world.all() {
+                self.world.free_drive(host);
+            }
             self.world.setup.capacity_bytes = AMPLE_BYTES;
-            self.world.all().for_each(|host| self.world.stop(host, Ending::Kill));
+            for host in self.world.all() {
+                self.world.stop(host, Ending::Kill);
+            }
             self.has_forced_quorum = false;
         }
         self.end_faults()?;
@@ -61,6 +71,7 @@ impl Run {
         self.world.audit_everything()
     }
 
+    /// Checks that every voter has finished voter recovery.
     fn check_voters(&mut self) -> Result<(), Violation> {
         for _ in 0..OPERATOR_INTERVAL_LEASES {
             self.take_quorum_status()?;
@@ -77,10 +88,14 @@ impl Run {
     /// Ends every fault that can end.
     fn end_faults(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
-        trace!(world, Events, "the storm is over");
+        trace!(world, Events, "the fault phase is over");
         self.nemesis.end();
-        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.rest(world));
-        self.vms.iter_mut().for_each(Vms::rest);
+        if let Some(load) = &mut self.snapshot_load {
+            load.rest(world);
+        }
+        if let Some(vms) = &mut self.vms {
+            vms.rest();
+        }
         self.workload.activity = Activity::Idle;
         world.network.heal();
         world.interceptors.clear();
@@ -95,7 +110,8 @@ impl Run {
         Ok(())
     }
 
-    /// While the others come back, one replica answers nothing. It still heartbeats, so it is never reported.
+    /// Checks that I/O does not wait for a replica that answers nothing, even while the other nodes rejoin. The
+    /// hung node still sends heartbeats, so the failure detector never reports it.
     fn serve_beside_a_hung_node(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
         world.review_rot();
@@ -118,8 +134,10 @@ impl Run {
         self.serve_beside(hung, Self::finish_beside_hung)
     }
 
-    /// I/O has the usual patience. Only if the seed's bounds cut it into too many rounds for that does it get the time
-    /// of those rounds, and then the oldest request of every disk must keep sending new pieces.
+    /// Waits for the guests' requests beside a hung replica, and describes one that has not ended in time.
+    ///
+    /// The usual timeout applies. It is extended only if the seed's bounds cut the requests into more round trips
+    /// than fit into it, and then the oldest request of every disk must keep sending new pieces.
     fn finish_beside_hung(&mut self) -> Result<Option<String>, Violation> {
         let waiting = |run: &Self| run.pending().or_else(|| run.unopened());
         let deadline = self.world.now() + time_to_serve_pending(&self.world);
@@ -129,7 +147,8 @@ impl Run {
         }
         self.world.totals.add_work(Work::DeadlinesExtended, 1);
         while self.pending().is_some() && self.world.now() < deadline {
-            // The next request may be for the same blocks as the last, so the record begins anew for each.
+            // The next request may be for the same blocks as the last, so the record of progress begins anew for
+            // each.
             self.world.progress = Some(Progress::default());
             let (began, count) = (self.world.now(), self.world.guests.pending.len());
             let has_ended_one = |run: &Self| run.world.guests.pending.len() < count;
@@ -141,7 +160,7 @@ impl Run {
         Ok(waiting(self))
     }
 
-    /// A node stops dead, and I/O goes on long before anyone could know.
+    /// Checks that I/O goes on when a node is paused, long before the failure detector could report it.
     fn serve_beside_a_paused_node(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
         let has_no_guest = |&host: &HostId| world.guests.clients.values().all(|client| client.host != host);
@@ -155,8 +174,9 @@ impl Run {
         };
         let before = Arc::clone(world.head());
         match self.serve_while_paused(paused) {
-            // A report that was made in the storm may be ordered at any time, and two absent replicas are a stall
-            // by promise 4. The same trial is made once more, and then nothing excuses it.
+            // A report of a node's absence from the fault phase may be committed at any later time, and promise 4
+            // allows a stall when two replicas are absent. The same trial is then made once more, and nothing
+            // excuses a second failure.
             Err(Violation::WaitedForDetection { .. }) if has_lost_another(&before, &self.world, paused) => {
                 self.world.totals.add_work(Work::TrialsRepeated, 1);
                 self.world.suspend(paused, Thread::ALL, self.world.now());
@@ -173,8 +193,11 @@ impl Run {
         self.serve_beside(paused, |run| run.finish_beside_paused(paused))
     }
 
-    /// I/O has half a lease. Only if the seed's bounds cut it into too many rounds for that does it get the time of
-    /// those rounds. Then the node heartbeats again, so that no report can help, and no request may stand still.
+    /// Waits for the guests' requests beside a paused node, and describes one that has not ended in time.
+    ///
+    /// They get half a lease. That is extended only if the seed's bounds cut them into more round trips than fit
+    /// into it. The node then sends heartbeats again, so that no report of its absence can help, and every request
+    /// must keep sending new pieces.
     fn finish_beside_paused(&mut self, paused: HostId) -> Result<Option<String>, Violation> {
         let (lease, deadline) = (self.world.lease(), self.world.now() + time_to_serve_pending(&self.world));
         self.world.progress = Some(Progress::default());
@@ -198,7 +221,8 @@ impl Run {
         Ok(self.pending())
     }
 
-    /// `finish` waits for the I/O that has begun, and says what has not ended in time.
+    /// Issues a read and then a write on every disk while `silent` answers nothing. `finish` waits for the I/O that
+    /// has begun, and describes what has not ended in time.
     fn serve_beside(
         &mut self,
         silent: HostId,
@@ -225,8 +249,9 @@ impl Run {
         Ok(())
     }
 
-    /// After a blackout, a drive that cannot be checked waits for the one replica that shares all its writes (rejoin rule).
-    /// That excuses only the requests that touch such a slot.
+    /// Whether every waiting request touches a slot in which an unverified copy waits for `silent`. After a
+    /// blackout, a drive that cannot be checked must wait for the one replica that shares all its writes (rejoin
+    /// rule).
     fn awaits_only_verification_by(&self, silent: HostId) -> bool {
         let (world, node) = (&self.world, self.world.host(silent).node());
         let awaits = |slot| world.justified_waits().any(|(_, of, by)| of == slot && Some(by) == node);
@@ -252,21 +277,25 @@ impl Run {
         self.settle(Self::unfinished_io)
     }
 
-    /// Every guest that still runs reads its disk once more, and then a new guest does.
+    /// Has every virtual machine that still runs read its disk once more, and then has a new guest do the same.
     fn finish_vms(&mut self) -> Result<(), Violation> {
-        self.vms.iter_mut().for_each(|vms| vms.read_everything(&mut self.world));
+        if let Some(vms) = &mut self.vms {
+            vms.read_everything(&mut self.world);
+        }
         self.settle(|run| run.vms.as_ref()?.unanswered(&run.world))?;
-        self.vms.iter_mut().for_each(|vms| vms.replace_guests(&mut self.world));
+        if let Some(vms) = &mut self.vms {
+            vms.replace_guests(&mut self.world);
+        }
         self.settle(|run| run.vms.as_ref()?.unchecked(&run.world))
     }
 
-    /// Every coalesce and pending snapshot ends, and then every disk and snapshot still holds what it should.
+    /// Waits for every coalesce and pending snapshot, and then reads every disk and snapshot against the model.
     fn read_snapshot_load(&mut self) -> Result<(), Violation> {
         let Some(everything) = self.snapshot_load.as_ref().map(SnapshotLoad::everything) else {
             return Ok(());
         };
         let busy = |run: &Self| {
-            run.snapshot_load.as_ref()?.is_busy().then(|| "the archive's I/O has not ended".to_owned())
+            run.snapshot_load.as_ref()?.is_busy().then(|| "the snapshot load's I/O has not ended".to_owned())
         };
         let unfinished_jobs = |run: &Self| {
             run.world
@@ -276,7 +305,9 @@ impl Run {
                 .map(|disk| format!("{} needs background jobs: {disk:?}", disk.name))
         };
         self.settle(|run| busy(run).or_else(|| unfinished_jobs(run)))?;
-        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.free_disks(&mut self.world));
+        if let Some(snapshot_load) = &mut self.snapshot_load {
+            snapshot_load.free_disks(&mut self.world);
+        }
         self.settle(|run| {
             let restricted = run.world.head().disks().find(|disk| disk.access != Access::Anyone);
             let held = run.world.head().held_disks().next();
@@ -294,14 +325,17 @@ impl Run {
                 }
             }
         }
-        self.snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.rest(&mut self.world));
+        if let Some(snapshot_load) = &mut self.snapshot_load {
+            snapshot_load.rest(&mut self.world);
+        }
         Ok(())
     }
 
-    /// Waits until nothing is left to wait for, with an operator who does only what the design asks of one.
+    /// Runs until `waiting` has nothing left to describe, with an operator who does only what the design asks of
+    /// one.
     ///
-    /// Past the usual limit it waits only for as long as the seed's bounds need for the moves and the copying that
-    /// have been done, and only while each of the operator's visits finds more done than the last.
+    /// Past the usual timeout it waits only for as long as the seed's bounds need for the moves and the copying
+    /// that have been done, and only while each of the operator's looks finds more done than the last.
     fn settle(&mut self, waiting: impl Fn(&Self) -> Option<String>) -> Result<(), Violation> {
         let lease = self.world.lease();
         let mut limit = self.world.now() + lease * TIMEOUT_LEASES + self.world.setup.settings.grace;
@@ -321,7 +355,7 @@ impl Run {
             let bounded = usual + world.setup.time_to_hand_over(batches) + world.setup.time_to_copy(pages);
             let stands_still = mem::replace(&mut done, (batches, pages)) == done;
             is_extended |= world.now() >= usual;
-            if world.now() >= bounded || world.now() >= usual && stands_still {
+            if world.now() >= bounded || (world.now() >= usual && stands_still) {
                 return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
             }
         }
@@ -329,7 +363,8 @@ impl Run {
         Ok(())
     }
 
-    /// How many batches the balancer's bounds have needed for the handovers since then. No slot needs more than three.
+    /// How many batches the balancer's bounds have needed for the handovers since these counts were taken. No slot
+    /// needs more than three handovers, so a balancer that moves slots for ever earns no extra time.
     fn batches_since(&self, [handovers, batches]: [u64; 2]) -> u64 {
         let balancer = self.world.setup.tunings.group.balancer;
         let needed = 3 * self.world.head().slots().count() as u64;
@@ -338,12 +373,13 @@ impl Run {
         most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
     }
 
-    /// Takes a last resort that is called for, once. Says whether there was one.
+    /// Takes one last resort, if the simulator's own record shows that one is called for. Returns whether it took
+    /// any.
     fn intervene(&mut self) -> Result<bool, Violation> {
         self.scrub_rot();
-        self.snapshot_load
-            .iter_mut()
-            .for_each(|snapshot_load| snapshot_load.keep_disks_free(&mut self.world));
+        if let Some(snapshot_load) = &mut self.snapshot_load {
+            snapshot_load.keep_disks_free(&mut self.world);
+        }
         let Some(through) = self.take_quorum_status()? else { return Ok(false) };
         let world = &mut self.world;
         if needs_forced_quorum(world) && !self.has_forced_quorum {
@@ -370,7 +406,7 @@ impl Run {
         Ok(true)
     }
 
-    /// Asks any node about the voters, and returns which.
+    /// Asks a random node for the status of the voters, and returns which node it asked.
     fn take_quorum_status(&mut self) -> Result<Option<HostId>, Violation> {
         let world = &mut self.world;
         let nodes =
@@ -400,6 +436,7 @@ impl Run {
         }
     }
 
+    /// Describes unfinished I/O, an unclean disk, or whatever else keeps the cluster from having converged.
     fn unsteady(&self) -> Option<String> {
         self.unfinished_io().or_else(|| self.unclean()).or_else(|| unconverged(&self.world))
     }
@@ -423,7 +460,8 @@ impl Run {
         self.unopened_disks().next().map(|disk| format!("{} cannot be opened", disk.name))
     }
 
-    /// Of the disks that exist. One that was removed may take more zones to make anew than there are.
+    /// The main load's disks that exist and have no client. A removed disk is left out, because creating it again
+    /// may need more zones than remain.
     fn unopened_disks(&self) -> impl Iterator<Item = &Disk> {
         let plans = self.workload.disks.iter().enumerate();
         let unopened = plans.filter(|&(at, _)| self.workload.client(&self.world, at).is_none());
@@ -431,8 +469,9 @@ impl Run {
     }
 
     fn unclean(&self) -> Option<String> {
-        // Only a disk that is open gets clean, and the archive's are not. A seal pauses its guest until it
-        // is ordered, which may take an election, so the trials of hung nodes wait for it.
+        // Only an open disk gets a consistency check, and the snapshot load's disks are closed by now. Sealing a
+        // layer quiesces its disk until the seal is committed, which may take an election, so the trials of hung
+        // nodes wait for that too.
         let is_open = |id| self.workload.disks.iter().any(|plan| plan.id == Some(id));
         self.world
             .head()
@@ -441,7 +480,7 @@ impl Run {
             .map(|disk| format!("{} is not clean", disk.name))
     }
 
-    /// After a scrub, each node lists just the blocks that it cannot read back.
+    /// Describes a node whose list of damaged blocks differs from the blocks that its drive cannot read back.
     fn misreported_damage(&self) -> Option<String> {
         let world = &self.world;
         let may_be_damaged =
@@ -455,7 +494,7 @@ impl Run {
     }
 
     fn attached(&self) -> Option<String> {
-        // A dead process's proposal to attach may be ordered late, and nobody is left to undo that.
+        // A dead process's proposal to attach may be committed late, and nobody is left to undo that.
         let is_running = |session| {
             self.world.running().any(|host| self.world.host(host).sessions.last() == Some(&session))
         };
@@ -501,7 +540,8 @@ fn has_lost_another(before: &State, world: &World, paused: HostId) -> bool {
     world.nodes().any(|(host, node)| host != paused && has_left(node))
 }
 
-/// The voter-recovery rule lets voters wait for an operator only if one of them is gone, or has lost its log.
+/// Whether the voters wait for `force-quorum` and are entitled to. The voter-recovery rule allows that only if one
+/// of them is gone for good or has lost its log.
 fn needs_forced_quorum(world: &World) -> bool {
     let waits = |quorum_status: &paddock_consensus::QuorumStatus| {
         quorum_status.leader.is_none()
@@ -514,7 +554,7 @@ fn needs_forced_quorum(world: &World) -> bool {
 fn is_complete(world: &World) -> bool {
     world.nodes().all(|(host, node)| match world.head().member(node) {
         Some(member) if world.retired.contains(&host) => member.state == MemberState::Out,
-        // The last node of all keeps its voter, although it was removed, until others have joined.
+        // The last remaining node stays a voter, although it was removed, until others have joined.
         Some(member) if member.intent == Intent::Remove && member.state == MemberState::Out => {
             world.head().slots_of(node).next().is_none()
         }
@@ -539,7 +579,8 @@ fn has_lost_a_verifier(world: &World) -> bool {
     world.head().lost_slots().into_iter().all(has_lost_it)
 }
 
-/// A gateway that has seen a rollback, if a replica that it then needed has left its slot for good or was destroyed.
+/// A gateway that waits after a drive rollback for a replica that has left its slot for good or was destroyed. Only
+/// a restart ends that wait.
 fn stranded_gateway(world: &World) -> Option<HostId> {
     world.gateways_waiting_after_rollback().find(|&host| is_complete(world) && world.is_stranded(host))
 }

@@ -1,6 +1,6 @@
-//! Follows the log entry by entry, for loads that must know what became of an operator's commands.
+//! Reads the consensus log entry by entry, for loads that must know what became of an operator's commands.
 //!
-//! A command may be ordered late or be refused, so only the log says what happened.
+//! A command may be committed late, twice or not at all, or be refused, so only the log says what happened.
 
 use std::collections::BTreeSet;
 
@@ -8,13 +8,15 @@ use paddock_membership::{Event, ProposalId, State, View};
 
 pub(super) struct LogReader {
     state: State,
+    /// The proposals that have taken effect, so that a duplicate is not reported twice.
     ordered: BTreeSet<ProposalId>,
 }
 
 pub(super) enum LogStep {
     /// One more entry was applied to `earlier`, and these of its events took effect.
     Entry { earlier: Box<State>, events: Vec<Event> },
-    /// A process that starts may install entries that nobody showed, such as the founder's first.
+    /// Some entries were skipped. A starting process may install entries that no view has shown, such as the
+    /// founder's first.
     Gap,
 }
 
@@ -27,7 +29,7 @@ impl LogReader {
         &self.state
     }
 
-    /// Takes one step towards `head`. `None` once it is there.
+    /// Applies the next entry towards `head`. `None` once the reader has caught up.
     pub(super) fn advance(&mut self, head: &View) -> Option<LogStep> {
         if self.state.position() == head.position() {
             return None;

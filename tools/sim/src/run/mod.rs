@@ -1,7 +1,8 @@
-//! One seeded run: a storm of faults under load, then a calm in which everything must come right.
+//! One seeded run: a fault phase under load, and then a healing phase in which the cluster must converge.
 //!
-//! The seed draws everything: the cluster, the load, which kinds of fault there are at all, and how
-//! often. A run with few kinds goes deep where one with every kind would only thrash.
+//! The seed draws everything: the cluster, the load, which kinds of fault occur at all, and how often. This is
+//! swarm testing (Groce and others, 2012): a run with a few kinds of fault reaches deep states, where one with
+//! every kind would keep the cluster from doing anything.
 
 mod bounds;
 mod convergence;
@@ -76,8 +77,10 @@ struct Run {
     snapshot_load: Option<SnapshotLoad>,
     vms: Option<Vms>,
     nemesis: Nemesis,
+    /// How long faults are injected.
     fault_phase: Duration,
-    /// The operator vouches once in the calm, and once more after the cold start that larger stores take.
+    /// The operator may use `force-quorum` once in the healing phase, and once more after the cold start that
+    /// enlarges the stores.
     has_forced_quorum: bool,
 }
 
@@ -116,7 +119,7 @@ impl Run {
     }
 
     fn inject_faults(&mut self) -> Result<(), Violation> {
-        // Some storms break over a cluster that is still forming.
+        // In one run in eight, faults begin while the cluster is still forming.
         if !self.world.rng.one_in(8) {
             let formed =
                 |run: &Self| run.workload.is_running(&run.world) && run.world.head().voters().len() >= 3;
@@ -130,7 +133,7 @@ impl Run {
         Ok(())
     }
 
-    /// Says whether the condition came to hold in time.
+    /// Runs until the condition holds or the timeout passes, and returns whether it holds.
     fn wait(&mut self, timeout: Duration, mut holds: impl FnMut(&Self) -> bool) -> Result<bool, Violation> {
         let limit = self.world.now() + timeout;
         while !holds(self) {
@@ -142,15 +145,19 @@ impl Run {
         Ok(true)
     }
 
+    /// Steps the world until `limit`, showing each observation to the loads and the nemesis, and letting them act
+    /// when they are due.
     fn advance(&mut self, limit: Time) -> Result<(), Violation> {
         let Self { world, workload, snapshot_load, vms, nemesis, .. } = self;
         loop {
             while let Some(observation) = world.observations.pop_front() {
                 workload.observe(world, &observation);
-                snapshot_load
-                    .iter_mut()
-                    .try_for_each(|snapshot_load| snapshot_load.observe(world, &observation))?;
-                vms.iter_mut().try_for_each(|vms| vms.observe(world, &observation))?;
+                if let Some(snapshot_load) = snapshot_load {
+                    snapshot_load.observe(world, &observation)?;
+                }
+                if let Some(vms) = vms {
+                    vms.observe(world, &observation)?;
+                }
                 nemesis.observe(world, &observation)?;
             }
             let next_action = snapshot_load.iter().map(SnapshotLoad::due).chain(vms.iter().map(Vms::due));
@@ -162,8 +169,12 @@ impl Run {
                 return Ok(());
             }
             workload.act(world);
-            snapshot_load.iter_mut().for_each(|snapshot_load| snapshot_load.act(world));
-            vms.iter_mut().for_each(|vms| vms.act(world));
+            if let Some(snapshot_load) = snapshot_load {
+                snapshot_load.act(world);
+            }
+            if let Some(vms) = vms {
+                vms.act(world);
+            }
             nemesis.act(world, workload)?;
         }
     }
@@ -174,6 +185,7 @@ thread_local! {
     static PANIC: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
+/// Turns a panic into a violation, so that a broken invariant fails one seed and the others still run.
 fn catching_panics<T>(run: impl FnOnce() -> Result<T, Violation>) -> Result<T, Violation> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {

@@ -1,4 +1,4 @@
-//! Decides when faults strike and when they end. `strikes` says what each one does.
+//! The nemesis decides when faults begin and when they end. [`super::faults`] says what each fault does.
 
 use std::time::Duration;
 
@@ -47,7 +47,8 @@ const FAULTS: &[(Fault, u32)] = &[
     (Fault::LateRollback, 3),
 ];
 
-/// A duel is a run about one block, its writers and its moves, in which little else happens.
+/// The faults of [`crate::Feature::Duel`]: a run about one block, its writers and its moves, in which little else
+/// happens.
 const DUEL: &[(Fault, u32)] = &[
     (Fault::HeldTraffic, 24),
     (Fault::StrandedWrite, 12),
@@ -63,15 +64,17 @@ pub(super) struct Nemesis {
     pub(super) rng: Rng,
     pub(super) actions: EventQueue<Action>,
     faults: Vec<(Fault, u32)>,
-    /// The longest wait between two faults, and the longest that one lasts.
+    /// The longest wait between two faults.
     gap: Duration,
+    /// The longest that one fault lasts.
     longest: Duration,
-    /// One new state in so many draws a fault at once, since changes are when things go wrong.
+    /// One new state in this many triggers a fault at once, since most bugs need a fault in the middle of a change.
     fault_on_change: u32,
-    /// Whether a node may lose data before the last loss is made good.
+    /// Whether a node may lose data before the previous loss is repaired, which is more than the design survives.
     pub(super) allows_second_loss: bool,
-    /// Whom the next fault prefers.
+    /// The host that the next fault hits, if that host is eligible for it.
     pub(super) target: Option<HostId>,
+    /// Numbers the link faults and the interceptors, so that [`Action::Clear`] can name one.
     pub(super) last_fault_id: u64,
     duel: bool,
     is_injecting: bool,
@@ -79,10 +82,12 @@ pub(super) struct Nemesis {
 
 #[derive(Debug)]
 pub(super) enum Action {
-    /// Any fault, and the next one after it.
+    /// Injects a random fault, and schedules the next.
     NextFault,
-    /// Any fault, or the one given, aimed at a host.
+    /// Injects the given fault or a random one, at the given host or a random one.
     Inject(Option<Fault>, Option<HostId>),
+    /// The second half of [`Fault::Rollback`]: puts back the copy `to`. If the node may not lose data yet, this is
+    /// tried again later.
     RollBack {
         host: HostId,
         to: Box<Media>,
@@ -94,6 +99,7 @@ pub(super) enum Action {
         to: Box<Media>,
         partner: HostId,
     },
+    /// Ends the link fault or the interceptor with this number.
     Clear(u64),
     Start(HostId),
     TrueClock(HostId),
@@ -132,11 +138,12 @@ impl Nemesis {
         trace!(
             world,
             Events,
-            "{fault_phase:?} of {faults:?}; gap {gap:?}, longest {longest:?}, ambush {fault_on_change}, reckless {allows_second_loss}"
+            "{fault_phase:?} of {faults:?}; gap {gap:?}, longest {longest:?}, fault on change {fault_on_change}, second losses {allows_second_loss}"
         );
         nemesis
     }
 
+    /// Adds the faults of [`crate::Feature::FullDrives`].
     pub(super) fn fill_drives(&mut self) {
         self.faults.push((Fault::FullDrive, 6));
         if self.rng.one_in(2) {
@@ -147,7 +154,8 @@ impl Nemesis {
     pub(super) fn begin(&mut self, world: &mut World) {
         self.is_injecting = true;
         self.actions.at(world.now(), Action::NextFault);
-        // Consistency checks and resyncs tidy up within moments, and would hide most of what can go wrong before they have.
+        // Consistency checks and resyncs repair differences within moments, which would hide most bugs in reading
+        // replicas that differ. So some runs intercept them for the whole fault phase.
         for traffic in [Traffic::ConsistencyChecks, Traffic::ResyncData] {
             if self.rng.one_in(if self.duel { 2 } else { 8 }) {
                 let everyone = Vec::from_iter(world.all());
@@ -156,7 +164,8 @@ impl Nemesis {
         }
     }
 
-    /// No more faults, and no more mending: that is now up to the caller.
+    /// Stops injecting faults, and drops the actions that would have ended the current ones. The caller must end
+    /// those.
     pub(super) fn end(&mut self) {
         (self.is_injecting, self.actions) = (false, EventQueue::new());
     }
@@ -189,7 +198,7 @@ impl Nemesis {
                 self.roll_back_late(world, host, *to, partner)
             }
             Some(Action::Clear(link_fault)) => {
-                trace!(world, Events, "obstacle {link_fault} is cleared");
+                trace!(world, Events, "fault {link_fault} is cleared");
                 world.network.clear(link_fault);
                 let held = world.interceptors.remove(&link_fault).filter(|_| !self.rng.one_in(3));
                 world.forward(held.map(|interceptor| interceptor.held).unwrap_or_default());

@@ -1,4 +1,5 @@
-//! The load: a few disks whose guests read, write, zero and probe, and move from gateway to gateway.
+//! The main load: a few disks whose guests read, write, zero and ask for block status, and move from gateway to
+//! gateway.
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -18,11 +19,13 @@ pub(super) struct Workload {
     rng: Rng,
     actions: EventQueue<Action>,
     pub(super) disks: Vec<Plan>,
+    /// The weight of each kind of operation.
     mix: [(Kind, u32); 4],
+    /// How many operations each client keeps under way.
     depth: usize,
     /// The longest wait between an answer and the next operation.
     max_think_time: Duration,
-    /// After one answer in so many, the guest closes its disk and opens it anywhere.
+    /// After one answer in this many, the guest closes its disk and opens it on a random host.
     move_host: u32,
     pub(super) activity: Activity,
 }
@@ -30,7 +33,7 @@ pub(super) struct Workload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Activity {
     Busy,
-    /// Disks are kept open, and get no operations but those that are asked for.
+    /// Disks are kept open, but get only the operations that the healing phase issues.
     Idle,
     Closed,
 }
@@ -42,9 +45,10 @@ pub(super) struct Plan {
     size: u64,
     /// `None` until the disk exists.
     pub(super) id: Option<DiskId>,
-    /// Ranges of sectors. They are few and small, so that operations meet.
+    /// The ranges of sectors that the guest uses. They are few and small, so that operations often overlap.
     pub(super) patches: Vec<Range<u64>>,
-    /// The block that a stream of writes round the first object has come to.
+    /// With [`crate::Feature::Streams`], the next block of the sequential writes that cycle through the first
+    /// object.
     stream: Option<u64>,
 }
 
@@ -69,7 +73,7 @@ impl Workload {
         let depth = rng.pick(&[1, 1, 2, 4, 8]);
         let operations = rng.pick(if duel { &[100, 250, 500] } else { &[40, 100, 250] })
             * u32::try_from(fault_phase.as_micros().div_ceil(world.lease().as_micros() * 10))
-                .expect("storms are short");
+                .expect("runs are short");
         let mix = [
             (Kind::Read, rng.pick(if duel { &[8, 40, 200] } else { &[2, 8, 24] })),
             (Kind::Write, 8),
@@ -78,8 +82,10 @@ impl Workload {
         ];
         let streams = u32::try_from(depth * disks.len()).expect("there are few");
         let mut actions = EventQueue::new();
-        (0..disks.len()).for_each(|disk| actions.at(Time::ZERO, Action::EnsureClient(disk)));
-        // A span of any scale is an eighth of the longest, on average.
+        for disk in 0..disks.len() {
+            actions.at(Time::ZERO, Action::EnsureClient(disk));
+        }
+        // `any_scale` gives about an eighth of its argument on average, hence the factor of 8.
         let max_think_time = fault_phase * streams * 8 / operations;
         Self {
             move_host: rng.pick(&[0, 0, 100, 15]),
@@ -97,7 +103,7 @@ impl Workload {
         self.actions.at(Time::ZERO, Action::Limit);
     }
 
-    /// Most writes to the first disk follow one another, and its reads cover all that they wrote.
+    /// Makes most writes to the first disk sequential, and lets its reads cover the whole object that they write.
     pub(super) fn stream(&mut self, world: &World) {
         self.disks[0].stream = Some(0);
         self.disks[0].patches.push(world.guests.sectors.of_blocks(0..OBJECT_BLOCKS.into()));
@@ -112,7 +118,7 @@ impl Workload {
         (0..self.disks.len()).all(|disk| self.client(world, disk).is_some())
     }
 
-    /// The client of the disk's present claim, if that has one.
+    /// The client that was admitted under the disk's current claim, if there is one.
     pub(super) fn client(&self, world: &World, disk: usize) -> Option<ClientId> {
         let disk = world.head().disk(self.disks[disk].id?)?;
         let is_current = |client: &Client| {
@@ -147,7 +153,9 @@ impl Workload {
     pub(super) fn observe(&mut self, world: &mut World, observation: &Observation) {
         match *observation {
             Observation::Opened(id, Ok(())) => {
-                (0..self.depth).for_each(|_| self.actions.at(world.now(), Action::Issue(id)));
+                for _ in 0..self.depth {
+                    self.actions.at(world.now(), Action::Issue(id));
+                }
             }
             Observation::Done { ref operation, result: Err(IoError::Fenced), .. } => {
                 world.close(operation.client)
@@ -198,7 +206,7 @@ impl Workload {
         Some(sectors..end)
     }
 
-    /// Soon opens the disk on any host but `avoided`, whether or not it has a guest already.
+    /// Schedules an open of the disk on any host but `avoided`, whether or not the disk has a guest already.
     pub(super) fn open_elsewhere(&mut self, world: &World, disk: DiskId, avoided: Option<HostId>) {
         let hosts = world.running().filter(|&host| Some(host) != avoided);
         if let (Some(disk), Some(host)) =
@@ -208,7 +216,8 @@ impl Workload {
         }
     }
 
-    /// The limits bind in a burst, but hold no request for as long as the checks of progress wait.
+    /// Gives a random disk new limits. They are tight enough to delay a burst, but never delay a request for as
+    /// long as the liveness checks wait.
     fn limit(&mut self, world: &mut World) {
         let plan = self.rng.pick(&self.disks);
         let through = self.rng.any(world.nodes().filter(|&(host, _)| world.takes_guests(host)));
@@ -223,6 +232,8 @@ impl Workload {
         world.command(host, Command::LimitDisk { disk, limits });
     }
 
+    /// Creates the disk if it is missing, closes the clients that are no longer wanted, and opens one if there is
+    /// none.
     fn ensure_client(&mut self, world: &mut World, at: usize) {
         let plan = &mut self.disks[at];
         if plan.id.is_some_and(|id| world.head().disk(id).is_none()) {
@@ -243,11 +254,11 @@ impl Workload {
         if self.activity != Activity::Busy {
             let unwanted = |&(&id, client): &(&ClientId, &Client)| {
                 self.activity == Activity::Closed
-                    || Some(id) != current && (client.admission.is_some() || current.is_some())
+                    || (Some(id) != current && (client.admission.is_some() || current.is_some()))
             };
-            Vec::from_iter(clients().filter(unwanted).map(|(&id, _)| id))
-                .into_iter()
-                .for_each(|id| world.close(id));
+            for id in Vec::from_iter(clients().filter(unwanted).map(|(&id, _)| id)) {
+                world.close(id);
+            }
         }
         self.operate(world, at, id, current.is_some());
         if current.is_none()
@@ -258,7 +269,8 @@ impl Workload {
         }
     }
 
-    /// The operator readmits a barred host, and in the storm does not always wait for the hold on a disk with no guest.
+    /// Readmits a barred host. During the fault phase it may also take over a disk that has no guest, instead of
+    /// waiting for its hold.
     fn operate(&mut self, world: &mut World, at: usize, disk: DiskId, has_guest: bool) {
         let name = &self.disks[at].name;
         if let Some(host) = self.rng.any(world.head().barred_hosts(name)) {
@@ -271,7 +283,8 @@ impl Workload {
         }
     }
 
-    /// A disk has one client at a time on each host, so that its operations there have one order.
+    /// Opens the disk, unless it is open on this host already. One client for each host gives the operations there
+    /// a single order.
     fn open(&mut self, world: &mut World, disk: usize, host: HostId) {
         let Plan { id: Some(id), ref name, .. } = self.disks[disk] else { return };
         let taken = world.guests.clients.values().any(|client| client.disk == id && client.host == host);

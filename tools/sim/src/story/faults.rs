@@ -1,4 +1,4 @@
-//! What can be done to the cluster of a story.
+//! The faults that a story can inject into its cluster.
 
 use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, ObjectId, Time};
@@ -8,7 +8,7 @@ use crate::host::{Input, Media, ToReplica, locate};
 use crate::totals::Fault;
 use crate::world::Interceptor;
 
-/// Traffic that is being held back.
+/// Names traffic that is being intercepted, for [`Cluster::release`] or [`Cluster::lose`].
 #[derive(Clone, Copy, Debug)]
 pub struct Interception(u64);
 
@@ -17,7 +17,7 @@ pub struct Interception(u64);
 pub struct Backup(Media);
 
 impl Backup {
-    /// The same folder with another's store. The log of events stays.
+    /// This folder with the store of `other`. The consensus log stays as it is.
     #[must_use]
     pub fn with_store_of(self, other: Self) -> Self {
         Self(Media { device: other.0.device, ..self.0 })
@@ -25,7 +25,7 @@ impl Backup {
 }
 
 impl Cluster {
-    /// Holds back what these hosts send to those, from now until it is released or lost.
+    /// Intercepts this kind of traffic from the hosts `from` to the hosts `to`, until it is released or lost.
     pub fn intercept(&mut self, traffic: Traffic, from: &[HostId], to: &[HostId]) -> Interception {
         self.interceptions += 1;
         self.world.interceptors.insert(
@@ -39,17 +39,18 @@ impl Cluster {
         self.intercept(traffic, &self.everyone(), &self.everyone())
     }
 
+    /// Whether any message has been intercepted yet.
     pub fn has_intercepted(&self, interception: Interception) -> bool {
         !self.world.interceptors[&interception.0].held.is_empty()
     }
 
-    /// What was held arrives now.
+    /// Ends the interception, and delivers the intercepted messages.
     pub fn release(&mut self, interception: Interception) {
         let interceptor = self.world.interceptors.remove(&interception.0).expect("it is still held");
         self.world.forward(interceptor.held);
     }
 
-    /// What was held never arrives.
+    /// Ends the interception, and drops the intercepted messages.
     pub fn lose(&mut self, interception: Interception) {
         self.world.interceptors.remove(&interception.0);
     }
@@ -62,19 +63,21 @@ impl Cluster {
         self.world.hang_drive(node, Time::NEVER);
     }
 
-    /// Ends a pause, or a hang of the disk.
+    /// Ends a pause of the host's threads, or a hang of its drive.
     pub fn resume(&mut self, host: HostId) {
         self.world.suspend(host, Thread::ALL, self.world.now());
         self.world.hang_drive(host, self.world.now());
     }
 
-    /// Returns once the process has ended.
+    /// Stops a process, and waits until it has ended.
     pub fn stop(&mut self, host: HostId, ending: Ending) {
         self.stop_all(&[host], ending);
     }
 
     pub fn stop_all(&mut self, hosts: &[HostId], ending: Ending) {
-        hosts.iter().for_each(|&host| self.world.stop(host, ending));
+        for &host in hosts {
+            self.world.stop(host, ending);
+        }
         self.wait_until(|cluster| hosts.iter().all(|&host| !cluster.world.host(host).is_running()));
     }
 
@@ -83,13 +86,13 @@ impl Cluster {
         self.world.stop(host, Ending::Goodbye);
     }
 
-    /// Does not wait for the process to do anything.
+    /// Starts a process, and does not wait for it to do anything.
     #[track_caller]
     pub fn launch(&mut self, host: HostId) {
         self.world.start(host).unwrap_or_else(|violation| panic!("{violation}"));
     }
 
-    /// Starts a node, and waits until it has returned and takes requests.
+    /// Starts a node, and waits until it has rejoined and takes requests.
     #[track_caller]
     pub fn start(&mut self, node: HostId) {
         self.launch(node);
@@ -117,13 +120,13 @@ impl Cluster {
         self.world.setup.capacity_bytes = usual;
     }
 
-    /// Another program fills the node's file system at a stroke. The node keeps its ballast.
+    /// Another program fills the node's file system at once. The node keeps its overflow area.
     pub fn fill_drive(&mut self, node: HostId) {
         self.world.totals.add_fault(Fault::FullDrive);
         self.world.fill_drive(node, Fault::FullDrive, 0);
     }
 
-    /// The same, and the node's ballast is used up as well.
+    /// As [`Self::fill_drive`], and the node's overflow area is used up as well.
     pub fn exhaust_drive(&mut self, node: HostId) {
         self.world.totals.add_fault(Fault::ExhaustedDrive);
         self.world.fill_drive(node, Fault::ExhaustedDrive, 0);
@@ -144,7 +147,8 @@ impl Cluster {
         self.world.destroy(node);
     }
 
-    /// A wiped node's first start fails after it has labelled the drive, so that its next start finds a ruined store.
+    /// Makes a wiped node's first start fail just after it has written the superblock, so that its next start finds
+    /// an unusable store.
     #[track_caller]
     pub fn interrupt_formatting(&mut self, node: HostId) {
         self.world.interrupt_formatting(node);
@@ -160,13 +164,13 @@ impl Cluster {
         assert!(self.world.replace_media(node, backup.0, true), "the node has not joined");
     }
 
-    /// Puts the node back, with its memory, to how it is in `earlier`: a cluster that has been told the same story
-    /// up to that moment.
+    /// Reverts the node, with its memory, to its state in `earlier`: a second cluster that has played the same
+    /// story up to that moment.
     pub fn revert(&mut self, node: HostId, earlier: Cluster) {
         self.world.revert(node, earlier.world);
     }
 
-    /// Garbles the node's copy of the block, and restarts it so that no cache hides that.
+    /// Corrupts the node's copy of the block, and restarts the node so that no cache hides that.
     #[track_caller]
     pub fn corrupt_block(&mut self, node: HostId, block: Block) {
         self.stop(node, Ending::PowerLoss);
@@ -187,7 +191,7 @@ impl Cluster {
         self.world.put_corrupt(node, device, page);
     }
 
-    /// Garbles the page that has the block's stamp, behind the running node's back.
+    /// Corrupts the page that holds the block's stamp, while the node runs.
     #[track_caller]
     pub fn corrupt_stamps(&mut self, node: HostId, block: Block) {
         let (sound, disk) =

@@ -1,4 +1,6 @@
-//! What the guests of a story do. They write a word to a block, and read one back; zeroes read as "".
+//! What the guests of a story do.
+//!
+//! A guest writes a word such as "monday" to a block, and reads a word back. A block of zeroes reads as "".
 
 use paddock_gateway::{ClientId, Ending, IoError, OpenError};
 use paddock_membership::{ClientIdentity, Command};
@@ -41,7 +43,7 @@ impl Cluster {
         self.opened[&guest.client].clone().map(|()| guest)
     }
 
-    /// Until it is answered, all that the guest can do is give up.
+    /// Sends an open, and does not wait. Until [`Self::finish_open`], all that the guest can do is close.
     #[track_caller]
     pub fn begin_open(&mut self, gateway: HostId, block: Block) -> Guest {
         let name = self.disk(block).name.clone();
@@ -73,7 +75,7 @@ impl Cluster {
         Guest { client, identity: self.world.guests.clients[&client].identity, gateway }
     }
 
-    /// Opens the disk by force. Whoever had it is not told, and finds out when it can.
+    /// Takes the disk over, and opens it on `gateway`. The former owner is not told, and finds out when it can.
     #[track_caller]
     pub fn take_over(&mut self, gateway: HostId, block: Block) -> Guest {
         self.command(Command::TakeOver { disk: block.disk });
@@ -93,7 +95,8 @@ impl Cluster {
         }
     }
 
-    /// Returns the same block of the clone. That must not have been written since the snapshot.
+    /// Clones a snapshot, and returns the same block of the clone. The block must not have been written since the
+    /// snapshot.
     pub fn clone_disk(&mut self, block: Block, snapshot: &str, name: &str) -> Block {
         self.command(Command::Clone { disk: block.disk, snapshot: snapshot.into(), name: name.into() });
         self.wait_until(|cluster| cluster.state().disk_named(name).is_some());
@@ -183,7 +186,8 @@ impl Cluster {
         self.answers.contains_key(&operation.0)
     }
 
-    /// Waits long enough for any retry, and too short for any lease to end. Says whether that was in vain.
+    /// Whether the operation is still unanswered after a quarter of a lease. That is long enough for any retry, and
+    /// too short for any lease to end.
     #[track_caller]
     pub fn stalls(&mut self, operation: Pending) -> bool {
         !self.comes_within(self.lease() / 4, |cluster| cluster.has_ended(operation))
@@ -196,7 +200,7 @@ impl Cluster {
         self.world.values(block.number, &found).map(|values| self.word(values[0]))
     }
 
-    /// Lets time pass until the node has this word on its disk.
+    /// Runs until the node has this word durably on its drive.
     #[track_caller]
     pub fn wait_for_copy(&mut self, node: HostId, block: Block, word: &'static str) {
         let began = self.age();
@@ -206,7 +210,7 @@ impl Cluster {
         }
     }
 
-    /// Asks one node for the block, as a gateway at this epoch would, and takes its word alone.
+    /// Reads the block from one node alone, as a gateway at this epoch would ask for it.
     #[track_caller]
     pub fn read_at(&mut self, node: HostId, block: Block, epoch: Epoch) -> Result<&'static str, Refusal> {
         let disk = self.state().disk(block.disk).expect("the disk exists");

@@ -11,9 +11,9 @@ use crate::guest::Value;
 use crate::host::{Input, Link, locate};
 use crate::network::Lane;
 
-/// No host is started this often, so replies to this life of it are dropped.
+/// A process number that no host ever reaches, so that replies addressed to it are dropped.
 const NO_PROCESS: usize = 1 << 20;
-/// Far above the tags of guests' writes.
+/// The first tag of a forged write. It is far above the tags of guests' writes.
 const FIRST_TAG: u64 = 1 << 60;
 
 /// A write of one block that no honest gateway would send.
@@ -112,8 +112,8 @@ impl Cluster {
         self.world.probe(node, link, request);
     }
 
-    /// Proposes any event in the name of `gateway`, and does not wait for it. The group layer of an honest
-    /// process refuses to send what its role may not propose, so such an event is dropped here, as a voter would drop it.
+    /// Proposes any event in the name of `gateway`, and does not wait for it. An honest process refuses to send an
+    /// event that its role may not propose, so such an event is dropped here, as a voter would drop it.
     pub fn propose_as(&mut self, gateway: HostId, event: Event) {
         if event.is_allowed_from(Peer::Gateway(GatewayId::of(&self.world.host(gateway).name))) {
             self.world.enqueue(gateway, Input::propose(event));

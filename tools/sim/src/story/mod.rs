@@ -45,7 +45,7 @@ use crate::trace::{Detail, Trace};
 pub use crate::world::{Ending, Traffic};
 use crate::world::{Observation, World};
 
-/// How long anything may take.
+/// How much simulated time any wait may take.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Describes a cluster. Unless told otherwise it has three nodes in three zones, two gateways of their
@@ -53,6 +53,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, Debug)]
 pub struct Sim(Setup);
 
+/// A running simulated cluster, which a story drives.
 pub struct Cluster {
     world: World,
     /// What each write wrote, by its tag.
@@ -104,7 +105,8 @@ impl Sim {
         Self(Setup { drive_delay, ..self.0 })
     }
 
-    /// An audit recovers the replicas' stores, which is too slow for every write of a long story.
+    /// Audits the copies of only one write in this many. An audit recovers the replicas' stores, which is too slow
+    /// for every write of a long story.
     #[must_use]
     pub fn auditing_one_write_in(self, audit_gap: u32) -> Self {
         Self(Setup { audit_gap, ..self.0 })
@@ -116,7 +118,7 @@ impl Sim {
         self
     }
 
-    /// Returns once the cluster has formed and filled its voters.
+    /// Starts the cluster, and returns once it has formed and has all its voters.
     pub fn start(self) -> Cluster {
         let detail =
             std::env::var("PADDOCK_TRACE").ok().and_then(|detail| Detail::from_str(&detail, true).ok());
@@ -162,7 +164,7 @@ impl Cluster {
         self.world.add_node(Some(format!("spare{}", self.world.hosts.len())))
     }
 
-    /// Counts from 1.
+    /// The standalone gateway with this number, counting from 1.
     pub fn gateway(&self, number: usize) -> HostId {
         HostId(self.world.setup.nodes + number - 1)
     }
@@ -185,7 +187,7 @@ impl Cluster {
             .find(|&node| self.control(node).is_some_and(|control| control.leader() == Some(self.id(node))))
     }
 
-    /// `None` unless the host runs.
+    /// The host's consensus machine. `None` unless the host runs.
     pub fn control(&self, host: HostId) -> Option<&paddock_consensus::Control> {
         self.world.host(host).process.as_ref().map(|process| process.control.machine())
     }
@@ -208,7 +210,7 @@ impl Cluster {
         self.world.host(host).control_bytes
     }
 
-    /// The size of the file in which the node keeps the events and the epochs.
+    /// The size of the node's consensus log file.
     pub fn log_bytes(&self, node: HostId) -> usize {
         self.world.host(node).media.file.len()
     }
@@ -229,7 +231,7 @@ impl Cluster {
         self.state().slot(self.slot_id(block)).expect("a disk's slots are in use")
     }
 
-    /// The old replicas.
+    /// The block's three replicas. During a move these include the outgoing replica, and not the incoming one.
     pub fn replicas(&self, block: Block) -> [HostId; 3] {
         self.slot(block).old_replicas().map(|node| self.world.host_of(node))
     }
@@ -296,7 +298,7 @@ impl Cluster {
         self.comes_within(span, |_| false);
     }
 
-    /// Stops at the very step that makes the condition hold.
+    /// Runs until the very step that makes the condition hold. Panics if it does not come to hold in time.
     #[track_caller]
     pub fn wait_until(&mut self, holds: impl FnMut(&Self) -> bool) {
         assert!(
@@ -320,6 +322,7 @@ impl Cluster {
         self.world.audit_everything().unwrap_or_else(|violation| panic!("{violation}"));
     }
 
+    /// Runs until the condition holds or `span` has passed, and returns whether it holds.
     #[track_caller]
     pub fn comes_within(&mut self, span: Duration, mut holds: impl FnMut(&Self) -> bool) -> bool {
         let limit = self.world.now() + span;

@@ -1,7 +1,7 @@
-//! The simulator's own record of who was away and which voters restarted.
+//! The simulator's own record of which nodes were away, and which heartbeats reached which voters.
 //!
-//! Condition 4 of promise 7 is judged from this record. It must not ask the state which copies are unverified,
-//! because a cluster that failed to wait would then excuse its own stale reads.
+//! Condition 4 of promise 7 is judged from this record. It must not ask the replicated state which copies are
+//! unverified, because a cluster that failed to wait would then excuse its own stale reads.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,44 +17,52 @@ use crate::host::HostId;
 pub(super) struct Absences {
     /// Since when the cluster has known that each node is missing writes, until it is `Up` again.
     behind_since: BTreeMap<NodeId, Time>,
-    /// When each process started, and when it stopped.
+    /// When each process started.
     starts: BTreeMap<Session, Time>,
+    /// When each process stopped.
     stops: BTreeMap<Session, Time>,
     /// For each process of a node, when the network last delivered one of its heartbeats to each voter's process.
     heartbeats: BTreeMap<Session, BTreeMap<Session, Time>>,
     /// The heartbeats that came in order, from a process of a node to a voter's process.
     series: BTreeMap<(Session, Session), Series>,
-    /// The first position that each process installed which held its own return, and the latest term that it installed.
+    /// For each process, the first position that it installed which included its own rejoin, and the latest term
+    /// that it installed.
     installed_rejoins: BTreeMap<Session, (Position, u64)>,
     /// When each process first had a heartbeat answered by each host.
     answers: BTreeMap<(Session, HostId), Time>,
-    /// Each node that has left or returned again, with the epoch of the return before that.
+    /// Each node that has left or rejoined again, with the epoch of the rejoin before that.
     departures: BTreeSet<(NodeId, Epoch)>,
-    /// The processes whose departure was logged together with a watermark, and until when that watermark's author had heard them.
+    /// The processes whose departure was logged together with a watermark, and until when the proposer of that
+    /// watermark had heard them.
     final_watermarks: BTreeMap<Session, Time>,
     /// Those of them that said goodbye, with a watermark that the log took.
     goodbyes: BTreeSet<Session>,
-    /// The processes that said, as they returned, that the voters remembered their predecessor.
+    /// The processes that said, as they rejoined, that the voters remembered their predecessor's heartbeats.
     remembered: BTreeSet<Session>,
-    /// When each node last returned without some of its data.
+    /// When each node last rejoined without some of its data.
     rejoins_with_loss: BTreeMap<NodeId, Time>,
 }
 
+/// The heartbeats that one process has delivered, in order, to one voter's process.
 #[derive(Debug)]
 struct Series {
     count: u32,
-    /// When the network delivered the first, and the latest.
+    /// When the network delivered the first of them.
     first: Time,
+    /// When the network delivered the latest.
     latest: Time,
     /// When the latest was sent, by the sender's clock.
     sent: Time,
-    /// One of them came from a log that held the voter's return, so it cannot have outlived a blackout.
+    /// The sender's log included the voter's rejoin, so the heartbeat was sent after that and cannot be a leftover
+    /// from before a blackout.
     follows_rejoin: bool,
 }
 
 impl Series {
+    /// Whether these heartbeats prove that their sender was running, as opposed to having been delayed in the
+    /// network.
     fn shows_a_live_process(&self, beat: Duration) -> bool {
-        self.follows_rejoin || self.count >= 3 && self.latest - self.first >= beat
+        self.follows_rejoin || (self.count >= 3 && self.latest - self.first >= beat)
     }
 }
 
@@ -78,7 +86,7 @@ impl World {
         }
     }
 
-    /// The network delivers a heartbeat, or the answer to one.
+    /// Records that the network has delivered a heartbeat, or the answer to one.
     pub(super) fn note_heartbeat(&mut self, beat: &Beat, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
         if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
@@ -116,7 +124,7 @@ impl World {
         })
     }
 
-    /// Call this after the epoch's returns have been judged.
+    /// Updates which nodes are known to be missing writes. Call this after the epoch's rejoins have been judged.
     pub(super) fn follow_absences(&mut self, earlier: &State, head: &State) {
         let now = self.now();
         for (node, member) in head.members() {
@@ -132,10 +140,12 @@ impl World {
         if let Event::Arrive(arrival) = event {
             let node = NodeId::of(&arrival.name);
             let has_ended = |&epoch: &Epoch| head.member(node).is_some_and(|it| it.rejoin_epoch != epoch);
-            self.absences.departures.extend(arrival.follows.filter(has_ended).map(|epoch| (node, epoch)));
+            if let Some(epoch) = arrival.follows.filter(has_ended) {
+                self.absences.departures.insert((node, epoch));
+            }
         }
         match *event {
-            // The node may leave or return again in the same entry, so that no state shows it `Up`.
+            // The node may leave or rejoin again in the same entry, so that no state shows it `Up`.
             Event::CaughtUp { node, rejoin_epoch } => {
                 let is_current = earlier.member(node).is_some_and(|it| it.rejoin_epoch == rejoin_epoch);
                 if is_current
@@ -161,7 +171,9 @@ impl World {
                 if cause == Departure::Goodbye && is_taken {
                     self.absences.goodbyes.insert(member.session);
                 }
-                self.absences.final_watermarks.extend(heard_until.map(|until| (member.session, until)));
+                if let Some(until) = heard_until {
+                    self.absences.final_watermarks.insert(member.session, until);
+                }
             }
             // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
             Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard.is_some() => {
@@ -181,10 +193,12 @@ impl World {
         self.absences.behind_since.get(&node).is_some_and(|&since| since < time)
     }
 
-    /// Whether the drive with which the node returns was checked against no heartbeat from just before `time`, or later.
+    /// Whether the drive with which the node rejoins was checked against no heartbeat from just before `time`, or
+    /// later.
     ///
-    /// A voter's word that it remembers the node is not enough. The network must have delivered such a heartbeat to a
-    /// process that could still tell the returning one, or to the leader that logged the node's departure.
+    /// A voter's claim that it remembers the node is not enough. The network must have delivered such a heartbeat
+    /// to a process that was still running when the node restarted, or to the leader that logged the node's
+    /// departure.
     pub(super) fn is_forgotten(&self, node: NodeId, time: Time, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
         let Absences { starts, stops, final_watermarks, remembered, .. } = &self.absences;
@@ -195,9 +209,13 @@ impl World {
         was.session != is.session && heard.is_none_or(|heard| time - heard > self.lease() * 13 / 8)
     }
 
-    /// Whether the drive with which the node returns can certainly be checked. It is the same process, or it said goodbye
-    /// with its watermark, or every other voter ran throughout, heard it until it stopped, and promptly answered its successor.
-    /// Each must have had three of its heartbeats over an interval, or one that followed its own return (rejoin rule).
+    /// Whether the drive with which the node rejoins can certainly be checked, so that waiting for a verifier would
+    /// be a bug.
+    ///
+    /// That is so if it is the same process, or the process said goodbye with its watermark. It is also so if every
+    /// other voter ran throughout, heard the process until it stopped, and promptly answered its successor. Each
+    /// such voter must have had three of its heartbeats over an interval, or one that followed the voter's own
+    /// rejoin (rejoin rule).
     pub(super) fn is_surely_remembered(&self, node: NodeId, earlier: &State, head: &State) -> bool {
         let Some((was, is)) = earlier.member(node).zip(head.member(node)) else { return false };
         let Absences { starts, stops, series, answers, goodbyes, .. } = &self.absences;

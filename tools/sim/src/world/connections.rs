@@ -1,4 +1,4 @@
-//! What a gateway's front end knows of its clients: which connections are alive, and which processes still run.
+//! Stands in for a gateway's front end: it knows which connections are alive, and which client processes still run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use crate::host::{HostId, Input, ToGateway};
 pub(crate) struct Connections {
     by_id: BTreeMap<ClientId, Connection>,
     running: BTreeSet<ClientIdentity>,
-    /// Processes that closed an open disk and ended, each with the gateway process that saw it.
+    /// The client processes that closed an open disk and ended, each with the gateway process that saw the close.
     closed: BTreeMap<ClientIdentity, (HostId, usize)>,
     /// Clients that have given a connection up. If a gateway notices that only after they have reconnected, it must
     /// assume that they have lost one of several connections, and wait for them even after they close another.
@@ -34,7 +34,7 @@ enum State {
     Dead,
 }
 
-/// A process of its own, named after the number that the simulator knows it by.
+/// The identity of a client that is a process of its own, made from the simulator's number for that client.
 pub(crate) fn process_identity(number: u64) -> ClientIdentity {
     ClientIdentity::Process { boot: 0, pid: number.try_into().expect("runs are short") }
 }
@@ -68,7 +68,7 @@ impl World {
         }
     }
 
-    /// The client gives a connection up without a word to the gateway.
+    /// The client gives a connection up without the gateway noticing.
     pub(crate) fn abandon_connection(&mut self, id: ClientId) {
         if let Some(connection) = self.connections.by_id.get_mut(&id) {
             connection.state = State::Dead;
@@ -102,7 +102,7 @@ impl World {
         self.forget_exited(host, id);
     }
 
-    /// The front end probes a connection that the gateway doubts. A dead one never answers.
+    /// Probes a connection that the gateway suspects of being dead. A dead one never answers.
     pub(super) fn probe_connection(&mut self, id: ClientId, raised_by: ClientId) {
         if let Some(&Connection { host, state: State::Open, .. }) = self.connections.by_id.get(&id) {
             self.enqueue(host, Input::Gateway(ToGateway::ConfirmAlive { client: id, raised_by }));
@@ -113,7 +113,8 @@ impl World {
         self.connections.by_id.retain(|_, connection| connection.host != host);
     }
 
-    /// A client that has closed is still in a claim or a bar, although the gateway that saw it close still runs.
+    /// Describes a client that has closed and is still listed in a claim or a bar, although the gateway that saw it
+    /// close still runs.
     pub(crate) fn unreleased(&self) -> Option<String> {
         let head = self.head();
         let has_closed = |client: &&ClientIdentity| {

@@ -1,4 +1,4 @@
-//! Carries out what a thread's turn asked for, and shows it to the checks.
+//! Carries out the effects that a thread's turn has produced, and shows each to the checks.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -108,6 +108,7 @@ impl World {
         Ok(())
     }
 
+    /// Updates the simulator's own records when some process installs a state that is newer than any so far.
     fn follow_head(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
         let entries = head.entries_after(earlier.position());
         for entry in &entries {
@@ -136,8 +137,9 @@ impl World {
         Ok(())
     }
 
-    /// A cut-off node has stopped serving by the time anyone reports it gone (promise 3, the lease rule). The report may
-    /// then wait any time to be ordered, so the node may have been heard again, but its lease did run out.
+    /// Checks that a cut-off node had stopped serving by the time anyone reported it gone (promise 3, lease rule).
+    /// The report may wait any time to be committed, so the node may have a new lease by now, but its lease must
+    /// have run out once.
     fn check_departure(&self, earlier: &View, head: &View, event: &Event) -> Result<(), Violation> {
         let &Event::Leave { node, rejoin_epoch, cause: Departure::Gone, .. } = event else { return Ok(()) };
         let host = self.host(self.host_of(node));
@@ -160,7 +162,7 @@ impl World {
     fn opened(&mut self, id: ClientId, result: Result<Export, OpenError>) {
         let Some(&client) = self.guests.clients.get(&id) else { return };
         let Some(disk) = self.log.head().disk(client.disk) else {
-            // The name may be another disk's by now.
+            // The disk has been removed, and its name may belong to another disk by now.
             return self.close(id);
         };
         let host = self.host(client.host);
@@ -201,7 +203,8 @@ impl World {
             }
         };
         self.totals.add_work(work, 1);
-        // A write that has lived through an epoch is the likeliest to have been counted wrong.
+        // A write that has spanned a change of epoch is the likeliest to have had its quorum miscounted, so it is
+        // audited more often.
         let gap = if operation.epoch == self.head().epoch() {
             self.setup.audit_gap
         } else {
@@ -215,12 +218,13 @@ impl World {
         Ok(())
     }
 
-    /// No fault of a node or of the network may reach a guest as an error.
+    /// How to count an error that a guest may get. `None` if nothing excuses it: no fault of a node or of the
+    /// network may reach a guest as an error.
     fn excuse(&self, operation: &Operation, error: IoError) -> Option<Work> {
         let disk = self.head().disk(operation.disk);
         let process = self.host(operation.host).process.as_ref();
         let has_claim = process.zip(disk).is_some_and(|(it, disk)| it.has_claim(disk, operation.admission));
-        // Rot cannot reach what was written after it.
+        // Corruption excuses no error on a sector that was written after it.
         let is_corrupt = |sector| {
             let written =
                 self.guests.histories[&(operation.disk, sector)].acknowledged_before(operation.rank);
@@ -261,7 +265,7 @@ impl World {
         self.full_at.get(&slot).is_some_and(|&at| at >= since)
     }
 
-    /// The same, for the slot of any of these blocks.
+    /// As [`Self::was_full`], for the slot of any of these blocks.
     fn met_full_replica(&self, disk: Option<&Disk>, mut blocks: Range<u64>, since: Time) -> bool {
         let Some(disk) = disk else {
             // The disk has been removed, and with it the record of its slots.

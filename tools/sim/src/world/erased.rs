@@ -1,8 +1,9 @@
-//! Versions whose last data a fault has erased.
+//! The record of versions whose last data a fault has erased.
 //!
-//! A replica that has no room for its rebuild stores the stamps without the data. If the drives that have the data are
-//! then erased, and the operator accepts the loss, such a block reads as an error until it is overwritten (promise 7).
-//! This record comes from the drives at the moment of the fault, so it cannot excuse data that the cluster dropped.
+//! A replica that has no space for its rebuild stores the stamps without the data. If the drives that have the data
+//! are then erased, and the operator accepts the loss, such a block reads as an error until it is overwritten
+//! (promise 7). This record comes from the drives at the moment of the fault, so it cannot excuse data that the
+//! cluster dropped by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +32,8 @@ impl BlockVersion {
 }
 
 impl World {
-    /// Records the versions of which this drive had the last data. A fault has just taken it from its host.
+    /// Records the versions of which this drive had the last data. Call this when a fault has just taken the drive
+    /// from its host.
     pub(super) fn note_erased(&mut self, drive: &Media) {
         let mut erased = with_data(drive);
         for (host, node) in self.nodes().filter(|(host, _)| !self.retired.contains(host)) {

@@ -1,4 +1,4 @@
-//! Holds chosen traffic back, so that a story or a storm can decide what arrives when.
+//! Intercepts chosen traffic, so that a story or the nemesis can decide what arrives when.
 
 use paddock_wire::{ReplyBody, RequestBody};
 
@@ -6,25 +6,28 @@ use super::World;
 use crate::host::{HostId, Input, Packet};
 use crate::network::Lane;
 
+/// A kind of message that can be intercepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
     Everything,
     Heartbeats,
-    /// The order of events: proposals, Raft, and the entries themselves.
+    /// Consensus: proposals, Raft's messages, and the entries that are sent to learners.
     Events,
     /// Requests of gateways, and their replies.
     Io,
-    /// Of those, only the writes, and only the first step of a consistency check.
+    /// Of those, only the write requests.
     Writes,
+    /// Of those, only the first request of a consistency check.
     ConsistencyChecks,
     /// Requests of replicas, and their replies.
     Resyncs,
     /// Of those, only the replies that carry data.
     ResyncData,
-    /// What a replica proposes: that it has caught up, rebuilt or filled.
+    /// What a replica proposes: that it has caught up, been rebuilt or been backfilled.
     Notices,
 }
 
+/// Keeps the matching messages from the hosts `from` to the hosts `to`.
 #[derive(Debug)]
 pub(crate) struct Interceptor {
     pub(crate) traffic: Traffic,
@@ -40,7 +43,7 @@ pub(crate) enum Held {
 }
 
 impl World {
-    /// Gives the packet back unless a dam takes it.
+    /// Returns the packet, unless an interceptor keeps it.
     pub(super) fn pass_interceptors(&mut self, from: HostId, to: HostId, packet: Packet) -> Option<Packet> {
         let takes = |interceptor: &&mut Interceptor| {
             interceptor.from.contains(&from)
@@ -52,7 +55,7 @@ impl World {
         None
     }
 
-    /// Hands an input from one thread to another, unless it is a notice that a dam takes.
+    /// Passes an input from one thread to another, unless it is a replica's notice that an interceptor keeps.
     pub(super) fn enqueue_unless_intercepted(&mut self, host: HostId, input: Input) {
         let life = self.host(host).life();
         let is_notice = matches!(&input, Input::ReplicaProposal(_));
@@ -64,6 +67,7 @@ impl World {
         }
     }
 
+    /// Sends intercepted messages on. A notice from a process that has since ended is dropped.
     pub(crate) fn forward(&mut self, held: Vec<Held>) {
         for held in held {
             match held {
@@ -80,7 +84,8 @@ impl World {
 impl Traffic {
     fn includes(self, packet: &Packet) -> bool {
         match (self, packet) {
-            // The end of a connection never comes late enough to be taken for another's.
+            // The closing of a connection is not intercepted. Delivered late, it would be taken for the closing of
+            // a newer connection, which TCP never does.
             (_, Packet::Closed(_)) if self != Self::Everything => false,
             (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, RequestBody::Write { .. }),
             (Self::ConsistencyChecks, Packet::Request(_, request)) => {

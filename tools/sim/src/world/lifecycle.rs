@@ -1,4 +1,4 @@
-//! Starts and stops processes.
+//! Starts and stops simulated processes, and opens and inspects their stores.
 
 use std::io::ErrorKind;
 
@@ -16,6 +16,7 @@ use crate::network::Lane;
 use crate::totals::Fault;
 use crate::trace::trace;
 
+/// How a process stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     /// The process is asked to stop, and does so in its own time.
@@ -34,7 +35,8 @@ impl World {
         trace!(self, Events, "{} starts", self.host(id).name);
         let store = match self.host(id).node().map(|node| self.open_store(id, node)).transpose() {
             Ok(store) => store,
-            // The process ends, and its service manager starts it again. With its ballast it must not come to that.
+            // The process ends, and its service manager starts it again. That is allowed only if the overflow area
+            // is used up too.
             Err(OpenError::Device(error))
                 if error.kind() == ErrorKind::StorageFull && self.host(id).media.device.is_exhausted() =>
             {
@@ -107,7 +109,7 @@ impl World {
         self.observations.extend(dropped.chain([Observation::Stopped(id)]));
     }
 
-    /// Another program fills the node's file system, all but so many blocks. See [`Fault::FullDrive`].
+    /// Another program fills the node's file system, all but `free_blocks`. See [`Fault::FullDrive`].
     pub(crate) fn fill_drive(&mut self, host: HostId, fault: Fault, free_blocks: u64) {
         trace!(self, Events, "the file system of {} fills: {fault:?}", self.host(host).name);
         let replica = self.host(host).process.as_ref().and_then(|process| process.replica());
@@ -150,13 +152,13 @@ impl World {
         }
     }
 
-    /// Formats the node's blank drive as far as its label.
+    /// Formats the node's blank drive only as far as its superblock.
     pub(crate) fn interrupt_formatting(&mut self, host: HostId) {
         let (node, id) = (self.host(host).node().expect("only nodes have stores"), StoreId(self.rng.bits()));
         let settings = self.store_settings(host, node, id);
         let device = &mut self.hosts[host.0].media.device;
         device.fail_next_sync();
-        assert!(Store::open(device, settings).is_err(), "the label's sync fails");
+        assert!(Store::open(device, settings).is_err(), "the superblock's sync fails");
     }
 
     fn open_store(&mut self, host: HostId, node: NodeId) -> Result<Store, OpenError> {

@@ -1,6 +1,8 @@
-//! Faults that destroy what a node had stored, and the bookkeeping that keeps them within the design's limits.
+//! Faults that destroy what a node had stored, and the record that keeps them within the design's limits.
 //!
-//! The design survives one such loss at a time. A loss lasts until the node is whole again, or holds nothing.
+//! The design survives one such loss at a time. A loss stays *open* until the node has all its data again, or
+//! stores no slot. While a loss is open, the checks expect less of that node, and the nemesis normally causes no
+//! other.
 
 use std::collections::BTreeSet;
 use std::iter;
@@ -20,30 +22,37 @@ use crate::host::{Host, HostId, Media, Thread, locate};
 use crate::totals::Fault;
 use crate::trace::trace;
 
+/// One fault that took data from a node.
 #[derive(Clone, Debug)]
 pub(super) struct Loss {
     host: HostId,
     kind: LossKind,
-    /// The process that had the disk before it came to harm.
+    /// The number of the last process that used the drive before the fault.
     life: usize,
-    /// Whether the group layer's file is affected.
+    /// Whether the consensus log is affected too.
     takes_log: bool,
-    /// Whether a later process has returned, and whether how it was received has been checked.
+    /// Whether a later process of the node has rejoined.
     has_rejoined: bool,
+    /// Whether the loss is exempt from the check that the cluster notices it, because another old drive decided
+    /// that rejoin.
     judged: bool,
+    /// Whether the node has made up for the loss, which is then no longer open.
     is_repaired: bool,
-    /// Whether another copy was lost or given up before that, or cannot be shown not to have been.
+    /// Whether another replica lost data or went `Out` while this loss was open, so that a block may have no good
+    /// copy left.
     compounded: bool,
-    /// For rot on a verifier: its bad blocks whose stamp no other replica had. Each is lost without a second fault.
+    /// For bit rot on a verifier: its corrupt blocks whose stamp no other replica had. Each of those is lost
+    /// without a second fault.
     orphan_blocks: BTreeSet<(ObjectId, u16)>,
-    /// For rot: the page's offset, and what it held afterwards.
+    /// For bit rot: the page's offset, and what the page held afterwards.
     corrupt: Option<(u64, [Bytes; 2])>,
-    /// What the node can have held by then: these slots, and writes with a lower tag.
+    /// The slots that the node stored at the time.
     slots: Vec<SlotId>,
+    /// The loss can affect only writes with a lower tag than this.
     next_tag: u64,
-    /// For an old or empty drive: what the node's own drive held, unless rot hides that.
+    /// For an old or empty drive: the versions that the node's own drive held, unless corruption hides them.
     had: Option<Versions>,
-    /// The node came back with that drive, and is still trusted.
+    /// The node rejoined with the old drive, and the cluster still trusts it.
     is_unnoticed: bool,
     /// The slots whose rebuild has stored the stamps, and has yet to fetch the data.
     lacks_data: Vec<SlotId>,
@@ -51,22 +60,31 @@ pub(super) struct Loss {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LossKind {
-    /// The store is behind a watermark in the log, or is another store.
+    /// The store is behind a watermark in the consensus log, or is another store. The cluster must notice.
     Erasure,
-    /// The store is behind a watermark that a majority of voters had heard by then, but not logged.
+    /// The store is behind a watermark that a majority of voters had heard at this time, but had not logged. The
+    /// cluster must notice unless a voter has stopped since.
     ErasureAfter(Time),
-    /// The store has gone back, but not behind any watermark that a majority of voters have heard.
+    /// The store has gone back, but not behind any watermark that a majority of voters have heard. The cluster may
+    /// miss it.
     LateErasure,
     /// The whole host has gone back, with the running process.
     Reversion,
     Rot,
-    /// Only the group layer's file is old or damaged.
+    /// Only the consensus log is old or corrupt.
     OldLog,
     Destruction,
 }
 
+impl LossKind {
+    fn is_erasure(self) -> bool {
+        matches!(self, Self::Erasure | Self::ErasureAfter(_) | Self::LateErasure)
+    }
+}
+
 impl Loss {
-    /// In whichever layer, because a coalesce or a flattening carries the damage along.
+    /// Whether the block is one of `orphan_blocks`. The layer is ignored, because coalescing or flattening carries
+    /// the damage into another layer.
     fn is_orphan(&self, disk: &Disk, block: u64) -> bool {
         let (wanted, range) = locate(disk, block);
         let mut orphans = self.orphan_blocks.iter();
@@ -75,7 +93,7 @@ impl Loss {
         })
     }
 
-    /// Whether this is rot, and its bytes are there.
+    /// Whether this loss is bit rot whose corrupt bytes are still on the device.
     fn is_on(&self, device: &MemoryDevice) -> bool {
         self.corrupt
             .as_ref()
@@ -88,7 +106,7 @@ impl World {
         self.open_losses().any(|loss| loss.host == host)
     }
 
-    /// Whether the host's drive has gone back so far that the cluster must notice, when the node returns.
+    /// Whether the host's drive has gone back so far that the cluster must notice when the node rejoins.
     pub(super) fn awaits_distrust(&self, host: HostId) -> bool {
         self.open_losses()
             .any(|loss| loss.host == host && loss.kind == LossKind::Erasure && !loss.has_rejoined)
@@ -98,30 +116,33 @@ impl World {
         self.open_losses().next().is_some()
     }
 
-    /// Whether rot has met another loss, a replica that was given up, or a wait for a verifier, so that a block may be damaged for good.
+    /// Whether bit rot has coincided with another loss, a replica that went `Out`, or a wait for a verifier, so
+    /// that a block may be damaged for good.
     pub(crate) fn has_lasting_rot(&self) -> bool {
         self.lasting_rot().next().is_some()
     }
 
-    /// Whether such a block is still there, perhaps on other nodes than those where it rotted. A block whose last
-    /// data was erased counts too.
+    /// Whether a block that is damaged for good is still stored, perhaps on other nodes than those where it was
+    /// corrupted. A block whose last data was erased counts too.
     pub(crate) fn has_lost_blocks(&self) -> bool {
         let has_some = |host| self.bad_blocks(host).is_some_and(|bad| !bad.is_empty());
-        self.has_lasting_rot() && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host))
+        (self.has_lasting_rot()
+            && self.nodes().any(|(host, _)| self.host(host).is_running() && has_some(host)))
             || self.has_erased_blocks()
     }
 
-    /// Whether such rot can have reached what the write `tag` put into a sector.
+    /// Whether lasting bit rot can have reached what the write `tag` put into a sector.
     pub(crate) fn may_stay_damaged(&self, disk: &Disk, sector: u64, tag: u64) -> bool {
         let block = sector / self.guests.sectors.in_a_block();
         let slot = locate(disk, block).0.slot;
         self.lasting_rot().any(|loss| {
-            let has_reached = loss.compounded && loss.slots.contains(&slot) || loss.is_orphan(disk, block);
+            let has_reached = (loss.compounded && loss.slots.contains(&slot)) || loss.is_orphan(disk, block);
             has_reached && tag < loss.next_tag
         })
     }
 
-    /// Whether such rot explains an error on this block of a disk or snapshot, whose writes have no common order of tags.
+    /// Whether lasting bit rot explains an error on this block of a disk or snapshot. This is for the other loads,
+    /// whose tags cannot be compared with the main load's.
     pub(crate) fn may_be_damaged(&self, export: &str, block: u64) -> bool {
         let disk = export.split('@').next().and_then(|name| self.head().disk_named(name));
         self.lasting_rot().any(|loss| loss.compounded || disk.is_none_or(|disk| loss.is_orphan(disk, block)))
@@ -137,8 +158,8 @@ impl World {
         self.open_losses().any(|loss| loss.takes_log)
     }
 
-    /// Replaces a node's store with an empty or older one, and its file too if `whole`.
-    /// Does nothing, and says so, if the host is no member yet.
+    /// Replaces a node's store with an empty or older one, and its consensus log too if `whole`. Returns false, and
+    /// does nothing, if the host is no member yet.
     pub(crate) fn replace_media(&mut self, host: HostId, older: Media, whole: bool) -> bool {
         let found =
             self.inspect_device(host, &older.device).map(|copy| copy.store.watermark()).unwrap_or_default();
@@ -146,7 +167,7 @@ impl World {
         trace!(
             self,
             Events,
-            "{} goes back to {found:?}, {kind:?}, with its file: {whole}",
+            "{} goes back to {found:?}, {kind:?}, with its log: {whole}",
             self.host(host).name
         );
         self.stop(host, Ending::PowerLoss);
@@ -157,7 +178,7 @@ impl World {
         if whole {
             media.file = older.file;
         }
-        // An old disk brings back the rot that it had.
+        // An old drive brings back the corruption that it had.
         for loss in self.losses.iter_mut().filter(|loss| loss.host == host) {
             loss.is_repaired &= !loss.is_on(&media.device);
         }
@@ -194,13 +215,14 @@ impl World {
     }
 
     pub(crate) fn corrupt_any_page(&mut self, host: HostId) -> bool {
-        // Picking the neighbourhood first gives the few pages of stamps a chance beside the many of data.
+        // Picking a region first gives the few pages of stamps a fair chance beside the many pages of data.
         let pages = self.host(host).media.device.pages();
         let near = self.rng.any(pages.chunk_by(|a, b| a / OBJECT_BYTES == b / OBJECT_BYTES));
         near.map(|near| self.rng.pick(near)).is_some_and(|page| self.corrupt_page(host, page))
     }
 
-    /// Garbles the data of one of the node's blocks, of any layer, and the `others`' copies of it. Says how many.
+    /// Corrupts the data of one of the node's blocks, of any layer, and the copies of that block on `others`.
+    /// Returns how many copies it corrupted.
     pub(crate) fn corrupt_block(&mut self, host: HostId, others: &[HostId]) -> usize {
         let with_data = |world: &Self, host| {
             let blocks = world.host(host).media.blocks().into_iter().flatten();
@@ -215,13 +237,15 @@ impl World {
         iter::once(host).chain(others.iter().copied()).filter(rots).count()
     }
 
-    /// Garbles a byte, a sector or all of a page. Does nothing if that would pass for a crash.
+    /// Corrupts a byte, a sector or all of a page. Returns false, and does nothing, if no store could tell the
+    /// result from a torn write.
     fn corrupt_page(&mut self, host: HostId, page: u64) -> bool {
         let mut device = self.host(host).media.device.clone();
         let length = self.rng.pick(&[1, 512, BLOCK_BYTES, BLOCK_BYTES]);
         let offset = page + (self.rng.below(BLOCK_BYTES / length) * length) as u64;
         device.damage(offset, &Vec::from_iter((0..length).map(|_| self.rng.bits().to_le_bytes()[0] | 1)));
-        // The last commit passes for torn only if its seal is lost, so that must not be left to chance.
+        // Corruption of the last commit looks like a torn write if the commit marker is lost too. The unsynced
+        // marker is therefore dropped here, to try the worst case.
         let [before, after] = [self.host(host).media.device.clone(), device.clone()].map(|mut device| {
             device.lose_unsynced();
             self.inspect_device(host, &device)
@@ -232,7 +256,7 @@ impl World {
         if unnoticed && self.erasure(host, after.store.watermark()) != Some(LossKind::Erasure) {
             return false;
         }
-        trace!(self, Events, "{} rots: {length} bytes at {offset}", self.host(host).name);
+        trace!(self, Events, "{} is corrupted: {length} bytes at {offset}", self.host(host).name);
         self.put_corrupt(host, device, page);
         true
     }
@@ -244,14 +268,16 @@ impl World {
         self.losses.last_mut().expect("it was just recorded").corrupt = corrupt;
     }
 
-    /// Stops the node, and flips a bit of its file.
+    /// Stops the node, and flips a bit of its consensus log.
     pub(crate) fn corrupt_log_file(&mut self, host: HostId) {
         self.stop(host, Ending::PowerLoss);
         let file = &mut self.hosts[host.0].media.file;
         // The first byte names the format, and a node rightly refuses a file of a format unknown to it.
         let at = 1 + self.rng.below(file.len().max(1));
-        file.get_mut(at).into_iter().for_each(|byte| *byte ^= 1 << self.rng.below(8));
-        trace!(self, Events, "the file of {} rots at byte {at}", self.host(host).name);
+        if let Some(byte) = file.get_mut(at) {
+            *byte ^= 1 << self.rng.below(8);
+        }
+        trace!(self, Events, "the log of {} is corrupted at byte {at}", self.host(host).name);
         self.record(host, LossKind::OldLog, true);
     }
 
@@ -265,7 +291,8 @@ impl World {
         self.record(host, LossKind::Destruction, true);
     }
 
-    /// Looks for rot and unnoticed rollbacks that have been repaired since. This reads whole stores, so it is done only on demand.
+    /// Closes the losses, from bit rot or unnoticed rollbacks, that have been repaired since. This reads whole
+    /// stores, so it is done only on demand.
     pub(crate) fn review_rot(&mut self) {
         self.note_healed_blocks();
         if self.open_losses().any(|loss| loss.is_unnoticed) && self.has_healed_exposures() {
@@ -277,14 +304,15 @@ impl World {
             let Loss { host, is_repaired: false, kind: LossKind::Rot, .. } = self.losses[at] else {
                 continue;
             };
-            // Rot in a spare copy does no harm until the other is torn, so it counts for as long as it is there.
+            // Corruption of a redundant page does no harm until its twin is torn, so the loss stays open for as
+            // long as the bytes are there.
             if !self.losses[at].is_on(&self.host(host).media.device) && self.is_sound(host) {
                 self.losses[at].is_repaired = true;
             }
         }
     }
 
-    /// Checks how each return was judged (rejoin rule), and notes which losses the new epoch has made good.
+    /// Checks how the cluster judged each rejoin (rejoin rule), and notes which losses the new epoch has repaired.
     pub(super) fn follow_losses(&mut self, earlier: &View, head: &View) -> Result<(), Violation> {
         for (node, was) in earlier.members() {
             if head.member(node).is_some_and(|member| member.rejoin_epoch != was.rejoin_epoch) {
@@ -304,25 +332,27 @@ impl World {
                     is_gone && head.member(node).is_some_and(|member| !member.is_target())
                 }
                 _ => {
-                    loss.has_rejoined
+                    let is_rebuilt = loss.has_rejoined
                         && head.distrusted_slots(node).next().is_none()
-                        && loss.lacks_data.is_empty()
-                        || is_gone && self.retired.contains(&loss.host)
+                        && loss.lacks_data.is_empty();
+                    is_rebuilt || (is_gone && self.retired.contains(&loss.host))
                 }
             };
         }
         self.note_compounding();
         self.forgive_accepted_losses(earlier, head);
-        // A node that claims to be whole again had better be.
+        // The cluster says that a node has all its data again, so audit that.
         if self.open_losses().count() < open { self.audit_everything() } else { Ok(()) }
     }
 
+    /// Checks that the cluster distrusts a rejoining node if its drive is provably old, and trusts it if its drive
+    /// is intact.
     fn judge_rejoin(&mut self, node: NodeId, earlier: &State, head: &View) -> Result<(), Violation> {
         let id = self.host_of(node);
         let (host, session) = (&self.hosts[id.0], head.member(node).map(|member| member.session));
         let life =
             1 + host.sessions.iter().position(|&each| Some(each) == session).expect("sessions are recorded");
-        // A slot can be handed over to the node in the entry that logs its return.
+        // A slot can be handed over to the node in the entry that logs its rejoin.
         let arriving =
             earlier.moves().filter(|(_, moving)| moving.incoming_replica == node).map(|(slot, _)| slot);
         let mut kept = earlier
@@ -339,22 +369,18 @@ impl World {
             return Err(Violation::IntactDriveDistrusted { host: host.name.clone() });
         }
         let is_unreported = |loss: &Loss| {
-            let is_erasure =
-                matches!(loss.kind, LossKind::Erasure | LossKind::ErasureAfter(_) | LossKind::LateErasure);
-            loss.host == id && (is_erasure && !loss.has_rejoined || loss.kind == LossKind::Rot)
+            loss.host == id && ((loss.kind.is_erasure() && !loss.has_rejoined) || loss.kind == LossKind::Rot)
         };
-        if doubted || head.distrusted_slots(node).next().is_some() && self.losses.iter().any(is_unreported) {
+        if doubted || (head.distrusted_slots(node).next().is_some() && self.losses.iter().any(is_unreported))
+        {
             self.has_unaccepted_loss = true;
             self.note_rejoin_with_loss(node, earlier, head);
         }
         let host = &self.hosts[id.0];
-        // A return is judged by the last old disk that its process was given. If another has been put in since,
+        // A rejoin is judged by the last old drive that its process was given. If another has been put in since,
         // that process never stored anything, so nothing more was lost.
-        let is_answered = |loss: &Loss| {
-            let is_erasure =
-                matches!(loss.kind, LossKind::Erasure | LossKind::ErasureAfter(_) | LossKind::LateErasure);
-            loss.host == id && loss.life < life && !loss.has_rejoined && is_erasure
-        };
+        let is_answered =
+            |loss: &Loss| loss.host == id && loss.life < life && !loss.has_rejoined && loss.kind.is_erasure();
         if let Some(last) = self.losses.iter().rposition(is_answered) {
             for (at, loss) in self.losses.iter_mut().enumerate() {
                 loss.judged |= loss.host == id && at != last;
@@ -375,7 +401,9 @@ impl World {
                 return Err(Violation::OldDriveTrusted { host: host.name.clone() });
             }
             loss.is_unnoticed = trusted;
-            unnoticed.extend(trusted.then(|| loss.had.take()));
+            if trusted {
+                unnoticed.push(loss.had.take());
+            }
         }
         for had in unnoticed {
             self.expose(id, had, earlier, head);
@@ -400,7 +428,8 @@ impl World {
         }
     }
 
-    /// Only a rebuild stores those. It lasts until it has the data too, unless a second loss was accepted.
+    /// Whether some replica may hold stamps without their data. Only a rebuild stores those, and it lasts until it
+    /// has the data too, unless a second loss was accepted.
     fn may_have_stamps_without_data(&self) -> bool {
         self.has_losses() || self.totals.has(Fault::SecondLoss)
     }
@@ -442,6 +471,7 @@ impl World {
         self.note_compounding();
     }
 
+    /// Marks every open loss as compounded if more than one node is missing data.
     fn note_compounding(&mut self) {
         let head = self.log.head();
         let is_given_up = |(node, member): (NodeId, &Member)| {
@@ -450,12 +480,15 @@ impl World {
         let mut affected: BTreeSet<_> = self.open_losses().map(|loss| loss.host).collect();
         affected
             .extend(head.members().filter(|&member| is_given_up(member)).map(|(node, _)| self.host_of(node)));
-        self.losses.iter_mut().for_each(|loss| loss.compounded |= !loss.is_repaired && affected.len() > 1);
+        for loss in &mut self.losses {
+            loss.compounded |= !loss.is_repaired && affected.len() > 1;
+        }
         self.note_orphan_blocks();
     }
 
-    /// Call this as soon as a wait for a verifier begins. The resync that ends the wait copies the damaged stamp,
-    /// and after that nothing shows that one replica had it alone.
+    /// Records the corrupt orphan writes of verifiers. Call this as soon as a wait for a verifier begins: the
+    /// resync that ends the wait copies the damaged stamp, and after that nothing shows that one replica had it
+    /// alone.
     pub(super) fn note_orphan_blocks(&mut self) {
         for at in 0..self.losses.len() {
             let Loss { host, kind: LossKind::Rot, is_repaired: false, compounded: false, .. } =
@@ -468,8 +501,9 @@ impl World {
         }
     }
 
-    /// The bad blocks that hold the only copy of a write, in the slots where an unverified copy waits for this host.
-    /// No replica can tell that from an acknowledged write whose second copy was rolled back, so the block is lost (rejoin rule).
+    /// The corrupt blocks that hold the only copy of a write, in the slots where an unverified copy waits for this
+    /// host. No replica can tell such an orphan from an acknowledged write whose second copy was rolled back, so
+    /// the block is lost (rejoin rule).
     fn corrupt_orphans_of_verifier(&self, host: HostId) -> Vec<(ObjectId, u16)> {
         let (head, node) = (self.head(), self.host(host).node());
         let verified = self.justified_waits().filter(|&(.., verifier)| Some(verifier) == node);
@@ -492,7 +526,8 @@ impl World {
         orphans.map(|(object, block)| (object, block.block)).collect()
     }
 
-    /// How it will show that the node's store has gone back to `found`, if it will. `None` unless it is a member.
+    /// Classifies a rollback of the node's store to the watermark `found`, by whether the cluster can notice it.
+    /// `None` unless the node is a member.
     fn erasure(&self, host: HostId, found: Watermark) -> Option<LossKind> {
         let &Member { watermark: logged, rejoin_epoch, .. } = self.head().member(self.host(host).node()?)?;
         let heard = self.host(host).process.as_ref().and_then(|process| process.heard);
@@ -509,8 +544,8 @@ impl World {
         }
     }
 
-    /// The node's blocks that do not read back, in any layer that still exists.
-    /// `None` if it has stamps that do not.
+    /// The node's blocks that cannot be read back, in any layer that still exists. `None` if even some of its
+    /// stamps cannot be read.
     pub(crate) fn bad_blocks(&self, host: HostId) -> Option<Vec<BlockId>> {
         let blocks = self.host(host).media.blocks()?.into_iter();
         let bad = blocks.filter(|(_, block)| !block.intact || block.version.content == Content::Damaged);

@@ -1,7 +1,7 @@
 //! The simulated world: hosts, the network between them, their guests, and the checks that watch it all.
 //!
-//! The world does nothing of its own accord but pass messages and time. Faults and I/O come from
-//! whoever drives it: a seeded [`run`](mod@crate::run), or a [`crate::story`].
+//! By itself the world only passes messages and time. Faults and I/O come from whoever drives it: a seeded
+//! [`run`](mod@crate::run), or a [`crate::story`].
 
 mod absences;
 mod connections;
@@ -47,10 +47,10 @@ use crate::setup::Setup;
 use crate::totals::Totals;
 use crate::trace::{Trace, trace};
 
-/// Clients and operations from this number on are the archive's, which judges them itself.
+/// Clients and operations from this number on belong to the snapshot load, which judges their answers itself.
 pub(crate) const SNAPSHOT_LOAD_TAGS: u64 = 1_000_000_000;
 
-/// Those from this number on are the virtual machines', which also judge their own.
+/// Clients and operations from this number on belong to the virtual machines, which also judge their own.
 pub(crate) const VM_TAGS: u64 = 2_000_000_000;
 
 pub(crate) struct World {
@@ -60,15 +60,15 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) guests: Guests,
     pub(crate) log: LogCheck,
-    /// `None` until the calm, which begins it anew for each thing that it waits for.
+    /// `None` until the healing phase, which starts a new record for each thing that it waits for.
     pub(crate) progress: Option<Progress>,
     pub(crate) totals: Totals,
     pub(crate) trace: Option<Trace>,
-    /// For the driver to take.
+    /// What has happened since the run or the story last looked.
     pub(crate) observations: VecDeque<Observation>,
     pub(crate) quorum_status: Option<Arc<QuorumStatus>>,
     pub(crate) interceptors: BTreeMap<u64, Interceptor>,
-    /// The reply to a request that no gateway sent.
+    /// The reply to the last request that a story sent with [`World::probe`], bypassing every gateway.
     pub(crate) probed: Option<Reply>,
     /// The operator has accepted no loss yet, or a node has been distrusted anew since (no-silent-loss rule).
     pub(crate) has_unaccepted_loss: bool,
@@ -85,17 +85,19 @@ pub(crate) struct World {
     absences: Absences,
     verifiers: Verifiers,
     pub(crate) write_log: WriteLog,
-    /// When a voter last stopped or the voters changed, so that watermarks which were only heard may be forgotten.
+    /// When a voter last stopped or the set of voters changed. Watermarks that were heard before then, and not
+    /// logged, may be forgotten.
     voters_forgot_at: Time,
     /// When a replica of each slot last refused a request because it was full.
     full_at: BTreeMap<SlotId, Time>,
     /// What each running process has installed.
     positions: BTreeMap<HostId, Position>,
-    /// When the last message on each link is due, to tell when another passes it.
+    /// When the last message on each link is due, to count the messages that overtake it.
     last_due: BTreeMap<(HostId, HostId), Time>,
     effects: Vec<Effect>,
 }
 
+/// An item of the event queue.
 #[derive(Debug)]
 enum Scheduled {
     Arrival { from: HostId, to: HostId, packet: Packet },
@@ -103,7 +105,7 @@ enum Scheduled {
     Persisted { host: HostId, life: usize },
 }
 
-/// Something that the driver may want to react to.
+/// Something that the run or the story may want to react to.
 #[derive(Debug)]
 pub(crate) enum Observation {
     Opened(ClientId, Result<(), OpenError>),
@@ -114,7 +116,7 @@ pub(crate) enum Observation {
     },
     SnapshotLoadOpened(ClientId, bool),
     SnapshotLoadDone(u64, Result<Outcome, IoError>),
-    /// If it succeeded, with the state in which the gateway answered.
+    /// A virtual machine's open was answered; if it succeeded, with the state that the gateway had then.
     VmOpened(ClientId, Result<Arc<View>, OpenError>),
     VmDone(u64, Result<Outcome, IoError>),
     /// The client's gateway has stopped.
@@ -123,7 +125,7 @@ pub(crate) enum Observation {
     Leaving(HostId),
     /// A process has ended, by a fault or by itself.
     Stopped(HostId),
-    /// The state before the one that has just become the head.
+    /// A newer state than any so far has been installed. This holds the previous newest.
     NewHead(Arc<View>),
 }
 
@@ -172,11 +174,13 @@ impl World {
         }
         world.hosts[0].media.file =
             paddock_consensus::genesis(world.setup.settings.clone(), NodeId::of("n1"));
-        world.all().try_for_each(|host| world.start(host))?;
+        for host in world.all() {
+            world.start(host)?;
+        }
         Ok(world)
     }
 
-    /// A new machine, not yet started. Without a zone given, it gets the next in turn.
+    /// Adds a node's host, and does not start it. Without a `zone`, it gets the next zone in turn.
     pub(crate) fn add_node(&mut self, zone: Option<String>) -> HostId {
         let count = self.nodes().count();
         let name = format!("n{}", count + 1);
@@ -199,6 +203,7 @@ impl World {
         self.setup.settings.lease
     }
 
+    /// The newest state that any process has installed.
     pub(crate) fn head(&self) -> &Arc<View> {
         self.log.head()
     }
@@ -223,7 +228,7 @@ impl World {
         self.all().filter_map(|host| Some((host, self.host(host).node()?)))
     }
 
-    /// Lets the next thing happen. Says whether anything was due by `limit`.
+    /// Carries out the next item of the event queue. Returns false if nothing was due by `limit`.
     pub(crate) fn step(&mut self, limit: Time) -> Result<bool, Violation> {
         match self.queue.next(limit) {
             None => return Ok(false),
@@ -245,7 +250,7 @@ impl World {
         self.enqueue(through, Input::propose(Event::Command(command)));
     }
 
-    /// The same, through any node that runs.
+    /// As [`Self::command`], through a random running node.
     pub(crate) fn command_anywhere(&mut self, command: Command) {
         let nodes =
             Vec::from_iter(self.nodes().map(|(host, _)| host).filter(|&host| self.takes_guests(host)));
@@ -289,7 +294,8 @@ impl World {
         }
     }
 
-    /// Puts an input in its thread's inbox, and wakes the thread soon. A stopped host drops it.
+    /// Puts an input in its thread's inbox, and wakes the thread after a random delay. A stopped host drops the
+    /// input.
     pub(crate) fn enqueue(&mut self, host: HostId, input: Input) {
         if let Input::Gateway(ToGateway::Submit(_, tag, ref io)) = input {
             self.write_log.begin(self.queue.now(), tag);
@@ -304,7 +310,8 @@ impl World {
         self.wake(host, thread, soon);
     }
 
-    /// Keeps threads from running until then. Their inboxes fill, and their clocks go on.
+    /// Keeps threads from running until the given time. Their inboxes fill, and their clocks go on. A time that has
+    /// come resumes them.
     pub(crate) fn suspend(&mut self, host: HostId, threads: &[Thread], until: Time) {
         for &thread in threads {
             let Some(process) = &mut self.hosts[host.0].process else { return };
@@ -326,11 +333,13 @@ impl World {
         if let Some(process) = &mut self.hosts[host.0].process {
             process.clock.set_clock_rate(now, rate);
             self.log.clocks_skewed |= rate != crate::clock::TRUE_RATE;
-            Thread::ALL.iter().for_each(|&thread| self.wake(host, thread, now));
+            for &thread in Thread::ALL {
+                self.wake(host, thread, now);
+            }
         }
     }
 
-    /// Makes sure that a thread has a turn by `at`, or as soon after as it is not held.
+    /// Makes sure that a thread has a turn by `at`, or as soon afterwards as it is no longer suspended.
     fn wake(&mut self, host: HostId, thread: Thread, at: Time) {
         let Some(process) = &mut self.hosts[host.0].process else { return };
         let schedule = process.schedule(thread);
@@ -344,7 +353,7 @@ impl World {
     fn turn_if_due(&mut self, host: HostId, thread: Thread) -> Result<(), Violation> {
         let now = self.now();
         let Some(process) = &mut self.hosts[host.0].process else { return Ok(()) };
-        // A turn that an earlier one has replaced is still on the agenda.
+        // A turn that was rescheduled stays in the queue, and is ignored here.
         if process.schedule(thread).wakes_at != now {
             return Ok(());
         }

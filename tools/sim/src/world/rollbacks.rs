@@ -1,7 +1,9 @@
-//! Rollbacks that the cluster does not notice, and exactly which wrong answers the limits of promise 7 allow after one.
+//! Drive rollbacks that the cluster does not notice, and exactly which wrong answers the limits of promise 7 allow
+//! after one.
 //!
-//! A run goes on after such a rollback, under every check. It is cut short only if a check then fails on a write that
-//! the rollback left on fewer replicas, and for which neither the cluster nor a gateway had reason to wait.
+//! A run goes on after such a rollback, under every check. It is cut short only if a check then fails on a write
+//! that the rollback left on fewer replicas, and for which neither the cluster nor a gateway had reason to wait.
+//! Excusing any more than that would hide real bugs behind a stated limit.
 
 use std::collections::BTreeMap;
 use std::iter;
@@ -27,7 +29,7 @@ pub(super) type Ancestry = BTreeMap<Lineage, (Disk, Option<Lineage>)>;
 #[derive(Debug)]
 struct LostBlock {
     newest: Version,
-    /// When each of those versions was first sent, unless the cluster must wait for its last copy.
+    /// When each lost version was first sent, leaving out those for whose last copy the cluster must wait.
     sent: Vec<Time>,
     /// When the newest was first seen on two replicas again.
     healed_at: Option<Time>,
@@ -40,13 +42,15 @@ type LostBlocks = BTreeMap<(ObjectId, u16), LostBlock>;
 pub(super) struct Exposure {
     node: NodeId,
     rejoined_at: Time,
-    /// The node's slots, with the replicas that they had at its return.
+    /// The node's slots, with the replicas that they had when it rejoined.
     slots: BTreeMap<SlotId, [AssignedReplica; 3]>,
-    /// `None` if rot on the node's drive hides which they are. Then any earlier write to its slots may be lost.
+    /// The blocks that are at risk. `None` if corruption on the node's drive hides which they are, and then any
+    /// earlier write to its slots may be lost.
     blocks: Option<LostBlocks>,
-    /// The disks whose gateway had seen a later watermark than the drive came back with, while it keeps them.
+    /// The disks whose gateway had seen a later watermark than the drive came back with. That gateway must prevent
+    /// stale reads for as long as it keeps the disk.
     guarded: BTreeMap<DiskId, (HostId, Option<Generation>)>,
-    /// The epoch of the return. A gateway learns of the rollback only when it installs that.
+    /// The epoch of the rejoin. A gateway learns of the rollback only when it installs that epoch.
     epoch: Epoch,
     /// The disks that were removed since, while no gateway's evidence protected them. A read can outlast its disk.
     removed: Vec<Disk>,
@@ -57,7 +61,8 @@ pub(super) fn versions_on(media: &Media) -> Option<Versions> {
 }
 
 impl World {
-    /// The node has returned with an old drive, and is still trusted. Before the rollback it `had` these versions.
+    /// Records that the node has rejoined with an old drive, and is still trusted. Before the rollback it `had`
+    /// these versions.
     pub(super) fn expose(&mut self, host: HostId, had: Option<Versions>, earlier: &State, head: &State) {
         let node = self.host(host).node().expect("only nodes have drives");
         let found = self.inspect(host).map(|copy| copy.store.watermark()).unwrap_or_default();
@@ -67,8 +72,9 @@ impl World {
             if process.watermarks_seen.get(&node).is_some_and(|&seen| !found.covers(seen)) {
                 for disk in head.disks().filter(|disk| disk.ownership.is_owned_by(process.attachment)) {
                     let generation = process.generations.get(&disk.id).copied();
-                    guarded
-                        .extend(process.holds(disk, generation).then_some((disk.id, (gateway, generation))));
+                    if process.holds(disk, generation) {
+                        guarded.insert(disk.id, (gateway, generation));
+                    }
                 }
             }
         }
@@ -91,7 +97,8 @@ impl World {
         });
     }
 
-    /// The writes that the node has lost and some other replica lacks, but for those that the cluster must wait for.
+    /// The writes that the node has lost and that some other replica lacks, except those for which the cluster must
+    /// wait.
     fn at_risk(&self, node: NodeId, had: Versions, earlier: &State, head: &State) -> Option<LostBlocks> {
         let (drives, mut exposed) = (self.readable_drives(), LostBlocks::new());
         let own = drives.get(&node)?;
@@ -107,13 +114,14 @@ impl World {
             if has_newest(&node) || others.iter().all(has_newest) || !head.trusts(node, object.slot) {
                 continue;
             }
-            // The cluster must wait for a partner that has the write, whose drive is rotten, or that
-            // has lost its data since the write.
+            // The cluster must wait for a partner that has the write, whose drive is corrupt, or that has lost its
+            // data since the write.
             let is_awaited = |partner: NodeId, stamp: Stamp, sent: Time| {
                 has(partner, stamp)
                     || !drives.contains_key(&partner)
                     || self.awaits_distrust(self.host_of(partner))
-                    || self.has_rejoined_with_loss_since(partner, sent) && !head.trusts(partner, object.slot)
+                    || (self.has_rejoined_with_loss_since(partner, sent)
+                        && !head.trusts(partner, object.slot))
             };
             let must_wait = |stamp: Stamp, sent: Time| {
                 let pair = Vec::from_iter(slot.old_replicas().into_iter().filter(|&replica| replica != node));
@@ -143,7 +151,8 @@ impl World {
         }
         let (drives, head, now) = (self.readable_drives(), self.log.head(), self.now());
         for (key, lost) in self.exposures.iter_mut().filter_map(|it| it.blocks.as_mut()).flatten() {
-            // An incoming replica may have been filled before the repair, and then its handover takes a copy away.
+            // An incoming replica may have been backfilled before the repair, and then its handover takes a copy
+            // away again.
             let Some(slot) = head.slot(key.0.slot).filter(|slot| slot.moving.is_none()) else { continue };
             let has_it =
                 |node: &NodeId| drives.get(node).and_then(|drive| drive.get(key)) == Some(&lost.newest);
@@ -180,7 +189,7 @@ impl World {
         }
     }
 
-    /// The drives on which no rot hides a stamp.
+    /// The versions on every drive on which no corruption hides a stamp.
     fn readable_drives(&self) -> BTreeMap<NodeId, Versions> {
         self.nodes().filter_map(|(host, node)| Some((node, versions_on(&self.host(host).media)?))).collect()
     }
@@ -325,7 +334,8 @@ impl World {
         });
         blocks.iter().any(|(&(of, within), lost)| {
             let was_relied_on = |sent| relied_on.is_some_and(|(_, found)| found == sent);
-            // A coalesce, a consistency check or a write of part of the block may have made the older data permanent before that.
+            // Before the repair, a coalesce, a consistency check or a write of part of the block may have made the
+            // older data permanent.
             let is_healed = lost.healed_at.zip(began).is_some_and(|(healed, began)| healed < began)
                 && self.head().layer(of.layer).is_some()
                 && self
@@ -339,8 +349,8 @@ impl World {
         })
     }
 
-    /// A gateway's evidence cannot help once the replica with the last copy has lost it too, nor against a coalesce,
-    /// which the nodes carry out.
+    /// Whether a gateway's evidence of the rollback must still protect the disk. It cannot once the replica with
+    /// the last copy has lost that too, nor against a coalesce, which the nodes carry out without that gateway.
     fn is_guarded(&self, exposure: &Exposure, disk: &Disk, state: &State) -> bool {
         let Some(&(host, generation)) = exposure.guarded.get(&disk.id) else { return false };
         let keeps_disk = self.host(host).process.as_ref().is_some_and(|it| it.holds(disk, generation));

@@ -1,4 +1,5 @@
-//! Carries packets between hosts, as links would: or loses them, or finds nobody there.
+//! Carries packets between hosts as the daemon's links would, through the interceptors and the faults of the
+//! network.
 
 use paddock_process::LinkLoss;
 use paddock_replica::Caller;
@@ -27,7 +28,8 @@ impl World {
         }
     }
 
-    /// Delivers a request past every obstacle. Its link must be of a life that never was.
+    /// Delivers a request at once, past every fault. If its link has `life` 0, which no process has, the reply goes
+    /// to [`World::probed`].
     pub(crate) fn probe(&mut self, to: HostId, link: Link, request: Request) {
         self.queue.at(
             self.now(),
@@ -49,7 +51,8 @@ impl World {
         self.totals.add_work(Work::Messages, 1);
         let delay = match (delivery, &packet) {
             (Delivery::Blocked, _) => return self.trace_packet(from, "-x", to, &packet),
-            // The end of a connection is not lost, and never comes late enough to be taken for another's.
+            // The closing of a connection is neither lost nor much delayed. Delivered late, it would be taken for
+            // the closing of a newer connection.
             (_, Packet::Closed(_)) => self.network.conditions.latency,
             (Delivery::Lost, _) => {
                 self.totals.add_fault(Fault::MessageLost);
@@ -73,6 +76,8 @@ impl World {
         self.queue.at(due, Scheduled::Arrival { from, to, packet });
     }
 
+    /// Hands a packet to its thread. A host that has power but no process refuses the connection, and one without
+    /// power is silent.
     pub(super) fn arrive(&mut self, from: HostId, to: HostId, packet: Packet) -> Result<(), Violation> {
         let (peer, lane, life) = (self.host(from).peer, packet.lane(), self.host(to).life());
         if !self.host(to).is_running() {
@@ -104,7 +109,8 @@ impl World {
         self.receive(to, peer, lane, input)
     }
 
-    /// A thread that sleeps on its sockets runs as soon as something arrives.
+    /// Gives a thread an input from the network. A thread that waits on its sockets runs at once, but one time in
+    /// eight it is busy and gets to the input later.
     fn receive(&mut self, host: HostId, from: Peer, lane: Lane, input: Input) -> Result<(), Violation> {
         let (now, thread) = (self.now(), input.thread());
         let busy = self.rng.one_in(8);

@@ -1,7 +1,9 @@
-//! The simulator's own record of which copies may have to wait for a verifier, and which verifiers are lost (rejoin rule).
+//! The simulator's own record of which copies may have to wait for a verifier, and which verifiers are lost (rejoin
+//! rule).
 //!
-//! The calm allows a stall, or an operator, only for a wait that this record allows. If it asked the state alone,
-//! a cluster that waited needlessly would excuse itself.
+//! A verifier is the replica that shares all the writes of a drive that could not be checked. The healing phase
+//! allows a stall, or an operator's last resort, only for a wait that this record justifies. If it asked the
+//! replicated state alone, a cluster that waited needlessly would excuse itself.
 
 use std::collections::BTreeSet;
 
@@ -15,9 +17,10 @@ use crate::trace::trace;
 pub(super) struct Verifiers {
     /// A node, a slot and a verifier, for each unverified copy that has a reason to be so.
     justified: BTreeSet<(NodeId, SlotId, NodeId)>,
-    /// A node, and another that has returned without its data since the first last had a watermark logged for that.
+    /// Pairs of a node and another replica, where the other has rejoined without its data and the node has not had
+    /// a watermark logged since.
     lacks_watermark: BTreeSet<(NodeId, NodeId)>,
-    /// A node, and another that lost its data when the first needed it as a verifier.
+    /// Pairs of a node and another replica, where the other lost its data while the node needed it as a verifier.
     lost: BTreeSet<(NodeId, NodeId)>,
 }
 
@@ -34,7 +37,7 @@ impl World {
         }
     }
 
-    /// Call this after the returns between the two states have been judged.
+    /// Updates which waits are justified. Call this after the rejoins between the two states have been judged.
     pub(super) fn follow_verifiers(&mut self, earlier: &State, head: &State, events: &[&Event]) {
         let mut justified = BTreeSet::new();
         for copy @ (node, slot, verifier) in head.unverified_copies() {

@@ -1,4 +1,5 @@
-//! When each guest's request ran, and when each stamp was first sent, so that a write can be matched with its versions.
+//! Records when each guest's request ran, and when each stamp was first sent, so that a write can be matched with
+//! the versions that it made.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
@@ -6,12 +7,12 @@ use std::ops::{Bound, RangeInclusive};
 use paddock_types::{Content, DiskId, ObjectIndex, Stamp, Time};
 use paddock_wire::RequestBody;
 
-/// By disk, first block and end.
+/// When a version was first sent, keyed by disk, first block and end block.
 type Sendings = BTreeMap<(DiskId, u16, u16), Time>;
 
 #[derive(Debug, Default)]
 pub(crate) struct WriteLog {
-    /// By tag, from a request's first sending until it succeeded, if it ever did.
+    /// For each tag, the span from the request's first sending until it succeeded, if it ever did.
     requests: BTreeMap<u64, RangeInclusive<Time>>,
     /// The tags of the requests that discard or zero.
     zeroings: BTreeSet<u64>,

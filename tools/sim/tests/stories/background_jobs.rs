@@ -1,4 +1,4 @@
-//! A disk that no guest has still gets its background jobs, from a caretaker.
+//! A disk that has no guest still gets its background jobs, from a node that attaches it in the background.
 
 use paddock_gateway::IoError;
 use paddock_membership::{Access, Code, Command};
@@ -98,10 +98,10 @@ fn a_background_attachment_leaves_the_disk_to_an_owner_that_is_reported_gone_but
 
     let generation = cluster.disk(block).generation;
     cluster.run_for(cluster.lease());
-    assert_eq!(cluster.disk(block).generation, generation, "the caretaker took the disk again");
+    assert_eq!(cluster.disk(block).generation, generation, "the background attachment took the disk again");
     cluster.write(guest, block, "tuesday");
 
-    // If the owner then really falls silent, no new report says so, and the caretaker must still come back.
+    // If the owner then really falls silent, no new report says so, and the background attachment must still come back.
     let _silence = cluster.intercept(Traffic::Everything, &[guest.gateway], &everyone);
     cluster.lose(cut);
     cluster.wait_until(|cluster| !cluster.disk(block).history.snapshots.is_empty());
@@ -119,7 +119,7 @@ fn a_background_attachment_forgets_a_rollback_when_it_gives_the_disk_back() {
     cluster.command(Command::Snapshot { disk: block.disk, name: "daily".into() });
     cluster.wait_until(|cluster| cluster.has_intercepted(consistency_check));
 
-    // The caretaker sees a watermark that the voters never hear, and then the drive goes back behind it.
+    // The background attachment sees a watermark that the voters never hear, and then the drive goes back behind it.
     let heartbeats = cluster.intercept(Traffic::Heartbeats, &[old], &cluster.everyone());
     let backup = cluster.back_up(old);
     cluster.write(writer, other, "tuesday");
@@ -137,7 +137,7 @@ fn a_background_attachment_forgets_a_rollback_when_it_gives_the_disk_back() {
     assert!(reports_it(&mut cluster));
 
     cluster.take_over(writer.gateway, block);
-    // The caretaker keeps its record of the disk while it backs off.
+    // The background attachment keeps its record of the disk while it backs off.
     cluster.run_for(cluster.lease() * 4);
     assert!(!reports_it(&mut cluster));
 }

@@ -20,7 +20,9 @@ fn reads_in_the_queue_of_a_slow_replica_are_not_sent_again() {
 
     let before = cluster.counters(slow).reads;
     let reads = Vec::from_iter((0..READS).map(|number| cluster.begin_read(guest, block.plus(number))));
-    reads.into_iter().for_each(|read| assert_eq!(cluster.finish(read), Ok("tuesday")));
+    for read in reads {
+        assert_eq!(cluster.finish(read), Ok("tuesday"));
+    }
     cluster.run_for(cluster.lease() * 4);
     // A read may ask for the version first and the data later.
     let served = cluster.counters(slow).reads - before;
@@ -53,5 +55,7 @@ fn one_dropped_request_while_a_replica_is_away_does_not_open_the_window_of_a_dis
     let writes = Vec::from_iter(writes);
     assert_eq!(cluster.finish(writes[10]), Ok(""));
     assert_eq!(cluster.copy_on(sound, block.plus(50)), Some(""));
-    writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+    for write in writes {
+        assert_eq!(cluster.finish(write), Ok(""));
+    }
 }

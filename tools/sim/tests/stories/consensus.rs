@@ -1,4 +1,4 @@
-//! One order of events, leases, and restarted voters (R1 to R3).
+//! One sequence of entries, leases, and restarted voters (in-order-log, lease and voter-recovery rules).
 
 use paddock_consensus::VoterState;
 use paddock_membership::{Command, Intent, MemberState};
@@ -36,12 +36,16 @@ fn a_new_node_whose_contacts_have_all_gone_is_found_by_a_leader_that_lists_it() 
     cluster.launch(late);
     let successors = [(); 3].map(|()| cluster.add_node());
     let early_calls = cluster.intercept(Traffic::Everything, &successors, &[late]);
-    successors.into_iter().for_each(|node| cluster.start(node));
+    for node in successors {
+        cluster.start(node);
+    }
     for &node in &first {
         set_intent(&mut cluster, node, Intent::Remove);
         cluster.wait_until(|cluster| cluster.control(node).is_none());
     }
-    [partition, calls, early_calls].into_iter().for_each(|hold| cluster.lose(hold));
+    for interception in [partition, calls, early_calls] {
+        cluster.lose(interception);
+    }
 
     cluster.wait_until(|cluster| cluster.takes_requests(late));
 }
@@ -75,7 +79,9 @@ fn voters_that_miss_a_node_in_turn_do_not_report_it_gone_while_its_lease_runs() 
         cluster.run_for(beat / 16);
         let from_first = cluster.intercept(Traffic::Heartbeats, &[first], &[node]);
         cluster.run_for(beat * 4);
-        [to_second, from_first].into_iter().for_each(|hold| cluster.release(hold));
+        for interception in [to_second, from_first] {
+            cluster.release(interception);
+        }
         cluster.settle();
     }
 }
@@ -153,8 +159,12 @@ fn a_voter_with_an_old_drive_cannot_help_to_undo_what_it_helped_to_order() {
 fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
     let (mut cluster, _, block) = monday(Sim::new());
     let [first, second, _missing] = cluster.replicas(block);
-    cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
-    [first, second, cluster.gateway(1)].into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.stop(host, Ending::PowerLoss);
+    }
+    for host in [first, second, cluster.gateway(1)] {
+        cluster.launch(host);
+    }
     cluster.run_for(minutes(1));
     let quorum_status = cluster.quorum_status(first);
     assert_eq!(quorum_status.leader, None);

@@ -35,7 +35,7 @@ fn a_coalesce_gives_up_no_block_while_a_replica_that_is_out_may_have_it() {
     cluster.write(guest, block, "tuesday");
     cluster.settle();
     let [sound, first, second] = cluster.replicas(block);
-    rot(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
+    corrupt(&mut cluster, &[first, second], block, |cluster| cluster.stop(sound, Ending::Goodbye));
     cluster.wait_until(|cluster| cluster.member(sound).state == MemberState::Out);
 
     remove_snapshot(&mut cluster, block);
@@ -61,17 +61,17 @@ fn a_copy_that_is_corrupted_in_the_middle_of_a_flattening_does_not_hide_the_base
     take_snapshot(&mut cluster, block);
     let block = cluster.clone_disk(block, "daily", "web-2");
     let guest = cluster.open(cluster.gateway(2), block);
-    let [rotten, sound, _] = cluster.replicas(block);
+    let [corrupted, sound, _] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    let others = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[rotten]));
+    let others = cluster.intercept(Traffic::Writes, &cluster.nodes(), &cluster.nodes_but(&[corrupted]));
     cluster.command(Command::Flatten { disk: block.disk });
-    cluster.wait_for_copy(rotten, block, "monday");
+    cluster.wait_for_copy(corrupted, block, "monday");
     let writes = cluster.intercept_all(Traffic::Writes);
     cluster.lose(others);
-    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
-    cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
+    corrupt(&mut cluster, &[corrupted], block, |cluster| cluster.lose(resyncs));
+    cluster.wait_until(|cluster| cluster.member(corrupted).state == MemberState::Up);
 
-    let third = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let third = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[corrupted, sound]));
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
     cluster.release(third);
@@ -97,7 +97,7 @@ fn a_consistency_check_ends_although_a_dead_writers_write_and_the_one_before_it_
     let replicas = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
-    rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
+    corrupt(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
 
     let new = cluster.take_over(cluster.gateway(2), block);
     cluster.wait_until(|cluster| cluster.is_clean(block));
@@ -111,7 +111,7 @@ fn a_dead_writers_damaged_write_is_undone_although_nobody_opens_the_disk() {
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
     cluster.stop(old.gateway, Ending::PowerLoss);
-    rot(&mut cluster, &replicas[..1], block, |cluster| cluster.lose(resyncs));
+    corrupt(&mut cluster, &replicas[..1], block, |cluster| cluster.lose(resyncs));
     cluster.scrub(replicas[0]);
 
     cluster.wait_for_copy(replicas[0], block, "monday");
@@ -126,8 +126,10 @@ fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
     let replicas = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &replicas[..1]);
-    rot(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
-    replicas.into_iter().for_each(|node| cluster.scrub(node));
+    corrupt(&mut cluster, &replicas, block, |cluster| cluster.lose(resyncs));
+    for node in replicas {
+        cluster.scrub(node);
+    }
 
     cluster.run_for(cluster.lease());
     assert!(replicas.iter().all(|&node| cluster.counters(node).damaged_blocks < 10));
@@ -136,13 +138,13 @@ fn replicas_with_different_damaged_copies_do_not_keep_each_other_repairing() {
 #[test]
 fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_repaired() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [rotten, behind, silent] = cluster.replicas(block);
+    let [corrupted, behind, silent] = cluster.replicas(block);
     let repairs = cluster.intercept_all(Traffic::ResyncData);
-    cluster.write_to(&[rotten, silent], guest, block, "tuesday");
+    cluster.write_to(&[corrupted, silent], guest, block, "tuesday");
     cluster.intercept(Traffic::Io, &[silent], &[guest.gateway]);
-    cluster.write_to(&[rotten, behind], guest, block.plus(1), "neighbour");
+    cluster.write_to(&[corrupted, behind], guest, block.plus(1), "neighbour");
     cluster.run_for(MOMENT);
-    cluster.corrupt_block(rotten, block);
+    cluster.corrupt_block(corrupted, block);
     let read = cluster.begin_read(guest, block);
     assert!(cluster.stalls(read));
 
@@ -153,16 +155,17 @@ fn a_read_that_waits_for_the_last_good_copy_notices_when_another_is_repaired() {
 #[test]
 fn a_migration_s_destination_looks_beneath_a_write_that_reached_one_replica_and_was_corrupted_there() {
     let (mut cluster, source, block) = monday(Sim::new());
-    let [rotten, sound, _] = cluster.replicas(block);
+    let [corrupted, sound, _] = cluster.replicas(block);
     cluster.command(Command::Migrate { disk: block.disk, to: Some(GatewayId::of("g2")) });
     cluster.run_for(MOMENT);
     let destination = cluster.open(cluster.gateway(2), block);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, source, block, &[rotten]);
-    rot(&mut cluster, &[rotten], block, |cluster| cluster.lose(resyncs));
-    cluster.wait_until(|cluster| cluster.member(rotten).state == MemberState::Up);
+    strand_tuesday(&mut cluster, source, block, &[corrupted]);
+    corrupt(&mut cluster, &[corrupted], block, |cluster| cluster.lose(resyncs));
+    cluster.wait_until(|cluster| cluster.member(corrupted).state == MemberState::Up);
 
-    let third = cluster.intercept(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[rotten, sound]));
+    let third =
+        cluster.intercept(Traffic::Io, &[destination.gateway], &cluster.nodes_but(&[corrupted, sound]));
     let read = cluster.begin_read(destination, block);
     assert!(cluster.stalls(read));
     cluster.release(third);
@@ -183,14 +186,14 @@ fn clone_of_a_lost_block() -> (Cluster, Guest, Block) {
 
 fn corrupt_everywhere(cluster: &mut Cluster, block: Block) {
     cluster.settle();
-    rot(cluster, &cluster.replicas(block), block, |_| {});
+    corrupt(cluster, &cluster.replicas(block), block, |_| {});
 }
 
-/// No copy is repaired until all have rotted, and `meanwhile` has happened.
-fn rot(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
+/// No copy is repaired until all are corrupt, and `meanwhile` has happened.
+fn corrupt(cluster: &mut Cluster, nodes: &[HostId], block: Block, meanwhile: impl FnOnce(&mut Cluster)) {
     let repairs = cluster.intercept_all(Traffic::ResyncData);
     for &node in nodes {
-        // Rot in the very last commit may pass for a torn write, so the store is made to commit once more.
+        // Corruption in the very last commit may pass for a torn write, so the store is made to commit once more.
         cluster.stop(node, Ending::Kill);
         cluster.start(node);
         cluster.corrupt_block(node, block);

@@ -9,7 +9,7 @@ use crate::{MOMENT, minutes, monday, strand_tuesday};
 /// A small store holds 64 blocks, two of them as its reserve.
 const SMALL_BYTES: u64 = 256 << 10;
 
-/// As [`monday`], but only the first of the replicas has much room.
+/// As [`monday`], but only the first of the replicas has much space.
 fn two_small_replicas(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
     let replicas = cluster.replicas(block);
@@ -87,7 +87,7 @@ fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     cluster.intercept(Traffic::Io, &[guest.gateway], &[silent]);
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
-    // The write reaches the node while its store records the return, and so is the first thing that it serves.
+    // The write reaches the node while its store records the rejoin, and so is the first thing that it serves.
     cluster.launch_with_capacity(returning, SMALL_BYTES);
     cluster.wait_until(|cluster| cluster.member(returning).state.is_present());
     cluster.hang_drive(returning);
@@ -96,12 +96,14 @@ fn a_rejoining_node_refuses_no_write_for_the_space_of_a_disk_that_was_removed_me
     assert_eq!(cluster.finish(write), Ok(""));
 }
 
-/// One replica is small, has missed more than it can hold, and has just returned. Gives the last block.
+/// One replica is small, has missed more than it can hold, and has just rejoined. Returns the last block too.
 fn one_rejoins_full(sim: Sim) -> (Cluster, Guest, Block, [HostId; 3]) {
     let (mut cluster, guest, block) = monday(sim);
     let replicas = cluster.replicas(block);
     cluster.set_capacity(replicas[0], SMALL_BYTES);
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
     reboot(&mut cluster, replicas[0]);
     (cluster, guest, block.plus(100), replicas)
 }
@@ -121,7 +123,7 @@ fn a_replica_that_could_not_catch_up_counts_only_when_the_third_is_silent() {
     let (mut cluster, guest, block, [_, slow, _]) = one_rejoins_full(patient);
     let delay = cluster.intercept(Traffic::Io, &[guest.gateway], &[slow]);
 
-    // All three have this block, so nothing but the doubt holds the read up.
+    // All three replicas have this block, so the read waits only because the full replica has not caught up.
     let read = cluster.begin_read(guest, Block { number: 0, ..block });
     assert!(cluster.stalls(read));
     cluster.release(delay);
@@ -161,7 +163,8 @@ fn a_node_of_a_full_cluster_catches_up_on_the_stamps_that_reads_stored_in_the_re
     cluster.stop(old.gateway, Ending::PowerLoss);
     let new = cluster.take_over(cluster.gateway(2), block);
 
-    // Each read stores a zero, in case the absent node has a write of the dead gateway, until there is no room for that.
+    // Each read stores a zero, in case the absent node has a write of the dead gateway, until there is no space for
+    // that.
     let mut reads = (1..1000).map(|object| block.plus(object * 1024));
     let waiting = reads.find_map(|block| {
         let read = cluster.begin_read(new, block);
@@ -241,7 +244,7 @@ fn a_dead_writers_write_that_does_not_fit_even_into_the_reserve_is_undone() {
 #[test]
 fn a_read_that_can_neither_keep_nor_undo_a_write_waits_and_lets_a_discard_pass() {
     let (mut cluster, guest, block, [_, full, _]) = strand_a_write_without_reserve();
-    // For all that anyone knows, this replica had acknowledged the write and has come back with an older disk.
+    // For all that anyone knows, this replica had acknowledged the write and has come back with an older drive.
     reboot(&mut cluster, full);
     cluster.run_for(MOMENT);
 
@@ -262,7 +265,9 @@ fn discarding_what_was_never_written_stores_nothing() {
     let block = cluster.create_disk_of("thin", 1 << 30);
     let guest = cluster.open(cluster.gateway(1), block);
     cluster.wait_until(|cluster| cluster.is_clean(block));
-    (0..20).for_each(|object| zero(&mut cluster, guest, block.plus(object * 1024)));
+    for object in 0..20 {
+        zero(&mut cluster, guest, block.plus(object * 1024));
+    }
 
     cluster.settle();
     assert!(cluster.nodes().into_iter().all(|node| cluster.objects_on(node) == 0));
@@ -280,7 +285,9 @@ fn discarding_what_was_never_written_stores_nothing_while_a_replica_is_away_afte
     cluster.stop(away, Ending::Goodbye);
 
     let objects = cluster.objects_on(rebooted);
-    (1..20).for_each(|object| zero(&mut cluster, guest, block.plus(object * 1024)));
+    for object in 1..20 {
+        zero(&mut cluster, guest, block.plus(object * 1024));
+    }
     assert_eq!(cluster.objects_on(rebooted), objects);
 }
 
@@ -321,9 +328,13 @@ fn nodes_whose_file_systems_are_full_start_serve_reads_discard_over_a_snapshot_a
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
     cluster.settle();
     let nodes = cluster.nodes();
-    nodes.iter().for_each(|&node| cluster.fill_drive(node));
+    for &node in &nodes {
+        cluster.fill_drive(node);
+    }
     cluster.stop_all(&nodes, Ending::Kill);
-    nodes.iter().for_each(|&node| cluster.launch(node));
+    for &node in &nodes {
+        cluster.launch(node);
+    }
 
     assert_eq!(cluster.read(guest, block), "monday");
     assert_eq!(fill(&mut cluster, guest, block), block.plus(1));
@@ -343,12 +354,14 @@ fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
     cluster.exhaust_drive(first);
     cluster.exhaust_drive(second);
 
-    // An overwrite takes no room from the store, so it is accepted. Its commit needs new pages of the journal.
+    // An overwrite takes no space from the store, so it is accepted. Its commit needs new pages of the write-ahead log.
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     assert_eq!(cluster.read(guest, block.plus(1)), "");
     // By now a gateway has given up on any replica that has not answered the write.
-    (0..12).for_each(|_| assert!(cluster.stalls(write)));
+    for _ in 0..12 {
+        assert!(cluster.stalls(write));
+    }
     assert_eq!(cluster.read(guest, block.plus(1)), "");
     cluster.free_drive(first);
     assert_eq!((cluster.finish(write), cluster.read(guest, block)), (Ok(""), "tuesday"));
@@ -357,17 +370,23 @@ fn a_write_that_gets_enospc_from_two_drives_waits_for_space() {
 #[test]
 fn writes_that_wait_for_space_on_every_replica_do_not_keep_reads_out_of_the_window() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 8 << 10));
-    (1..=4).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 1..=4 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
     cluster.settle();
     let replicas = cluster.replicas(block);
-    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    for node in replicas {
+        cluster.exhaust_drive(node);
+    }
 
     let writes = [1, 2, 3, 4].map(|number| cluster.begin_write(guest, block.plus(number), "wednesday"));
     for _ in 0..12 {
         assert!(cluster.stalls(writes[3]));
         assert_eq!(cluster.read(guest, block), "monday");
     }
-    replicas.into_iter().for_each(|node| cluster.free_drive(node));
+    for node in replicas {
+        cluster.free_drive(node);
+    }
     assert_eq!(writes.map(|write| cluster.finish(write)), [Ok(""); 4]);
 }
 
@@ -379,13 +398,17 @@ fn a_discard_over_a_snapshot_waits_for_space_when_the_overflow_area_is_used_up()
     cluster.wait_until(|cluster| cluster.state().snapshot_named("web-1@daily").is_some());
     cluster.settle();
     let replicas = cluster.replicas(block);
-    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    for node in replicas {
+        cluster.exhaust_drive(node);
+    }
     cluster.comes_within(cluster.lease(), |_| false);
 
     let discard = cluster.begin_zero(guest, block);
     assert!(cluster.stalls(discard));
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
-    replicas.into_iter().for_each(|node| cluster.free_drive(node));
+    for node in replicas {
+        cluster.free_drive(node);
+    }
     assert_eq!((cluster.finish(discard), cluster.read(guest, block)), (Ok(""), ""));
 }
 
@@ -397,7 +420,9 @@ fn a_read_with_no_space_to_resolve_unwritten_blocks_ends_when_the_third_replica_
     let silence = cluster.intercept(Traffic::Io, &[cluster.gateway(2)], &replicas[..1]);
     let guest = cluster.take_over(cluster.gateway(2), block);
     cluster.stop(old.gateway, Ending::Kill);
-    replicas.into_iter().for_each(|node| cluster.exhaust_drive(node));
+    for node in replicas {
+        cluster.exhaust_drive(node);
+    }
     cluster.comes_within(cluster.lease(), |_| false);
 
     let read = cluster.begin_read(guest, block.plus(500));
@@ -409,11 +434,17 @@ fn a_read_with_no_space_to_resolve_unwritten_blocks_ends_when_the_third_replica_
 #[test]
 fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_space_for_it() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
     cluster.settle();
     let [last, wiped @ ..] = cluster.replicas(block);
-    wiped.into_iter().for_each(|node| cluster.wipe(node));
-    wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    for node in wiped {
+        cluster.wipe(node);
+    }
+    for node in wiped {
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
     cluster.command(Command::AcceptLoss { slots: vec![cluster.slot_id(block)] });
     cluster.wait_until(|cluster| cluster.state().disk(block.disk).unwrap().attachment.is_none());
 
@@ -425,7 +456,9 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
     cluster.release(cut);
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 
-    wiped.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+    for node in wiped {
+        cluster.set_capacity(node, 1 << 30);
+    }
     cluster.settle();
     assert_eq!(cluster.copy_on(wiped[0], block.plus(99)), Some("tuesday"));
 }
@@ -433,11 +466,17 @@ fn after_an_accepted_loss_the_last_copy_is_read_although_no_other_replica_has_sp
 #[test]
 fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_overwritten() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
     cluster.settle();
     let ([last, small @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
-    small.into_iter().for_each(|node| cluster.wipe(node));
-    small.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    for node in small {
+        cluster.wipe(node);
+    }
+    for node in small {
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
     cluster.command(Command::AcceptLoss { slots: vec![slot] });
     cluster.wait_until(|cluster| small.iter().all(|&node| cluster.state().trusts(cluster.id(node), slot)));
     let lacks_data = |&block: &Block| small.iter().all(|&node| cluster.copy_on(node, block).is_none());
@@ -450,7 +489,9 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
     let read = cluster.begin_read(guest, erased);
     assert_eq!(cluster.finish(read), Err(IoError::Damaged));
 
-    small.into_iter().for_each(|node| cluster.set_capacity(node, 1 << 30));
+    for node in small {
+        cluster.set_capacity(node, 1 << 30);
+    }
     cluster.write(guest, erased, "wednesday");
     assert_eq!(cluster.read(guest, erased), "wednesday");
 }
@@ -458,15 +499,21 @@ fn a_block_whose_stamp_outlives_its_last_data_reads_as_an_error_until_it_is_over
 #[test]
 fn after_an_accepted_loss_a_read_waits_for_the_untrusted_replica_that_has_the_only_data() {
     let (mut cluster, guest, block) = monday(Sim::new().nodes(7));
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
     cluster.settle();
     let ([last, wiped @ ..], slot) = (cluster.replicas(block), cluster.slot_id(block));
     let backup = cluster.back_up(last);
     cluster.write(guest, block, "wednesday");
     cluster.run_for(cluster.lease() * 2);
     cluster.restore(last, backup);
-    wiped.into_iter().for_each(|node| cluster.wipe(node));
-    wiped.into_iter().for_each(|node| cluster.set_capacity(node, SMALL_BYTES));
+    for node in wiped {
+        cluster.wipe(node);
+    }
+    for node in wiped {
+        cluster.set_capacity(node, SMALL_BYTES);
+    }
     cluster.start(last);
     let slow = cluster.intercept(Traffic::Notices, &[last], &cluster.everyone());
     cluster.command(Command::AcceptLoss { slots: vec![slot] });
@@ -485,9 +532,13 @@ fn with_one_replica_full_and_one_absent_a_write_is_refused_if_the_slot_is_nearly
         let (mut cluster, guest, block) = monday(Sim::new());
         let [full, absent, third] = cluster.replicas(block);
         cluster.set_capacity(full, SMALL_BYTES);
-        [absent, third].into_iter().for_each(|node| cluster.set_capacity(node, capacity));
+        for node in [absent, third] {
+            cluster.set_capacity(node, capacity);
+        }
         cluster.settle();
-        (1..=70).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+        for number in 1..=70 {
+            cluster.write(guest, block.plus(number), "tuesday");
+        }
         cluster.stop(absent, Ending::PowerLoss);
 
         let write = cluster.begin_write(guest, block.plus(71), "wednesday");

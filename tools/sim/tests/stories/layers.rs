@@ -336,8 +336,8 @@ fn flattening_and_coalescing_read_only_the_objects_that_exist() {
     assert_eq!([cluster.read(guest, last), cluster.read(other, clone)], ["tuesday"; 2]);
 }
 
-/// The gateway forges writes to an unwritten block, and then says that it has drained. No resync ever runs. The
-/// snapshot must read the same before its reconciliation, and afterwards from any two replicas.
+/// The gateway forges writes to an unwritten block, and then says that it has quiesced the disk. No resync ever
+/// runs. The snapshot must read the same before its reconciliation, and afterwards from any two replicas.
 fn snapshot_of_forgeries_reads_the_same_for_ever(forge: impl FnOnce(&mut Cluster, Guest, Block)) {
     let mut cluster = Sim::new().start();
     let block = cluster.create_disk("web-1");

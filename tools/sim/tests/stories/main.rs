@@ -1,4 +1,7 @@
-//! Directed tests of rules R1 to R14. Each stages an interleaving that seeded runs meet only rarely.
+//! Directed tests of the rules in `docs/design.md`, and of who owns a disk.
+//!
+//! Each story stages one interleaving that seeded runs meet only rarely. Guests write days of the week, so "monday"
+//! is the older value of a block and "tuesday" the newer.
 
 mod background_jobs;
 mod backlogs;
@@ -24,7 +27,7 @@ use std::time::Duration;
 use paddock_membership::{Command, Intent};
 use paddock_sim::story::{Block, Cluster, Guest, HostId, Interception, Sim, Traffic};
 
-/// Seven nodes and seven voters, so that events are still ordered while three nodes hear nothing.
+/// Seven nodes and seven voters, so that entries are still committed while three nodes hear nothing.
 fn seven_nodes() -> Sim {
     Sim::new().nodes(7)
 }
@@ -39,34 +42,42 @@ fn monday(sim: Sim) -> (Cluster, Guest, Block) {
     (cluster, guest, block)
 }
 
-/// Begins a write of "tuesday" that only these nodes ever get, and cuts its gateway off for good.
+/// Begins a write of "tuesday" that reaches only these nodes, and cuts its gateway off for good. That leaves an
+/// orphan write of a dead writer.
 fn strand_tuesday(cluster: &mut Cluster, guest: Guest, block: Block, reached: &[HostId]) {
     cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(reached));
     cluster.begin_write(guest, block, "tuesday");
-    reached.iter().for_each(|&node| cluster.wait_for_copy(node, block, "tuesday"));
+    for &node in reached {
+        cluster.wait_for_copy(node, block, "tuesday");
+    }
     cluster.intercept(Traffic::Everything, &[guest.gateway], &cluster.everyone());
 }
 
 /// A move that stays open until `handover` is released.
 struct Moving {
     outgoing_replica: HostId,
-    stayers: [HostId; 2],
+    remaining_replicas: [HostId; 2],
     incoming_replica: HostId,
     handover: Interception,
 }
 
 /// Drains one of the block's replicas, and returns once the move is open.
 fn begin_move(cluster: &mut Cluster, block: Block) -> Moving {
-    let [outgoing_replica, stayers @ ..] = cluster.replicas(block);
+    let [outgoing_replica, remaining_replicas @ ..] = cluster.replicas(block);
     let handover = cluster.intercept_all(Traffic::Notices);
     set_intent(cluster, outgoing_replica, Intent::Drain);
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_some());
-    Moving { outgoing_replica, stayers, incoming_replica: cluster.incoming_replica(block).unwrap(), handover }
+    Moving {
+        outgoing_replica,
+        remaining_replicas,
+        incoming_replica: cluster.incoming_replica(block).unwrap(),
+        handover,
+    }
 }
 
 impl Moving {
-    /// Waits until the incoming replica has its copy, and wants to say so.
-    fn fill(&self, cluster: &mut Cluster) {
+    /// Waits until the incoming replica has been backfilled, and has proposed the handover.
+    fn await_backfill(&self, cluster: &mut Cluster) {
         cluster.wait_until(|cluster| cluster.has_intercepted(self.handover));
     }
 

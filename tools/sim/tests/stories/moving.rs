@@ -10,14 +10,15 @@ use crate::{MOMENT, begin_move, minutes, monday, set_intent, seven_nodes, strand
 #[test]
 fn an_incoming_replica_needs_two_sources() {
     let (mut cluster, guest, block) = monday(seven_nodes());
-    let [outgoing_replica, stayer, behind] = cluster.replicas(block);
-    let resyncs = cluster.intercept(Traffic::Resyncs, &[outgoing_replica, stayer], &cluster.everyone());
-    cluster.write_to(&[outgoing_replica, stayer], guest, block, "tuesday");
+    let [outgoing_replica, remaining_replica, behind] = cluster.replicas(block);
+    let resyncs =
+        cluster.intercept(Traffic::Resyncs, &[outgoing_replica, remaining_replica], &cluster.everyone());
+    cluster.write_to(&[outgoing_replica, remaining_replica], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
     cluster.run_for(cluster.lease());
     cluster.audit();
-    assert_eq!(cluster.replicas(block), [outgoing_replica, stayer, behind]);
+    assert_eq!(cluster.replicas(block), [outgoing_replica, remaining_replica, behind]);
 
     cluster.release(resyncs);
     cluster.settle();
@@ -28,11 +29,11 @@ fn an_incoming_replica_needs_two_sources() {
 fn a_late_notice_of_a_move_that_was_called_off_does_not_count_for_the_next() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let first = begin_move(&mut cluster, block);
-    first.fill(&mut cluster);
+    first.await_backfill(&mut cluster);
     set_intent(&mut cluster, first.outgoing_replica, Intent::Serve);
     cluster.wait_until(|cluster| cluster.incoming_replica(block).is_none());
     cluster.intercept_all(Traffic::Resyncs);
-    cluster.write_to(&[first.outgoing_replica, first.stayers[0]], guest, block, "tuesday");
+    cluster.write_to(&[first.outgoing_replica, first.remaining_replicas[0]], guest, block, "tuesday");
 
     set_intent(&mut cluster, first.outgoing_replica, Intent::Drain);
     cluster.wait_until(|cluster| cluster.incoming_replica(block) == Some(first.incoming_replica));
@@ -60,9 +61,9 @@ fn a_move_whose_target_changes_leaves_the_old_replicas_in_place() {
 fn an_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
     let (mut cluster, guest, block) =
         monday(seven_nodes().tune(|tuning| tuning.group.balancer.pace = minutes(1)));
-    let [outgoing_replica, stayer, behind] = cluster.replicas(block);
-    cluster.intercept(Traffic::Resyncs, &[behind], &[outgoing_replica, stayer]);
-    cluster.write_to(&[outgoing_replica, stayer], guest, block, "tuesday");
+    let [outgoing_replica, remaining_replica, behind] = cluster.replicas(block);
+    cluster.intercept(Traffic::Resyncs, &[behind], &[outgoing_replica, remaining_replica]);
+    cluster.write_to(&[outgoing_replica, remaining_replica], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
     cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.filled));
@@ -79,7 +80,7 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
     let (mut cluster, old, block) =
         monday(seven_nodes().tune(|tuning| tuning.replica.reclaim_delay = minutes(1)));
     let away = begin_move(&mut cluster, block);
-    away.fill(&mut cluster);
+    away.await_backfill(&mut cluster);
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
     strand_tuesday(&mut cluster, old, block, &[away.outgoing_replica]);
     away.hand_over(&mut cluster, block);
@@ -92,7 +93,7 @@ fn a_node_that_gets_a_slot_back_begins_it_empty() {
     set_intent(&mut cluster, away.outgoing_replica, Intent::Serve);
     cluster.wait_until(|cluster| cluster.replicas(block).contains(&away.outgoing_replica));
     cluster.run_for(MOMENT);
-    assert_eq!(cluster.read_from(&[away.outgoing_replica, away.stayers[0]], new, block), "monday");
+    assert_eq!(cluster.read_from(&[away.outgoing_replica, away.remaining_replicas[0]], new, block), "monday");
 }
 
 #[test]

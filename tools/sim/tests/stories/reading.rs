@@ -1,4 +1,5 @@
-//! Reads never go back, and never change their mind about a dead writer's write (quorum-read and unclean-disk rules).
+//! Reads never go back, and never change their mind about the orphan write of a gateway that has died (quorum-read
+//! and unclean-disk rules).
 
 use paddock_gateway::IoError;
 use paddock_membership::{Command, Event};
@@ -80,39 +81,47 @@ fn no_gateway_can_make_a_dead_writers_write_appear_by_calling_a_free_disk_clean(
 fn a_dead_writers_write_cannot_hide_on_an_incoming_replica() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.fill(&mut cluster);
+    moving.await_backfill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     strand_tuesday(&mut cluster, old, block, &[moving.incoming_replica]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read_from(&cluster.replicas(block), new, block), "monday");
     moving.hand_over(&mut cluster, block);
-    assert_eq!(cluster.read_from(&[moving.incoming_replica, moving.stayers[0]], new, block), "monday");
+    assert_eq!(
+        cluster.read_from(&[moving.incoming_replica, moving.remaining_replicas[0]], new, block),
+        "monday"
+    );
 }
 
 #[test]
 fn what_two_old_replicas_agree_on_is_written_back_to_the_new_ones() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.fill(&mut cluster);
+    moving.await_backfill(&mut cluster);
     cluster.intercept_all(Traffic::ConsistencyChecks);
     cluster.intercept_all(Traffic::Resyncs);
-    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.stayers[0]]);
+    strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica, moving.remaining_replicas[0]]);
 
     let new = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(new, block), "tuesday");
     moving.hand_over(&mut cluster, block);
-    assert_eq!(cluster.read_from(&[moving.incoming_replica, moving.stayers[1]], new, block), "tuesday");
+    assert_eq!(
+        cluster.read_from(&[moving.incoming_replica, moving.remaining_replicas[1]], new, block),
+        "tuesday"
+    );
 }
 
 #[test]
 fn two_replicas_that_missed_a_handover_cannot_answer_a_fenced_gateway() {
     let (mut cluster, old, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.fill(&mut cluster);
+    moving.await_backfill(&mut cluster);
     cluster.run_for(MOMENT);
-    let (behind, ahead) =
-        ([moving.outgoing_replica, moving.stayers[0]], [moving.incoming_replica, moving.stayers[1]]);
+    let (behind, ahead) = (
+        [moving.outgoing_replica, moving.remaining_replicas[0]],
+        [moving.incoming_replica, moving.remaining_replicas[1]],
+    );
     cluster.intercept(Traffic::Events, &cluster.everyone(), &[behind[0], behind[1], old.gateway]);
     let refusals = cluster.intercept(Traffic::Io, &[old.gateway], &ahead);
     moving.hand_over(&mut cluster, block);
@@ -169,7 +178,7 @@ fn a_read_waits_for_the_write_that_is_in_progress_on_its_block() {
     cluster.stop(old.gateway, Ending::Kill);
     let new = cluster.take_over(cluster.gateway(2), block);
 
-    // A read that hears two replicas rewrites what it found, which must not bury the write.
+    // A read that hears two replicas rewrites what it found, which must not undo the write.
     cluster.intercept(Traffic::Io, &[new.gateway], &cluster.nodes_but(&[first, second]));
     let writes = cluster.intercept_all(Traffic::Writes);
     let write = cluster.begin_write(new, block, "tuesday");

@@ -1,4 +1,4 @@
-//! What a node's return costs the guests, and how soon the next wave may begin.
+//! What a node's rejoin costs the guests, and how soon the next wave may begin.
 
 use std::time::Duration;
 
@@ -11,7 +11,9 @@ use crate::{MOMENT, begin_move, monday, set_intent, seven_nodes};
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn fill_object(cluster: &mut Cluster, guest: Guest, block: Block) {
-    (0..OBJECT_BLOCKS.into()).for_each(|number| cluster.write(guest, block.plus(number), "tuesday"));
+    for number in 0..OBJECT_BLOCKS.into() {
+        cluster.write(guest, block.plus(number), "tuesday");
+    }
 }
 
 /// Reboots a replica that misses a whole object, and returns how many blocks it has copied by the end of `meanwhile`.
@@ -114,8 +116,12 @@ fn a_cap_on_recovery_outlasts_a_restart_of_every_node() {
     fill_object(&mut cluster, guest, block);
     cluster.command(Command::CapRecovery(Some(1 << 20)));
     cluster.wait_until(|cluster| cluster.state().settings().recovery.cap_bytes_per_second.is_some());
-    cluster.nodes().into_iter().for_each(|node| cluster.stop(node, Ending::Goodbye));
-    cluster.nodes().into_iter().for_each(|node| cluster.launch(node));
+    for node in cluster.nodes() {
+        cluster.stop(node, Ending::Goodbye);
+    }
+    for node in cluster.nodes() {
+        cluster.launch(node);
+    }
     cluster.settle();
 
     let moving = begin_move(&mut cluster, block);

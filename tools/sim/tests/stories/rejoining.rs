@@ -1,4 +1,5 @@
-//! A node that comes back catches up first, and is trusted only with what it still has (catch-up, rejoin and no-silent-loss rules).
+//! A node that comes back catches up first, and is trusted only with what it still has (catch-up, rejoin and
+//! no-silent-loss rules).
 
 use paddock_gateway::IoError;
 use paddock_membership::{Command, MemberState};
@@ -128,24 +129,24 @@ fn a_loss_of_stamps_makes_an_epoch_so_that_earlier_answers_do_not_count() {
     let mut cluster = Sim::new().tiny_stores().start();
     let block = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), block);
-    let [rotten, late, _] = cluster.replicas(block);
-    // Until it has heard that they have room, a gateway sends its replicas no data.
+    let [corrupted, late, _] = cluster.replicas(block);
+    // Until it has heard that they have space, a gateway sends its replicas no data.
     cluster.write(guest, block, "monday");
     cluster.settle();
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
-    let rest = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[rotten]));
+    let rest = cluster.intercept(Traffic::Io, &[guest.gateway], &cluster.nodes_but(&[corrupted]));
     let write = cluster.begin_write(guest, block, "tuesday");
-    // Other writes push the stamp out of the journal, and out of the cache.
+    // Other writes push the stamp out of the write-ahead log, and out of the cache.
     for object in 1..64 {
         cluster.begin_write(guest, block.plus(object * u64::from(OBJECT_BLOCKS)), "filler");
     }
     cluster.run_for(MOMENT);
-    cluster.scrub(rotten);
+    cluster.scrub(corrupted);
     cluster.run_for(MOMENT);
 
     cluster.intercept(Traffic::Writes, &[guest.gateway], &cluster.nodes_but(&[late]));
-    cluster.corrupt_stamps(rotten, block);
-    cluster.scrub(rotten);
+    cluster.corrupt_stamps(corrupted, block);
+    cluster.scrub(corrupted);
     cluster.run_for(MOMENT);
     cluster.lose(resyncs);
     cluster.run_for(cluster.lease());

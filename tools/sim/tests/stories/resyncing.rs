@@ -1,4 +1,4 @@
-//! Resyncs pass the same fence as guests do (fencing rule), and repair what scrubbing finds.
+//! Resyncs pass the same epoch check as guests' requests do (fencing rule), and repair what a scrub finds.
 
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     let patient = seven_nodes().tune(|tuning| tuning.replica.resend_interval = minutes(5));
     let (mut cluster, old, block) = monday(patient);
     let moving = begin_move(&mut cluster, block);
-    moving.fill(&mut cluster);
-    let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.stayers);
+    moving.await_backfill(&mut cluster);
+    let page = cluster.intercept(Traffic::ResyncData, &[moving.outgoing_replica], &moving.remaining_replicas);
     strand_tuesday(&mut cluster, old, block, &[moving.outgoing_replica]);
     cluster.wait_until(|cluster| cluster.has_intercepted(page));
     moving.hand_over(&mut cluster, block);
@@ -23,7 +23,7 @@ fn a_late_page_of_a_resync_cannot_bring_back_what_a_former_replica_had() {
     assert_eq!(cluster.read(new, block), "monday");
     cluster.release(page);
     cluster.run_for(MOMENT);
-    assert_eq!(cluster.read_from(&moving.stayers, new, block), "monday");
+    assert_eq!(cluster.read_from(&moving.remaining_replicas, new, block), "monday");
 }
 
 #[test]
@@ -49,45 +49,45 @@ fn a_resync_stores_no_stamp_of_a_generation_that_the_replica_does_not_know() {
 #[test]
 fn a_damaged_block_is_never_returned_and_is_repaired() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [rotten, sound, _] = cluster.replicas(block);
+    let [corrupted, sound, _] = cluster.replicas(block);
     let resyncs = cluster.intercept_all(Traffic::ResyncData);
-    cluster.corrupt_block(rotten, block);
-    assert_eq!(cluster.copy_on(rotten, block), None);
-    assert_eq!(cluster.read_from(&[sound, rotten], guest, block), "monday");
+    cluster.corrupt_block(corrupted, block);
+    assert_eq!(cluster.copy_on(corrupted, block), None);
+    assert_eq!(cluster.read_from(&[sound, corrupted], guest, block), "monday");
 
     cluster.release(resyncs);
-    cluster.scrub(rotten);
-    cluster.wait_for_copy(rotten, block, "monday");
+    cluster.scrub(corrupted);
+    cluster.wait_for_copy(corrupted, block, "monday");
 }
 
 #[test]
 fn a_scrub_leaves_no_corruption_in_the_write_ahead_log_of_an_idle_node() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [rotten, ..] = cluster.replicas(block);
+    let [corrupted, ..] = cluster.replicas(block);
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.run_for(MOMENT);
-    cluster.corrupt_block_unnoticed(rotten, block);
-    assert_eq!(cluster.copy_on(rotten, block), None);
+    cluster.corrupt_block_unnoticed(corrupted, block);
+    assert_eq!(cluster.copy_on(corrupted, block), None);
 
-    cluster.scrub(rotten);
+    cluster.scrub(corrupted);
     cluster.run_for(MOMENT);
-    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+    assert_eq!(cluster.copy_on(corrupted, block), Some("monday"));
 }
 
 #[test]
 fn a_scrub_finds_corruption_in_a_table_that_is_in_memory() {
     let (mut cluster, guest, block) = monday(Sim::new());
-    let [rotten, ..] = cluster.replicas(block);
+    let [corrupted, ..] = cluster.replicas(block);
     cluster.write(guest, block.plus(2), "tuesday");
     cluster.settle();
-    cluster.scrub(rotten);
+    cluster.scrub(corrupted);
     cluster.run_for(MOMENT);
-    cluster.corrupt_stamps(rotten, block);
-    assert_eq!(cluster.copy_on(rotten, block), None);
+    cluster.corrupt_stamps(corrupted, block);
+    assert_eq!(cluster.copy_on(corrupted, block), None);
 
-    cluster.scrub(rotten);
+    cluster.scrub(corrupted);
     cluster.run_for(cluster.lease());
-    assert_eq!(cluster.copy_on(rotten, block), Some("monday"));
+    assert_eq!(cluster.copy_on(corrupted, block), Some("monday"));
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn a_node_that_reboots_before_each_scrub_has_ended_still_comes_to_the_last_block
     assert_eq!(cluster.copy_on(node, last), Some("monday"));
 }
 
-/// A node that takes over 10 s to scrub, and the last block in its order, which has rotted.
+/// A node that takes over 10 s to scrub, and the last block in its order, which is corrupt.
 fn slow_to_scrub() -> (Cluster, HostId, Block) {
     let mut cluster = Sim::new()
         .auditing_one_write_in(0)
@@ -124,7 +124,9 @@ fn slow_to_scrub() -> (Cluster, HostId, Block) {
     let first = cluster.create_disk_of("web-1", 64 * OBJECT_BYTES);
     let guest = cluster.open(cluster.gateway(1), first);
     let blocks = Vec::from_iter((0..64).map(|object| first.plus(object * u64::from(OBJECT_BLOCKS))));
-    blocks.iter().for_each(|&block| cluster.write(guest, block, "monday"));
+    for &block in &blocks {
+        cluster.write(guest, block, "monday");
+    }
     let last = blocks.into_iter().max_by_key(|&block| cluster.slot_id(block)).unwrap();
     let [node, ..] = cluster.replicas(last);
     cluster.settle();

@@ -1,4 +1,4 @@
-//! Disks that share a gateway: limits, and giving way.
+//! Disks that share a gateway: their limits, and the throttling of a busy disk for a quiet one.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -59,12 +59,14 @@ fn a_busy_disk_keeps_to_its_window_only_while_a_quiet_one_is_in_use() {
     // Only one replica hears of the writes, so none ends, and that replica shows how many have started.
     let started_of_fifty = |cluster: &mut Cluster, word| {
         let blocks = (0..50).map(|number| Block { number, ..block });
-        let hold = cluster.intercept(Traffic::Io, &[busy.gateway], &others);
+        let interception = cluster.intercept(Traffic::Io, &[busy.gateway], &others);
         let writes: Vec<_> = blocks.clone().map(|block| cluster.begin_write(busy, block, word)).collect();
         cluster.run_for(MOMENT / 10);
         let started = blocks.filter(|&block| cluster.copy_on(replica, block) == Some(word)).count();
-        cluster.release(hold);
-        writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+        cluster.release(interception);
+        for write in writes {
+            assert_eq!(cluster.finish(write), Ok(""));
+        }
         started
     };
 
@@ -79,7 +81,7 @@ fn requests_that_wait_for_capacity_on_a_link_are_sent_oldest_first() {
     let (mut cluster, guest, block) = monday(Sim::new().tune(|it| it.gateway.window_bytes = 4096));
     let writes = Vec::from_iter((0..20).map(|at| cluster.begin_write(guest, block.plus(at), "tuesday")));
 
-    // A link has room for one of them at a time. If newer ones went first, a steady load would starve an old one.
+    // A link has space for one of them at a time. If newer ones went first, a steady load would starve an old one.
     cluster.wait_until(|cluster| cluster.has_ended(writes[19]));
     assert!(writes[..10].iter().all(|&write| cluster.has_ended(write)));
 }

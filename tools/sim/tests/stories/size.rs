@@ -1,6 +1,6 @@
 //! What grows with the years and with the number of nodes, and what must not. Guests write throughout.
 //!
-//! These take minutes. The group layer's own tests hold the same bounds in seconds, without stores or guests.
+//! These take minutes. The consensus layer's own tests hold the same bounds in seconds, without stores or guests.
 
 use std::time::Duration;
 
@@ -117,7 +117,9 @@ fn assert_all_say(cluster: &mut Cluster, blocks: &[Block], word: &str) {
 }
 
 fn bring_back(cluster: &mut Cluster, nodes: &[HostId]) {
-    nodes.iter().for_each(|&node| cluster.launch(node));
+    for &node in nodes {
+        cluster.launch(node);
+    }
     for &node in nodes {
         let is_back = |cluster: &Cluster| cluster.member(node).state == MemberState::Up;
         cluster.wait_until(|cluster| is_back(cluster) && cluster.takes_requests(node));

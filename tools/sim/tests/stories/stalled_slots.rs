@@ -39,7 +39,9 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     cluster.run_for(cluster.lease() * 2);
 
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
     cluster.pause(verifier, &[Thread::Data]);
     let others = cluster.nodes_but(&[verifier]);
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
@@ -83,7 +85,9 @@ fn writes_that_wait_for_a_second_replica_do_not_fill_the_window_and_outlast_thei
     cluster.close(guest);
     cluster.run_for(MOMENT);
     cluster.start(absent[0]);
-    writes.into_iter().for_each(|write| assert_eq!(cluster.finish(write), Ok("")));
+    for write in writes {
+        assert_eq!(cluster.finish(write), Ok(""));
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The fence, and what it takes to acknowledge a write (fencing, quorum-write and write-barrier rules).
+//! The epoch check, and what it takes to acknowledge a write (fencing, quorum-write and write-barrier rules).
 
 use paddock_gateway::{IoError, OpenError};
 use paddock_sim::story::{Cluster, Ending, Sim, Thread, Traffic};
@@ -104,11 +104,14 @@ fn a_replica_answers_a_new_generation_only_after_the_old_ones_writes_are_durable
 fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let moving = begin_move(&mut cluster, block);
-    moving.fill(&mut cluster);
+    moving.await_backfill(&mut cluster);
     cluster.intercept_all(Traffic::Resyncs);
 
-    let rest =
-        cluster.intercept(Traffic::Io, &[guest.gateway], &[moving.stayers[1], moving.incoming_replica]);
+    let rest = cluster.intercept(
+        Traffic::Io,
+        &[guest.gateway],
+        &[moving.remaining_replicas[1], moving.incoming_replica],
+    );
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
     cluster.release(rest);
@@ -120,14 +123,22 @@ fn a_write_during_a_move_waits_for_two_of_the_new_replicas_too() {
 fn a_write_is_acknowledged_only_once_it_is_durable() {
     let (mut cluster, guest, block) = monday(Sim::new());
     let replicas = cluster.replicas(block);
-    replicas.into_iter().for_each(|replica| cluster.hang_drive(replica));
+    for replica in replicas {
+        cluster.hang_drive(replica);
+    }
     let write = cluster.begin_write(guest, block, "tuesday");
     assert!(cluster.stalls(write));
 
-    replicas.into_iter().for_each(|replica| cluster.resume(replica));
+    for replica in replicas {
+        cluster.resume(replica);
+    }
     assert_eq!(cluster.finish(write), Ok(""));
-    cluster.everyone().into_iter().for_each(|host| cluster.stop(host, Ending::PowerLoss));
-    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.stop(host, Ending::PowerLoss);
+    }
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
     let guest = cluster.take_over(cluster.gateway(2), block);
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
@@ -144,11 +155,15 @@ fn half_an_overwrite_of_an_object_outlasts_a_checkpoint_and_the_power_of_every_r
     write(&mut cluster, 0, 1024, "tuesday");
     write(&mut cluster, 0, 1024, "wednesday");
     write(&mut cluster, 0, 256, "thursday");
-    (1024..1040).for_each(|elsewhere| write(&mut cluster, elsewhere, 1, "a checkpoint's worth"));
+    for elsewhere in 1024..1040 {
+        write(&mut cluster, elsewhere, 1, "a checkpoint's worth");
+    }
     cluster.run_for(MOMENT);
 
     let replicas = cluster.replicas(block);
     cluster.stop_all(&replicas, Ending::PowerLoss);
-    replicas.into_iter().for_each(|replica| cluster.launch(replica));
+    for replica in replicas {
+        cluster.launch(replica);
+    }
     assert_eq!([255, 256].map(|at| cluster.read(guest, block.plus(at))), ["thursday", "wednesday"]);
 }

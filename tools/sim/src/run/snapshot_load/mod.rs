@@ -1,7 +1,7 @@
-//! A second load, for snapshots, clones, rollbacks, coalesces and migrations, under the same faults.
+//! A second load, which exercises snapshots, clones, rolling back, coalescing and migration under the same faults.
 //!
-//! Its disks have one operation under way at a time, so a plain model says what every disk and snapshot
-//! may hold. Overlapping operations are the first load's business.
+//! Each of its disks has one operation under way at a time, so a simple model says what every disk and snapshot may
+//! hold. Overlapping operations are left to the main load, in [`super::workload`].
 
 mod model;
 mod operator;
@@ -21,26 +21,31 @@ use crate::totals::Work;
 use crate::trace::trace;
 use crate::world::{Observation, SNAPSHOT_LOAD_TAGS, World, process_identity};
 
-/// Offsets and lengths: a whole block, two halves of one, and a block that only a grown disk has.
+/// The places that this load reads and writes, as offsets and lengths: a whole block, two halves of another, and a
+/// block that only a grown disk has.
 const PLACES: [(u64, u32); 4] = [(0, 4096), (BLOCK, 2048), (BLOCK + 2048, 2048), (2 * OBJECT_BYTES, 4096)];
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
 pub(super) struct SnapshotLoad {
     rng: Rng,
     log_reader: LogReader,
-    /// Of every disk and snapshot that exists, and of the snapshots that were asked for.
+    /// The model of every disk and snapshot that exists, by export name.
     contents: BTreeMap<String, Contents>,
+    /// The model of each snapshot that was requested and has not been taken yet.
     pending: BTreeMap<String, Contents>,
     clients: BTreeMap<ClientId, Client>,
-    /// Where a disk was ever to migrate. Reads there may be ahead of the migration, and need not be stable.
+    /// Each disk with every host that it was ever to migrate to. A read on such a host may come before the
+    /// switch-over, and so need not be stable.
     destinations: BTreeSet<(String, GatewayId)>,
     /// The place, value and tag of every write.
     writes: Vec<(usize, u64, u64)>,
+    /// How many names of disks and snapshots have been drawn.
     names: u64,
     next_tag: u64,
+    /// The longest wait between two of this load's actions.
     gap: Duration,
     due: Time,
-    /// A loss was accepted on one of its disks or entries were missed, after which anything may be read.
+    /// The model is no longer valid, because a loss was accepted on one of these disks or log entries were missed.
     given_up: bool,
     /// The operator has opened every disk to every gateway again.
     are_free: bool,
@@ -57,8 +62,9 @@ struct Client {
 struct Operation {
     tag: u64,
     place: usize,
+    /// The value that it writes. `None` for a read.
     writes: Option<u64>,
-    /// A rollback was ordered while it ran, and it may take effect on either side of that.
+    /// The disk was rolled back to a snapshot while the operation ran, so it may take effect before or after that.
     straddles: bool,
 }
 
@@ -108,7 +114,7 @@ impl SnapshotLoad {
         }
     }
 
-    /// Starts nothing more of its own accord, and lets go of its disks.
+    /// Stops starting operations and commands, and closes the clients that are idle.
     pub(super) fn rest(&mut self, world: &mut World) {
         self.due = Time::NEVER;
         self.hang_up(world, |client| client.operation.is_none());
@@ -127,7 +133,8 @@ impl SnapshotLoad {
         self.clients.values().any(|client| !client.is_open || client.operation.is_some())
     }
 
-    /// Starts an operation, or opens the export so that a later try can. Says whether there is nothing left to try.
+    /// Starts an operation, or opens the export so that a later call can. Returns false if the caller should try
+    /// again.
     pub(super) fn try_io(
         &mut self,
         world: &mut World,
@@ -159,7 +166,7 @@ impl SnapshotLoad {
             .filter(|_| unopened.is_none() || self.due == Time::NEVER)
         else {
             let disk = self.log_reader.state().disk_named(export.split('@').next().unwrap_or(export));
-            // Now and then a stranger tries too.
+            // One time in four, a host that the disk's access setting excludes may try too.
             let only = disk.map(|disk| disk.access).filter(|_| !self.rng.one_in(4)).unwrap_or_default();
             let welcome = world.running().filter(|&host| only.allows(GatewayId::of(&world.host(host).name)));
             let host = unopened.or(self.rng.any(welcome));
@@ -179,7 +186,10 @@ impl SnapshotLoad {
             self.writes.push((place, value, tag));
             self.changed(export);
         }
-        trace!(world, Events, "the archive begins {tag} on {export}, place {place}, writing {writes:?}");
+        trace!(
+            world,
+            Events, "the snapshot load begins {tag} on {export}, place {place}, writing {writes:?}"
+        );
         let client = self.clients.get_mut(&id).expect("it was just picked");
         client.operation = Some(Operation { tag, place, writes, straddles: false });
         world.enqueue(client.host, Input::Gateway(ToGateway::Submit(id, tag, io)));
@@ -190,7 +200,9 @@ impl SnapshotLoad {
         self.follow(world);
         match *observation {
             Observation::SnapshotLoadOpened(id, true) => {
-                self.clients.get_mut(&id).into_iter().for_each(|client| client.is_open = true)
+                if let Some(client) = self.clients.get_mut(&id) {
+                    client.is_open = true;
+                }
             }
             Observation::SnapshotLoadOpened(id, false) => drop(self.clients.remove(&id)),
             Observation::Stopped(host) => {
@@ -204,6 +216,7 @@ impl SnapshotLoad {
         Ok(())
     }
 
+    /// Checks an answer against the model, and narrows the model by it.
     fn judge(
         &mut self,
         world: &mut World,
@@ -219,7 +232,7 @@ impl SnapshotLoad {
             self.destinations
                 .contains(&(client.export.clone(), GatewayId::of(&world.host(client.host).name))),
         );
-        trace!(world, Events, "the archive ends {tag}: {:?}", result.as_ref().map(value_of));
+        trace!(world, Events, "the snapshot load ends {tag}: {:?}", result.as_ref().map(value_of));
         match (result, writes, self.contents.get_mut(&export)) {
             _ if straddles => self.close(world, id),
             (Ok(_), Some(value), Some(contents)) => contents.settle(place, value),
@@ -258,7 +271,7 @@ impl SnapshotLoad {
 
     fn open(&mut self, world: &mut World, export: &str, host: HostId) {
         let id = ClientId(self.draw_tag());
-        trace!(world, Events, "the archive opens {export} on {}", world.host(host).name);
+        trace!(world, Events, "the snapshot load opens {export} on {}", world.host(host).name);
         self.clients.insert(id, Client { export: export.into(), host, is_open: false, operation: None });
         world.connect(host, id, export, process_identity(id.0));
     }
@@ -266,7 +279,9 @@ impl SnapshotLoad {
     fn hang_up(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
         let ids: Vec<_> =
             self.clients.iter().filter(|(_, client)| which(client)).map(|(&id, _)| id).collect();
-        ids.into_iter().for_each(|id| self.close(world, id));
+        for id in ids {
+            self.close(world, id);
+        }
     }
 
     fn close(&mut self, world: &mut World, id: ClientId) {
@@ -281,9 +296,12 @@ impl SnapshotLoad {
         for Client { host, operation, .. } in clients {
             let Some(operation) = operation else { continue };
             operation.straddles = true;
-            // The rollback fences the owner. Only a destination, which has yet to attach, can write after it.
-            if self.destinations.contains(&(disk.into(), GatewayId::of(&world.host(*host).name))) {
-                operation.writes.into_iter().for_each(|value| contents.allow(operation.place, value));
+            // Rolling back fences the owner. Only a migration's destination, which has yet to attach, can write
+            // afterwards.
+            if self.destinations.contains(&(disk.into(), GatewayId::of(&world.host(*host).name)))
+                && let Some(value) = operation.writes
+            {
+                contents.allow(operation.place, value);
             }
         }
         self.contents.insert(disk.into(), contents);
@@ -297,9 +315,12 @@ impl SnapshotLoad {
         self.pending.clear();
     }
 
+    /// Lets the disk's pending snapshots hold anything that the disk may hold now.
     fn changed(&mut self, disk: &str) {
         let of_disk = self.pending.iter_mut().filter(|(name, _)| name.split('@').next() == Some(disk));
-        of_disk.for_each(|(_, pending)| pending.include(&self.contents[disk]));
+        for (_, pending) in of_disk {
+            pending.include(&self.contents[disk]);
+        }
     }
 
     fn draw_tag(&mut self) -> u64 {
@@ -308,7 +329,7 @@ impl SnapshotLoad {
     }
 }
 
-/// `None` unless the bytes are one value, over and over.
+/// The value that a read returned. `None` unless the data is one 8-byte value, repeated.
 fn value_of(outcome: &Outcome) -> Option<u64> {
     let Outcome::Data(parts) = outcome else { return None };
     let data = parts.concat();

@@ -1,4 +1,4 @@
-//! What each disk and snapshot of the archive may hold.
+//! What each disk and snapshot of the snapshot load may hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,10 +23,13 @@ impl Contents {
         self.0.insert(place, [value].into());
     }
 
-    /// A snapshot that is pending may catch any of the states that its disk goes through.
+    /// Also allows all that `other` allows. A pending snapshot may capture any of the states that its disk goes
+    /// through.
     pub(super) fn include(&mut self, other: &Self) {
         for place in Vec::from_iter(self.0.keys().chain(other.0.keys()).copied()) {
-            other.possible(place).into_iter().for_each(|value| self.allow(place, value));
+            for value in other.possible(place) {
+                self.allow(place, value);
+            }
         }
     }
 }

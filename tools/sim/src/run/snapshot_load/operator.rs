@@ -1,4 +1,4 @@
-//! The operator of the archive: gives commands at random, and follows what the cluster makes of them.
+//! The operator of the snapshot load, who gives commands at random and follows the log to see which took effect.
 
 use paddock_membership::{Access, Command, Disk, Event, Origin, State, Transfer};
 use paddock_types::{GatewayId, OBJECT_BYTES};
@@ -32,7 +32,8 @@ impl SnapshotLoad {
     fn draw_command(&mut self, world: &World, disk: &Disk, name: String) -> Option<Command> {
         let snapshot = self.rng.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
         let (id, disks) = (disk.id, self.contents.keys().filter(|name| !name.contains('@')).count());
-        // The other guests' disks get snapshots too, under their overlapping I/O, but are not rewound or copied.
+        // The other loads' disks get snapshots too, under their overlapping I/O. They are never rolled back or
+        // cloned, which their checks would not expect.
         let is_ours = self.contents.contains_key(&disk.name);
         Some(match self.rng.below(if is_ours { 20 } else { 8 }) {
             0..5 if disk.history.snapshots.len() < MAX_SNAPSHOTS => {
@@ -66,16 +67,19 @@ impl SnapshotLoad {
         self.rng.any(world.running()).map(|host| GatewayId::of(&world.host(host).name))
     }
 
-    /// Lets any gateway have any disk again. Not before their background jobs has ended, which must need no such help.
+    /// Lets any gateway open any disk again. Call this only once the background jobs have ended, since they must
+    /// finish without such help.
     pub(in crate::run) fn free_disks(&mut self, world: &mut World) {
         self.are_free = true;
         self.keep_disks_free(world);
     }
 
-    /// A command from the storm may be ordered at any time.
+    /// Frees the disks again if need be, because a command from the fault phase may be committed at any later time.
     pub(in crate::run) fn keep_disks_free(&mut self, world: &mut World) {
         if self.are_free {
-            world.head().clone().disks().for_each(|disk| self.free(world, disk));
+            for disk in world.head().clone().disks() {
+                self.free(world, disk);
+            }
         }
     }
 
@@ -90,12 +94,15 @@ impl SnapshotLoad {
         }
     }
 
-    /// Brings the model up to the newest state. Commands may be ordered late, so only the order says what happened.
+    /// Brings the model up to the newest state. A command may be committed late or refused, so only the log says
+    /// what happened.
     pub(super) fn follow(&mut self, world: &mut World) {
         while let Some(step) = self.log_reader.advance(world.head()) {
             match step {
                 LogStep::Entry { earlier, events } => {
-                    events.iter().for_each(|event| self.take_effect(world, &earlier, event));
+                    for event in &events {
+                        self.take_effect(world, &earlier, event);
+                    }
                 }
                 LogStep::Gap if self.names > 0 && world.head().disks().any(|it| it.name.starts_with('a')) => {
                     self.give_up(world);
@@ -136,7 +143,9 @@ impl SnapshotLoad {
                 world.totals.add_work(Work::SnapshotsRestored, 1);
             }
             &Event::Command(Command::Migrate { disk, to: Some(to) }) => {
-                self.destinations.extend(earlier.disk(disk).map(|disk| (disk.name.clone(), to)));
+                if let Some(disk) = earlier.disk(disk) {
+                    self.destinations.insert((disk.name.clone(), to));
+                }
             }
             Event::Command(Command::AcceptLoss { slots }) => {
                 let has_lost =
@@ -146,7 +155,8 @@ impl SnapshotLoad {
                 }
             }
             Event::Command(Command::SetAccess { .. }) => world.totals.add_work(Work::AccessChanges, 1),
-            // Every snapshot is reconciled, which would hide it if no seed ever coalesced or flattened.
+            // Reconciliations are not counted. Every snapshot has one, so they would hide it if no seed ever
+            // coalesced or flattened.
             Event::Transferred { transfer: Transfer { from: Origin::Replicas(_), .. }, .. } => {}
             Event::Transferred { .. } => world.totals.add_work(Work::Transfers, 1),
             Event::SwitchOver { .. } => world.totals.add_work(Work::Migrations, 1),

@@ -20,15 +20,16 @@ pub(super) struct Client {
     pub(super) host: HostId,
     pub(super) role: Role,
     pub(super) connection: Connection,
-    /// Where the host's claim began under which it was last admitted.
+    /// The log position at which the claim began under which this client was last admitted.
     pub(super) claim: Option<Position>,
-    /// `Some` once the network has stopped carrying its connection: the writes that it has sent since.
+    /// `Some` once the network has silently stopped carrying the connection. It lists the writes that were sent
+    /// since, which may still be delivered late.
     pub(super) undelivered: Option<Vec<(u64, Io)>>,
-    /// By block, since a guest does not send requests that overlap.
+    /// The unanswered requests, by block, since a guest does not send requests that overlap.
     pub(super) requests: BTreeMap<u64, Request>,
 }
 
-/// A guest is named by the position at which it first opened its disk.
+/// What a client process is doing. A guest is identified by the log position at which it first opened its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
     /// A new guest whose first open has not been answered.
@@ -67,7 +68,7 @@ pub(super) enum Connection {
     Opening {
         id: ClientId,
     },
-    /// The gateway accepted it at this position.
+    /// The gateway accepted the connection at the log position `at`.
     Open {
         id: ClientId,
         at: Position,
@@ -78,10 +79,11 @@ pub(super) enum Connection {
 pub(super) struct Request {
     tag: u64,
     writes: bool,
-    /// The tag that the gateway knows it by. `None` while there is no connection.
+    /// The tag under which the gateway knows the current attempt. `None` while there is no connection.
     sent: Option<(u64, Attempt)>,
     began: Time,
-    /// Where the gateway sends it. By the time of its answer, the name may belong to another disk.
+    /// The slot that the gateway sends the request to. It is recorded because the name may belong to another disk
+    /// by the time of the answer.
     slot: Option<SlotId>,
 }
 
@@ -140,13 +142,13 @@ impl Vms {
         if let Some(connection) = client.connection.id() {
             world.close_connection(connection);
         } else if !self.share_addresses && world.takes_guests(client.host) {
-            // A gateway watches the processes that it waits for.
+            // A gateway watches the processes that it expects to reconnect, and so learns of this exit.
             let exited = ToGateway::ClientExited(self.disks[client.disk].name.clone(), process_identity(id));
             world.enqueue(client.host, Input::Gateway(exited));
         }
     }
 
-    /// The connection ends, and both sides know. QEMU gives up if that happens to its first open.
+    /// Ends the connection so that both sides know. QEMU exits if that happens during its first open.
     pub(super) fn hang_up(&mut self, world: &mut World, id: u64) {
         if let Some(connection) = self.clients[&id].connection.id() {
             world.end_connection(connection, Ending::Lost);
@@ -157,7 +159,8 @@ impl Vms {
         }
     }
 
-    /// The client times out. What it had sent may still arrive, even after it has reconnected.
+    /// The client times out and gives its connection up. What it had sent may still arrive, even after it has
+    /// reconnected.
     fn abandon_connection(&mut self, world: &mut World, id: u64) {
         let Client { host, connection, .. } = self.clients[&id];
         if let Some((connection, writes)) = connection.id().zip(self.client(id).undelivered.take()) {
@@ -179,9 +182,12 @@ impl Vms {
         let retry_at = world.now() + self.rng.any_scale(gap);
         let client = self.client(id);
         (client.connection, client.undelivered) = (Connection::Lost { retry_at }, None);
-        client.requests.values_mut().for_each(|request| request.sent = None);
+        for request in client.requests.values_mut() {
+            request.sent = None;
+        }
     }
 
+    /// Lets the client do its next thing: reconnect, send a request, take a step of its migration, or exit.
     pub(super) fn step(&mut self, world: &mut World, id: u64) {
         let Client { host, role, connection, .. } = self.clients[&id];
         if let Connection::Lost { retry_at } = connection
@@ -295,7 +301,9 @@ impl Vms {
                 self.disks[disk].continuity.start_guest(at);
                 self.client(id).role = Role::Guest { guest: at, migration: Migrating::No };
                 if self.phase == Phase::LastGuests {
-                    (0..BLOCKS).for_each(|block| self.request(world, id, block, false));
+                    for block in 0..BLOCKS {
+                        self.request(world, id, block, false);
+                    }
                 }
             }
             Role::Destination { guest, is_ready: false } => {
@@ -309,10 +317,12 @@ impl Vms {
         client.claim = claim.or(client.claim);
         let unanswered = Vec::from_iter(self.clients[&id].requests.keys().copied());
         world.totals.add_work(Work::RequestsSentAgain, unanswered.len());
-        unanswered.into_iter().for_each(|block| self.send(world, id, block));
+        for block in unanswered {
+            self.send(world, id, block);
+        }
     }
 
-    /// Does nothing if the block has a request already. Without a connection, the request waits for one.
+    /// Sends a request, unless the block has one already. Without a connection, the request waits for one.
     pub(super) fn request(&mut self, world: &mut World, id: u64, block: u64, writes: bool) {
         if !self.clients[&id].requests.contains_key(&block) {
             let request =
@@ -339,7 +349,9 @@ impl Vms {
         let io = if writes {
             disk.continuity.begin_write(attempt);
             disk.is_written = true;
-            disk.written_claims.extend(claim.map(|since| (host, since)));
+            if let Some(since) = claim {
+                disk.written_claims.insert((host, since));
+            }
             Io::Write { offset, data: Sectors::whole_blocks().encode(block..block + 1, tag).into() }
         } else {
             Io::Read { offset, length: BLOCK_BYTES.try_into().expect("a block is small") }
@@ -354,7 +366,8 @@ impl Vms {
             .requests
             .insert(block, Request { tag, writes, sent: Some((sent_as, attempt)), began: world.now(), slot });
         match &mut self.client(id).undelivered {
-            Some(undelivered) => undelivered.extend(writes.then_some((sent_as, io))),
+            Some(undelivered) if writes => undelivered.push((sent_as, io)),
+            Some(_) => {}
             None => world.enqueue(host, Input::Gateway(ToGateway::Submit(connection, sent_as, io))),
         }
     }
@@ -412,7 +425,8 @@ impl Vms {
         })
     }
 
-    /// A guest may go on after an error, and even then must never write once it has been replaced.
+    /// Checks that a fault explains the error. The guest mostly goes on, which tests that a replaced guest can
+    /// never write.
     fn failed(
         &mut self,
         world: &mut World,
@@ -441,7 +455,7 @@ impl Vms {
     }
 }
 
-/// `None` unless it is the answer to a read.
+/// The value that a read returned. `None` for the answer to a write.
 fn value_of(block: u64, outcome: &Outcome) -> Option<Value> {
     let Outcome::Data(parts) = outcome else { return None };
     Sectors::whole_blocks().decode(block..block + 1, &parts.concat()).next().map(|(_, value)| value)

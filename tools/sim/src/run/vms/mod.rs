@@ -32,13 +32,15 @@ pub(super) struct Vms {
     log_reader: LogReader,
     disks: Vec<NamedDisk>,
     clients: BTreeMap<u64, Client>,
-    /// The operator's moves, with their weights in this run.
+    /// What the operator may do in this run, with weights.
     interventions: Vec<(Intervention, u32)>,
     /// Numbers clients, connections, requests and snapshots.
     next_tag: u64,
-    /// The longest wait between two of the operator's moves, between a client's steps, and before it reconnects.
+    /// The longest wait between two of the operator's interventions.
     intervention_gap: Duration,
+    /// The longest wait between two steps of a client.
     step_gap: Duration,
+    /// The longest wait before a client reconnects.
     reconnect_gap: Duration,
     /// Clients come over TCP, so that all those of one host have the same identity.
     share_addresses: bool,
@@ -50,33 +52,34 @@ enum Phase {
     Faults,
     /// Clients reconnect and finish what they have begun, and begin nothing of their own accord.
     Healing,
-    /// The storm's clients have stopped. A new guest, on any host, reads each disk through.
+    /// The earlier clients have stopped. A new guest, on any host, reads each disk through.
     LastGuests,
-    /// A loss was accepted on one of these disks or entries were missed, after which anything may be read.
+    /// The checks are off, because a loss was accepted on one of these disks or log entries were missed.
     GivenUp,
 }
 
-/// A name, whichever disk has it now.
+/// The state of one disk name, whichever disk has that name now.
 struct NamedDisk {
     name: String,
     continuity: Continuity,
     /// Whether any write was sent since the disk was created.
     is_written: bool,
-    /// The snapshots that were taken before that. The operator rolls back only to these.
+    /// The snapshots that were taken before the first write. The operator rolls back only to these, so that the
+    /// checks know what the disk then holds.
     empty_snapshots: Vec<String>,
     /// The operator is removing the disk's snapshots, and then the disk.
     is_being_removed: bool,
     /// The claims under which a client has sent a write, each by its host and the position at which it began.
     written_claims: BTreeSet<(HostId, Position)>,
-    /// A last guest has read it through.
+    /// A guest of [`Phase::LastGuests`] has read the disk through.
     is_checked: bool,
 }
 
 #[derive(Debug)]
 enum Action {
-    /// Any move of the operator's, and the next one after it.
+    /// A random intervention of the operator's, which also schedules the next.
     Operate,
-    /// One further move, aimed at a disk.
+    /// One further intervention on this disk, soon after an outage.
     FollowUp(usize),
     Step(u64),
     /// What was left in the socket of a dead connection reaches the gateway.
@@ -132,7 +135,9 @@ impl Vms {
             }
             Some(Action::Operate) if self.phase != Phase::GivenUp => {
                 if self.phase == Phase::LastGuests {
-                    (0..self.disks.len()).for_each(|disk| self.start_last_guest(world, disk));
+                    for disk in 0..self.disks.len() {
+                        self.start_last_guest(world, disk);
+                    }
                 }
                 self.actions.at(world.now() + world.lease() / 2, Action::Operate);
             }
@@ -171,7 +176,7 @@ impl Vms {
         Ok(())
     }
 
-    /// The storm is over. Every client that waits to reconnect does so now.
+    /// Ends the fault phase. Every client that waits to reconnect does so now.
     pub(super) fn rest(&mut self) {
         if self.phase == Phase::Faults {
             self.phase = Phase::Healing;
@@ -186,11 +191,14 @@ impl Vms {
     /// Has each guest read all its blocks.
     pub(super) fn read_everything(&mut self, world: &mut World) {
         for id in self.clients_where(|client| matches!(client.role, Role::Guest { .. })) {
-            (0..BLOCKS).for_each(|block| self.request(world, id, block, false));
+            for block in 0..BLOCKS {
+                self.request(world, id, block, false);
+            }
         }
     }
 
-    /// A request that must still end, in words. However long a guest was away, it gets back in unless its disk was taken.
+    /// Describes a request that must still end. However long a guest was away, it gets back in unless its disk was
+    /// taken.
     pub(super) fn unanswered(&self, world: &World) -> Option<String> {
         let waits = |client: &&Client| {
             let is_connected = matches!(client.connection, Connection::Open { .. });
@@ -210,7 +218,7 @@ impl Vms {
         }
     }
 
-    /// A disk that no last guest has read yet, in words.
+    /// Describes a disk that no last guest has read yet.
     pub(super) fn unchecked(&self, world: &World) -> Option<String> {
         let is_due = |disk: &&NamedDisk| !disk.is_checked && world.head().disk_named(&disk.name).is_some();
         let disk = self.disks.iter().find(is_due).filter(|_| self.phase == Phase::LastGuests)?;
@@ -235,7 +243,9 @@ impl Vms {
     }
 
     fn stop_where(&mut self, world: &mut World, which: impl Fn(&Client) -> bool) {
-        self.clients_where(which).into_iter().for_each(|id| self.stop(world, id));
+        for id in self.clients_where(which) {
+            self.stop(world, id);
+        }
     }
 
     fn clients_where(&self, which: impl Fn(&Client) -> bool) -> Vec<u64> {

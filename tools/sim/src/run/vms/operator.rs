@@ -1,7 +1,8 @@
 //! The operator of the virtual machines: starts clients, stops gateways and gives commands, whatever is running.
 //!
-//! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could: it never runs two
-//! guests of one disk on one host, and ends a host's old guests before it lets that host have the disk again.
+//! The operator makes every mistake that the cluster must catch. It avoids only what no cluster could: it never
+//! runs two guests of one disk on one host, and ends a host's old guests before it lets that host have the disk
+//! again.
 
 use paddock_membership::{Access, Command, Disk};
 use paddock_types::OBJECT_BYTES;
@@ -17,7 +18,7 @@ use crate::world::{Ending, World};
 pub(super) enum Intervention {
     StartGuest,
     Inspect,
-    /// Stops or pauses the gateway of a client, and soon makes further moves.
+    /// Stops or pauses the gateway of a client, and intervenes again while that gateway is away.
     Outage,
     /// Breaks one connection, with or without its gateway's knowledge.
     BreakConnection,
@@ -29,7 +30,7 @@ pub(super) enum Intervention {
     RollBack,
     /// Removes the disk. It is then created again under the same name.
     Remove,
-    /// Takes or removes a snapshot, which may need a caretaker while the guest is away.
+    /// Takes or removes a snapshot, which may need a background attachment while the guest is away.
     Snapshot,
     Migrate,
     CancelMigration,
@@ -37,7 +38,8 @@ pub(super) enum Intervention {
 }
 
 impl Intervention {
-    /// Every run starts guests and restarts gateways. It has only some of the other moves, so that it goes deep.
+    /// Every run starts guests and restarts gateways. It has a random half of the other interventions, so that it
+    /// reaches deep states.
     pub(super) fn draw_weights(rng: &mut Rng) -> Vec<(Self, u32)> {
         let optional = [
             (Self::Inspect, 6),
@@ -93,7 +95,7 @@ impl Vms {
         }
     }
 
-    /// Returns the command that the move needs, if any.
+    /// Carries out the intervention, and returns the command that it needs, if any.
     fn make(&mut self, world: &mut World, chosen: Intervention, disk: &Disk, at: usize) -> Option<Command> {
         let snapshot = self.rng.any(&disk.history.snapshots).map(|snapshot| snapshot.name.clone());
         let used = Vec::from_iter(self.clients.values().filter(|it| it.disk == at).map(|client| client.host));
@@ -184,7 +186,8 @@ impl Vms {
         }
     }
 
-    /// Lets any one host have the disk, and starts a guest there. It takes the disk from nobody.
+    /// Takes one step towards starting a last guest on a random host: opens access, lifts the host's bar, or starts
+    /// the guest. It never takes the disk from anybody.
     pub(super) fn start_last_guest(&mut self, world: &mut World, at: usize) {
         let (head, named) = (world.head().clone(), &self.disks[at]);
         let is_due = !named.is_checked && self.clients.values().all(|client| client.disk != at);
@@ -210,7 +213,8 @@ impl Vms {
                 .migration()
                 .is_some_and(|it| it.source.as_ref().is_some_and(|it| it.host() == gateway))
             {
-                // At a migration's source, whoever joins a connection or has the old guest's address passes for that guest.
+                // At a migration's source, a new client passes for the old guest if it joins one of its connections
+                // or shares its address. No cluster can tell them apart.
                 return self.share_addresses || clients.next().is_some() || world.has_dead_connection(host);
             }
             disk.ownership.is_destination(gateway) || clients.any(|it| it.role != Role::Inspector)

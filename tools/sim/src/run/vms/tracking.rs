@@ -59,7 +59,8 @@ impl Vms {
         })
     }
 
-    /// An admin stops a host's old guests before readmitting it. A command may be ordered late, so that is done here.
+    /// Stops a host's old guests when the host is readmitted, as an admin must do first. It is done here because
+    /// the command may be committed late.
     fn follow_readmissions(&mut self, world: &mut World, at: usize, earlier: &State, events: &[Event]) {
         let name = self.disks[at].name.clone();
         for event in events {
@@ -79,7 +80,9 @@ impl Vms {
             let host = host_of(world, host);
             let is_old =
                 |client: &Client| (client.disk, client.host) == (at, host) && !self.has_claim(world, client);
-            self.clients_where(is_old).into_iter().for_each(|id| self.stop(world, id));
+            for id in self.clients_where(is_old) {
+                self.stop(world, id);
+            }
         }
     }
 
@@ -118,7 +121,7 @@ impl Vms {
             let claim = was.ownership.claim_of(list.by.gateway).map(|claim| claim.since);
             let host = host_of(world, list.by.gateway);
             let runs = |client: &Client| (client.disk, client.host, client.claim) == (at, host, claim);
-            // Those who share an address cannot be told apart, so the last to write there stands for all.
+            // Clients that share an address cannot be told apart, so the last one to write stands for them all.
             let counts = |client: &Client| !self.share_addresses || client.role != Role::Inspector;
             let is_barred = |id: u64, client: &Client| {
                 let Some(Bar::Clients { clients, .. }) = later.bar(&was.name, list.by.gateway) else {
@@ -169,7 +172,8 @@ impl Vms {
             change.has_command(|it| matches!(*it, Command::Migrate { disk, to: Some(_) } if disk == was.id));
         if let Some(host) = before.map(|to| host_of(world, to)) {
             if before != after || is_cancelled {
-                // A client that opens there from now on is a new one, and no cluster could know that an old guest is to enter it.
+                // A client that opens the disk there from now on counts as a new one. No cluster could know that an
+                // old guest is about to migrate into it.
                 let is_late =
                     |client: &Client| matches!(client.role, Role::Destination { is_ready: false, .. });
                 self.stop_where(world, |client| client.disk == at && is_late(client));
@@ -183,7 +187,8 @@ impl Vms {
         }
     }
 
-    /// A guest that has switched over goes on at its source, if that still runs, and the destination's QEMU is ended.
+    /// After a cancelled migration, a guest that has switched over goes on at its source, if that still runs. The
+    /// destination's QEMU is ended.
     fn resume_at_source(&mut self, world: &mut World, at: usize, destination: HostId) {
         for id in self.clients_where(|client| (client.disk, client.host) == (at, destination)) {
             let Role::Guest { guest, migration: Migrating::Arrived } = self.clients[&id].role else {

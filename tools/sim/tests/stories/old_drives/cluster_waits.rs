@@ -33,12 +33,14 @@ fn a_drive_that_cannot_be_checked_waits_for_the_replica_that_shares_its_writes()
 #[test]
 fn a_write_that_one_drive_lost_and_its_verifier_damaged_reads_as_an_error_and_not_as_the_one_before() {
     let Scene { mut cluster, guest, block, old, partner, behind, backup } = Scene::during_a_reboot();
-    // Rot in the very last commit may pass for a torn write.
+    // Corruption in the very last commit may pass for a torn write.
     cluster.write(guest, block.plus(1), "later");
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
     cluster.corrupt_block_unnoticed(partner, block);
-    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| [old, partner, behind].iter().all(|&node| cluster.takes_requests(node)));
 
     let guest = cluster.open(cluster.gateway(1), block);
@@ -56,7 +58,7 @@ fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     cluster.stop(behind, Ending::Goodbye);
     cluster.write(guest, block.plus(1), "tuesday");
     cluster.intercept(Traffic::Io, &[guest.gateway], &[unverified]);
-    // Rot in the very last commit may pass for a torn write.
+    // Corruption in the very last commit may pass for a torn write.
     for block in [block, block.plus(2)] {
         cluster.begin_write(guest, block, "wednesday");
         cluster.wait_for_copy(verifier, block, "wednesday");
@@ -64,10 +66,12 @@ fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.corrupt_block_unnoticed(verifier, block);
     let others = cluster.nodes_but(&[unverified, behind]);
-    others.iter().for_each(|&node| cluster.launch(node));
+    for &node in &others {
+        cluster.launch(node);
+    }
     cluster.launch(cluster.gateway(2));
     cluster.run_for(cluster.lease() * 4);
-    // No other epoch comes between this return and the resync that copies the damaged stamp.
+    // No other epoch comes between this rejoin and the resync that copies the damaged stamp.
     cluster.start(unverified);
     cluster.wait_until(|cluster| cluster.member(unverified).state == MemberState::Up);
     cluster.start(behind);
@@ -78,15 +82,17 @@ fn an_unacknowledged_write_that_rots_on_a_verifier_costs_its_block() {
     assert_eq!(cluster.read(guest, block.plus(1)), "tuesday");
 }
 
-/// The drive of `old` loses "tuesday" without the cluster noticing, and the last copy rots.
+/// The drive of `old` loses "tuesday" without the cluster noticing, and the last copy is corrupted.
 fn lose_one_copy_and_damage_the_other(scene: &mut Scene) {
     let Scene { cluster, guest, block, old, partner, behind, backup } = scene;
-    // Rot in the very last commit may pass for a torn write.
+    // Corruption in the very last commit may pass for a torn write.
     cluster.write_to(&[*old, *partner], *guest, block.plus(1), "later");
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     cluster.restore(*old, backup.clone());
     cluster.corrupt_block_unnoticed(*partner, *block);
-    cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.nodes() {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     for node in [*old, *partner, *behind] {
         cluster.wait_until(|cluster| cluster.member(node).state == MemberState::Up);
@@ -131,7 +137,9 @@ fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
     let others = cluster.nodes_but(&[old, partner]);
-    others.iter().for_each(|&node| cluster.launch(node));
+    for &node in &others {
+        cluster.launch(node);
+    }
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
     let arrival = cluster.intercept(Traffic::Events, &[old], &cluster.everyone());
     cluster.launch(old);
@@ -154,7 +162,7 @@ fn a_node_that_dies_as_it_returns_needs_no_verifier_while_the_voters_run_on() {
     cluster.launch(old);
     cluster.wait_until(|cluster| cluster.member(old).rejoin_epoch > earlier);
     cluster.stop_all(&[old, partner], Ending::Kill);
-    // Every voter installs that return, so that none answers for the one before it.
+    // Every voter installs that rejoin, so that none answers for the one before it.
     cluster.run_for(MOMENT);
 
     start_all_but(&mut cluster, partner);
@@ -259,7 +267,9 @@ fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
     cluster.restore(old, backup);
 
     let others = cluster.nodes_but(&[old, partner]);
-    others.iter().for_each(|&node| cluster.launch(node));
+    for &node in &others {
+        cluster.launch(node);
+    }
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
     cluster.run_for(cluster.lease() / 4);
     cluster.release(heartbeats);
@@ -317,7 +327,7 @@ fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_vouch_fo
 
 #[test]
 fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartbeats() {
-    // One heartbeat is enough if its sender's log holds the voter's return, and too few if that log lags.
+    // One heartbeat is enough if its sender's log holds the voter's rejoin, and too few if that log lags.
     for (beats, lags, waits) in [(1, true, true), (4, true, false), (1, false, false), (4, false, false)] {
         let (mut cluster, _, block) = monday(Sim::new());
         let (leader, beat) = (cluster.leader().unwrap(), cluster.lease() / 8);
@@ -330,9 +340,11 @@ fn a_drive_may_wait_for_its_verifier_only_if_a_voter_heard_too_few_of_its_heartb
         cluster.run_for(cluster.lease() * 2);
         cluster.lose(heartbeats);
         cluster.run_for(beat * beats);
-        // It is down for so long that no single voter can vouch for its drive, but is not reported gone.
+        // It is down for so long that no single voter can check its drive, but is not reported gone.
         cluster.stop(node, Ending::PowerLoss);
-        events.into_iter().for_each(|events| cluster.lose(events));
+        if let Some(events) = events {
+            cluster.lose(events);
+        }
         cluster.run_for(beat * 5);
         cluster.intercept(Traffic::Notices, &[node], &[]);
         cluster.start(node);
@@ -462,12 +474,14 @@ fn is_reported_lost(cluster: &mut Cluster, block: Block) {
 #[test]
 fn a_verifier_that_returns_wiped_while_a_dead_replica_still_counts_as_running_verifies_nothing() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
-    // The goodbye logs the last watermark of `partner`, so its return does not show that there was a blackout.
+    // The goodbye logs the last watermark of `partner`, so its rejoin does not show that there was a blackout.
     cluster.stop(partner, Ending::Goodbye);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
     cluster.wipe(partner);
-    cluster.everyone().into_iter().filter(|&host| host != old).for_each(|host| cluster.launch(host));
+    for host in cluster.everyone().into_iter().filter(|&host| host != old) {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| cluster.takes_requests(partner));
     assert_eq!(cluster.member(old).state, MemberState::Up);
 
@@ -483,7 +497,9 @@ fn a_verifier_that_returns_wiped_just_before_a_blackout_verifies_nothing() {
     cluster.start(partner);
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
-    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     is_reported_lost(&mut cluster, block);
 }
@@ -542,7 +558,9 @@ fn a_blackout_before_the_first_commit_of_a_replaced_store_needs_no_operator() {
     assert!(!cluster.takes_requests(wiped), "the store must not have recorded its return");
 
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
-    cluster.everyone().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.everyone() {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| [intact, wiped, behind].iter().all(|&node| cluster.takes_requests(node)));
     assert_eq!(cluster.state().lost_slots(), []);
     cluster.settle();
@@ -564,7 +582,9 @@ fn after_an_ordinary_blackout_any_two_replicas_serve_in_whatever_order_they_retu
             cluster.launch(host);
         }
         cluster.wait_until(|cluster| cluster.member(dead).state == MemberState::Away);
-        late.into_iter().for_each(|at| cluster.start([first, second][at]));
+        for at in late {
+            cluster.start([first, second][at]);
+        }
 
         let guest = cluster.open(cluster.gateway(1), block);
         assert_eq!(cluster.read(guest, block), "tuesday");
@@ -613,11 +633,14 @@ fn a_drive_whose_watermark_the_voters_remember_serves_beside_a_replica_that_miss
     assert_eq!(cluster.read(guest, block), "tuesday");
 }
 
-/// `partner` is wiped, and has no room to be rebuilt. It then acknowledges "tuesday" with `old`, while `behind` is away.
+/// `partner` is wiped, and has no space to be rebuilt. It then acknowledges "tuesday" with `old`, while `behind` is
+/// away.
 fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.replicas(block);
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "sunday");
+    }
     cluster.settle();
     cluster.run_for(cluster.lease() * 2);
     cluster.stop(behind, Ending::Goodbye);
@@ -633,7 +656,9 @@ fn with_a_verifier_that_cannot_be_rebuilt() -> Scene {
 fn a_replica_with_no_room_to_be_rebuilt_stays_untrusted_while_no_read_needs_it() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [wiped, ..] = cluster.replicas(block);
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "sunday");
+    }
     cluster.wipe(wiped);
     start_small(&mut cluster, wiped);
 
@@ -705,10 +730,10 @@ fn a_verifier_that_is_not_rebuilt_counts_in_no_read_quorum() {
     assert_eq!(cluster.finish(read), Ok("tuesday"));
 }
 
-/// An unverified drive has lost "tuesday" in 100 blocks, and has no room to resync them. Nor has the replica that missed them.
-/// Returns the block before those, and the first of them in which "wednesday" was refused.
-fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
-    // Replicas that give no warning let a write reach the one that has room, and fail on the others.
+/// An unverified drive has lost "tuesday" in 100 blocks, and has no space to resync them. Nor has the replica that
+/// missed them. Returns the block before those, and the first of them in which "wednesday" was refused.
+fn fill_an_unverified_drive(corrupted: Option<u64>) -> (Cluster, Guest, [Block; 2]) {
+    // Replicas that give no warning let a write reach the one that has space, and fail on the others.
     let (mut cluster, guest, first) = monday(seven_nodes().tune(|tuning| tuning.replica.low_space_bytes = 0));
     let [old, partner, behind] = cluster.replicas(first);
     let blocks = Vec::from_iter((1..=100).map(|number| first.plus(number)));
@@ -716,10 +741,12 @@ fn fill_an_unverified_drive(rotten: Option<u64>) -> (Cluster, Guest, [Block; 2])
     cluster.stop(behind, Ending::Goodbye);
     cluster.run_for(cluster.lease() * 2);
     let backup = cluster.back_up(old);
-    blocks.iter().for_each(|&block| cluster.write(guest, block, "tuesday"));
+    for &block in &blocks {
+        cluster.write(guest, block, "tuesday");
+    }
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
-    if let Some(number) = rotten {
+    if let Some(number) = corrupted {
         cluster.corrupt_block_unnoticed(partner, first.plus(number));
     }
     let resyncs = cluster.intercept_all(Traffic::Resyncs);
@@ -747,7 +774,7 @@ fn a_failed_write_that_replaced_the_last_copy_of_an_earlier_one_is_not_buried_un
     let (mut cluster, guest, [first, refused]) = fill_an_unverified_drive(None);
     let [old, ..] = cluster.replicas(first);
 
-    // The two full replicas have nothing beneath the failed write, so the read must wait for room to keep it.
+    // The two full replicas have nothing beneath the failed write, so the read must wait for space to keep it.
     let read = cluster.begin_read(guest, refused);
     assert!(cluster.stalls(read));
     cluster.set_capacity(old, 64 << 20);

@@ -18,7 +18,7 @@ fn a_gateway_that_has_seen_a_later_watermark_reads_from_both_other_replicas() {
     let status = scene.reports(Code::RollbackSeen).unwrap();
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = scene;
     assert!(status.contains("g1") && status.contains(&cluster.member(old).name), "{status}");
-    // The cluster does not act on a gateway's word.
+    // Gateways are not trusted, so the cluster does not act on this one's report.
     assert!(is_trusted(&cluster, old, block) && !cluster.state().is_stalled(cluster.slot_id(block)));
 
     cluster.start(partner);
@@ -91,7 +91,9 @@ fn a_gateway_that_slept_through_a_rollback_and_its_rebuild_reads_from_any_two_re
         cluster.member(old).state == MemberState::Up && is_trusted(cluster, old, block)
     });
     // The gateway must get the state as it is now, and not one epoch after another.
-    (0..20).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
+    for number in 0..20 {
+        cluster.create_disk(&format!("disk-{number}"));
+    }
     cluster.pause(silent, &[Thread::Data]);
     // A restart makes a replica forget which others it has resynced from.
     for node in [old, third] {
@@ -146,7 +148,9 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     cluster.write_to(&[behind, old], guest, block.plus(1), "later");
     cluster.stop_all(&cluster.nodes(), Ending::PowerLoss);
     cluster.restore(behind, backup);
-    cluster.nodes().into_iter().for_each(|host| cluster.launch(host));
+    for host in cluster.nodes() {
+        cluster.launch(host);
+    }
     cluster.wait_until(|cluster| cluster.nodes().into_iter().all(|node| cluster.takes_requests(node)));
     assert!(is_trusted(cluster, behind, block), "only the gateway may know of the second rollback");
 
@@ -158,7 +162,8 @@ fn a_second_rollback_does_not_hide_the_one_whose_last_copy_is_gone() {
     assert!(scene.cluster.is_stranded(guest.gateway));
 }
 
-/// The replica with the last copy leaves the slot, is filled anew, and leaves again after the others have resynced from it.
+/// The replica with the last copy leaves the slot, is backfilled again, and leaves again after the others have resynced
+/// from it.
 fn refill_and_drain_again(is_gateway_cut_off: bool) {
     let mut scene = Scene::with_a_lost_message();
     scene.black_out(&scene.cluster.nodes());
@@ -232,7 +237,8 @@ fn accepting_a_loss_also_ends_the_wait_of_a_gateway_that_saw_the_rollback() {
     assert!(cluster.health(scene.behind).exceptions.iter().all(|it| it.code != Code::RollbackSeen));
 }
 
-/// Nobody is left who knew of the write, or that a replica missed it. Waiting here would mean waiting after every blackout.
+/// Nobody is left who knew of the write, or that a replica missed it. Waiting here would mean waiting after every
+/// blackout.
 #[test]
 #[should_panic(expected = "which is a stated limit")]
 fn what_remains_is_a_rollback_that_neither_the_cluster_nor_a_gateway_can_know_of() {
@@ -261,7 +267,9 @@ fn answers_from_before_the_old_drive_resynced_do_not_end_a_read_afterwards() {
 fn a_gateway_that_has_seen_a_rollback_hears_a_replica_with_no_room_to_be_rebuilt() {
     let (mut cluster, guest, block) = monday(seven_nodes());
     let [old, partner, behind] = cluster.replicas(block);
-    (1..=100).for_each(|number| cluster.write(guest, block.plus(number), "sunday"));
+    for number in 1..=100 {
+        cluster.write(guest, block.plus(number), "sunday");
+    }
     cluster.settle();
     cluster.wipe(partner);
     start_small(&mut cluster, partner);
@@ -295,7 +303,9 @@ fn a_gateway_that_slept_through_more_returns_than_the_state_lists_still_reads_fr
         cluster.start(old);
     }
     // The gateway must get the state as it is now, and not one epoch after another.
-    (0..300).for_each(|number| _ = cluster.create_disk(&format!("disk-{number}")));
+    for number in 0..300 {
+        cluster.create_disk(&format!("disk-{number}"));
+    }
     cluster.lose(asleep);
 
     let read = cluster.begin_read(guest, block);

@@ -68,7 +68,9 @@ impl Scene {
 }
 
 fn start_all_but(cluster: &mut Cluster, absent: HostId) {
-    cluster.everyone().into_iter().filter(|&host| host != absent).for_each(|host| cluster.launch(host));
+    for host in cluster.everyone().into_iter().filter(|&host| host != absent) {
+        cluster.launch(host);
+    }
     let others = cluster.nodes_but(&[absent]);
     cluster.wait_until(|cluster| others.iter().all(|&node| cluster.takes_requests(node)));
     cluster.wait_until(|cluster| !cluster.member(absent).state.is_present());
@@ -78,7 +80,7 @@ fn is_trusted(cluster: &Cluster, node: HostId, block: Block) -> bool {
     cluster.state().trusts(cluster.id(node), cluster.slot_id(block))
 }
 
-/// Starts the node with room for 64 blocks.
+/// Starts the node with space for 64 blocks.
 fn start_small(cluster: &mut Cluster, node: HostId) {
     cluster.set_capacity(node, 256 << 10);
 }
