@@ -1,6 +1,6 @@
 # Old drives: when to wait for one that cannot be checked
 
-*4 January 2027. It changes R10. The stories are in `tools/sim/tests/stories/old_drives.rs`.*
+*4 January 2027. It changes R10. The stories are in `tools/sim/tests/stories/old_drives`.*
 
 ## The problem
 
