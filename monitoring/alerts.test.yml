@@ -95,8 +95,8 @@ tests:
       - { series: 'paddock_cluster_quorum{instance="a"}', values: '1x300' }
       - { series: 'paddock_cluster_exception{code="NEAR_FULL",instance="a"}', values: '1x60' }
       - { series: 'paddock_cluster_exception{code="RECOVERY_HELD",instance="a"}', values: '0x20 1x40' }
-      - { series: 'paddock_store_fill_percent{instance="a",limit="capacity"}', values: '10x60' }
-      - { series: 'paddock_store_fill_percent{instance="a",limit="objects"}', values: '81x20 95x40' }
+      - { series: 'paddock_store_utilization_percent{instance="a",limit="capacity"}', values: '10x60' }
+      - { series: 'paddock_store_utilization_percent{instance="a",limit="objects"}', values: '81x20 95x40' }
       - { series: 'paddock_gateway_errors_total{instance="g",kind="write"}', values: '0x40 5x20' }
     promql_expr_test:
       - eval_time: 16m

@@ -61,7 +61,7 @@ groups:
           runbook: operating.md#recovery_held
 
       - alert: PaddockStoreFull
-        expr: paddock_store_fill_percent > 93
+        expr: paddock_store_utilization_percent > 93
         for: 5m
         labels: { severity: critical }
         annotations:

@@ -177,7 +177,7 @@ impl Chair {
         let Tuning { epoch_gap, join_gap, .. } = self.tuning;
         let members = u32::try_from(state.members().len()).unwrap_or(u32::MAX);
         let gap = match &proposal.event {
-            Event::Arrive(arrival) if arrival.follows.is_none() => join_gap,
+            Event::Arrive(arrival) if arrival.previous_rejoin.is_none() => join_gap,
             Event::Arrive(_) => epoch_gap.max(join_gap.min(REJOIN_GAP_PER_MEMBER * members)),
             // A node that says goodbye waits only a second for it, and a drained disk's guest is paused.
             Event::Leave { .. } | Event::Quiesced { .. } => epoch_gap,
@@ -206,7 +206,7 @@ fn is_paced(event: &Event, state: &State) -> bool {
         Event::Arrive(_)
             | Event::Leave { .. }
             | Event::CaughtUp { .. }
-            | Event::Filled { .. }
+            | Event::Backfilled { .. }
             | Event::Rebalance(_)
             | Event::Retire { .. }
     );

@@ -113,10 +113,10 @@ impl Presence {
             weight: *weight,
             address: address.clone(),
             session: self.config.session,
-            follows: member.map(|member| member.rejoin_epoch),
-            found: returning.found,
-            heard: grant.earlier_watermark,
-            lost: returning.lost.clone(),
+            previous_rejoin: member.map(|member| member.rejoin_epoch),
+            drive_watermark: returning.found,
+            heard_watermark: grant.earlier_watermark,
+            losses: returning.lost.clone(),
             is_remembered: grant.is_remembered,
         })))
     }

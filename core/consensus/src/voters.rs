@@ -141,7 +141,7 @@ fn prospect(member: &Member, fitness: Fitness) -> Prospect {
         MemberState::Out => Prospect::Lost,
         MemberState::Away => Prospect::Absent,
         _ if fitness == Fitness::Leaving => Prospect::Absent,
-        _ if member.reservation.is_some() || member.intent != Intent::Serve => Prospect::Stopping,
+        _ if member.maintenance.is_some() || member.intent != Intent::Serve => Prospect::Stopping,
         _ => Prospect::Staying,
     }
 }

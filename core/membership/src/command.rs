@@ -53,7 +53,7 @@ pub enum Command {
         subject: String,
         through: u64,
     },
-    /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::Reservation`].
+    /// Checks that the nodes are safe to stop and reserves them, in one step. See [`crate::MaintenanceReservation`].
     BeginMaintenance {
         nodes: Vec<NodeId>,
         lasts: Duration,

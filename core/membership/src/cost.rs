@@ -1,9 +1,9 @@
 //! What an event costs the cluster, so that the leader can bound each entry and space out epochs.
 
-use paddock_placement::{SLOT_COUNT, most_slots};
+use paddock_placement::{SLOT_COUNT, max_slots};
 use paddock_types::GatewayId;
 
-use crate::{Command, Event, Origin, State};
+use crate::{Command, Event, State, TransferSource};
 
 /// A rough weight: starting or ending the hold on one disk changes several trees, and a slot is one counter.
 const SLOTS_PER_CLAIM: usize = 32;
@@ -23,11 +23,11 @@ impl State {
 
     fn work_of_command(&self, command: &Command) -> usize {
         match *command {
-            Command::CreateDisk { size, .. } => most_slots(size),
+            Command::CreateDisk { size, .. } => max_slots(size),
             // It lists the slots of both sizes.
-            Command::GrowDisk { size, .. } => 2 * most_slots(size),
+            Command::GrowDisk { size, .. } => 2 * max_slots(size),
             Command::Clone { disk, .. } | Command::RemoveDisk { disk, .. } => {
-                self.disk(disk).map_or(0, |disk| most_slots(disk.size))
+                self.disk(disk).map_or(0, |disk| max_slots(disk.size))
             }
             Command::SetZone { .. } | Command::BeginMaintenance { .. } => SLOT_COUNT as usize,
             Command::Evict { .. } => self.disks.len(),
@@ -41,7 +41,7 @@ impl State {
         match *event {
             Event::Command(Command::RemoveSnapshot { .. } | Command::GrowDisk { .. }) => true,
             Event::Transferred { disk, transfer, .. } => {
-                !matches!(transfer.from, Origin::Replicas(_))
+                !matches!(transfer.from, TransferSource::Replicas(_))
                     && self.disk(disk).is_some_and(|disk| disk.history.transfer == Some(transfer))
             }
             Event::Quiesced { disk, .. } | Event::Detach { disk, .. } => {

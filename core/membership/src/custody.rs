@@ -27,7 +27,7 @@ impl State {
     pub(crate) fn may_switch_over(&self, disk: &Disk, to: Attachment) -> bool {
         let source_is_draining = disk
             .attachment
-            .is_some_and(|held| disk.ownership.is_owned_by(held) && self.running(held).is_some());
+            .is_some_and(|held| disk.ownership.is_owned_by(held) && self.live_process(held).is_some());
         disk.ownership.destination().is_some_and(|destination| destination.by == to)
             && self.is_switching_over(disk)
             && !source_is_draining
@@ -44,7 +44,7 @@ impl State {
     ///
     /// An owner that was reported gone may be only cut off. It keeps its claim, and attaches again when it is back.
     pub fn needs_background_attachment(&self, disk: &Disk) -> bool {
-        let abandoned = |held: Attachment| self.running(held).is_none();
+        let abandoned = |held: Attachment| self.live_process(held).is_none();
         // Replacing an attachment that did not drain leaves the disk unclean.
         let will_be_clean = disk.unclean || disk.attachment.is_some();
         (disk.history.needs_seal() || (will_be_clean && self.has_damaged_top(disk)))
@@ -55,7 +55,7 @@ impl State {
 
     /// Whether a node that has adopted the disk has work left. A dead writer's write that only one replica has cannot
     /// be repaired if it is damaged. Only a consistency check removes it, and without one it would be reported for as long as the disk is closed.
-    pub fn needs_caretaker(&self, disk: &Disk) -> bool {
+    pub fn has_background_work(&self, disk: &Disk) -> bool {
         disk.history.needs_seal() || (disk.unclean && self.has_damaged_top(disk))
     }
 
@@ -81,7 +81,7 @@ impl State {
             .find(|&node| self.is_present(node))
     }
 
-    pub(crate) fn running(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
+    pub(crate) fn live_process(&self, Attachment { gateway, session }: Attachment) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|owner| owner.live && owner.session == session)
     }
 }

@@ -16,7 +16,7 @@ pub struct BlockId {
 
 impl BlockId {
     /// The most that one node lists. It keeps the state small, however badly a device fails.
-    pub const MOST_LISTED: usize = 64;
+    pub const MAX_LISTED: usize = 64;
 
     pub fn offset(self) -> u64 {
         self.object.index.offset() + u64::from(self.block) * BLOCK_BYTES as u64

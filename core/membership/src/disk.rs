@@ -5,7 +5,7 @@ use paddock_placement as placement;
 use paddock_types::{DiskId, GatewayId, Generation, LayerId, Lineage, ObjectIndex, Position, SlotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, History, OwnerChange, Ownership, Rare, Usual};
+use crate::{Access, History, LazyBox, OwnerChange, Ownership, StaticDefault};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disk {
@@ -29,8 +29,8 @@ pub struct Disk {
     /// When the ownership or the access last changed.
     pub ownership_changed: Position,
     pub last_owner_change: OwnerChange,
-    pub history: Rare<History>,
-    pub limits: Rare<Limits>,
+    pub history: LazyBox<History>,
+    pub limits: LazyBox<Limits>,
     pub access: Access,
 }
 
@@ -43,8 +43,8 @@ pub struct Limits {
     pub burst: Duration,
 }
 
-impl Usual for Limits {
-    fn usual() -> &'static Self {
+impl StaticDefault for Limits {
+    fn static_default() -> &'static Self {
         &Self { operations_per_second: None, bytes_per_second: None, burst: Duration::ZERO }
     }
 }

@@ -50,7 +50,7 @@ pub enum Event {
         slots: Vec<SlotId>,
     },
     /// An incoming replica has resynced from two sources; each move is named by its slot and epoch (joint-quorum rule).
-    Filled {
+    Backfilled {
         node: NodeId,
         rejoin_epoch: Epoch,
         moves: Vec<(SlotId, Epoch)>,
@@ -96,9 +96,9 @@ pub enum Event {
     /// Watermarks that heartbeats carried, logged so that they survive a cold start (rejoin rule).
     Watermarks(Vec<(NodeId, Watermark)>),
     /// How much of their grace these nodes have used. One that has used it all goes `Out`.
-    GraceUsed(Vec<Used<Epoch>>),
+    GraceElapsed(Vec<Elapsed<Epoch>>),
     /// How long these reservations have lasted. One that has had its time ends.
-    ReservationUsed(Vec<Used<Position>>),
+    MaintenanceElapsed(Vec<Elapsed<Position>>),
     /// Steps towards the slots' targets (joint-quorum rule). Each is checked by itself, and skipped if it is stale.
     Rebalance(Rebalance),
     /// A node that is being removed holds nothing any more, and goes `Out`.
@@ -161,7 +161,7 @@ pub enum Event {
         client: ClientIdentity,
     },
     /// How long these holds have lasted. One that has had its time expires.
-    HoldsUsed(Vec<HoldUsed>),
+    HoldsElapsed(Vec<HoldElapsed>),
     /// An untrusted node has resynced every version of these slots from both other replicas, but had no room for
     /// the data. Its copies are then trusted, and unverified until it says `Rebuilt` (rejoin rule).
     RebuiltStamps {
@@ -236,17 +236,17 @@ impl Event {
             Self::Rebuilt { slots, .. }
             | Self::RebuiltStamps { slots, .. }
             | Self::Command(Command::AcceptLoss { slots }) => slots.len() * 3,
-            Self::Filled { moves, .. } => moves.len() * 12,
-            Self::Arrive(arrival) => match &arrival.lost {
+            Self::Backfilled { moves, .. } => moves.len() * 12,
+            Self::Arrive(arrival) => match &arrival.losses {
                 Losses::Slots(slots) => 512 + slots.len() * 3,
                 Losses::None | Losses::All => 512,
             },
             Self::Clients(list) => (list.clients.len() + list.replaced.len()) * 11,
-            Self::HoldsUsed(holds) => holds.len() * 24,
+            Self::HoldsElapsed(holds) => holds.len() * 24,
             Self::Watermarks(watermarks) => watermarks.len() * 32,
             Self::Damaged { blocks, .. } => blocks.len() * 24,
-            Self::GraceUsed(nodes) => nodes.len() * 24,
-            Self::ReservationUsed(nodes) => nodes.len() * 24,
+            Self::GraceElapsed(nodes) => nodes.len() * 24,
+            Self::MaintenanceElapsed(nodes) => nodes.len() * 24,
             Self::Rebalance(steps) => steps.len() * 13,
             Self::Command(Command::BeginMaintenance { nodes, .. } | Command::EndMaintenance { nodes }) => {
                 nodes.len() * 5
@@ -268,12 +268,12 @@ pub struct Arrival {
     pub address: String,
     pub session: Session,
     /// The node's latest return epoch, or `None` if it has never joined. The arrival is void after another.
-    pub follows: Option<Epoch>,
+    pub previous_rejoin: Option<Epoch>,
     /// The watermark on its disk, before any write.
-    pub found: Watermark,
+    pub drive_watermark: Watermark,
     /// The highest watermark in the answers of a majority of voters.
-    pub heard: Option<Watermark>,
-    pub lost: Losses,
+    pub heard_watermark: Option<Watermark>,
+    pub losses: Losses,
     /// One of those voters must have heard the process that last served from this drive for as long as it held a lease.
     pub is_remembered: bool,
 }
@@ -287,17 +287,17 @@ pub enum Departure {
 
 /// A reading of the balancer's clock for one node. `since` keeps it from counting against a later wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Used<Since> {
+pub struct Elapsed<Since> {
     pub node: NodeId,
     pub since: Since,
-    pub used: Duration,
+    pub elapsed: Duration,
 }
 
 /// A reading of the leader's clock for the holds that began at `since`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HoldUsed {
+pub struct HoldElapsed {
     pub since: Position,
-    pub used: Duration,
+    pub elapsed: Duration,
 }
 
 /// Applied in the order of its fields, so a slot can be handed over and move again in one epoch.
@@ -306,7 +306,7 @@ pub struct Rebalance {
     /// Moves, each named by its slot and epoch.
     pub hand_over: Vec<(SlotId, Epoch)>,
     pub call_off: Vec<(SlotId, Epoch)>,
-    pub open: Vec<Step>,
+    pub open: Vec<PlannedMove>,
 }
 
 impl Rebalance {
@@ -321,7 +321,7 @@ impl Rebalance {
 
 /// A move to open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Step {
+pub struct PlannedMove {
     pub slot: SlotId,
     pub outgoing_replica: NodeId,
     pub incoming_replica: NodeId,

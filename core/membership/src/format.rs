@@ -53,18 +53,19 @@ impl State {
 
     /// Every process that follows the log, or is expected back at it, with what it understands.
     /// One that is away may come back with any program, so it counts for no more than the cluster has.
-    pub(crate) fn readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
+    pub(crate) fn log_readers<'a>(&'a self, reports: &'a Reports) -> impl Iterator<Item = (&'a str, Format)> {
         let said = move |peer| reports.get(&peer).map_or(self.format(), |heard| heard.report.format);
         // A node that is out, but whose slots have not been replaced yet, may have the only copies left.
         let members =
-            self.members().filter(|&(node, it)| it.state != MemberState::Out || self.held_by(node) > 0);
+            self.members().filter(|&(node, it)| it.state != MemberState::Out || self.slot_count(node) > 0);
         let members = members.map(move |(node, member)| {
             (
                 member.name.as_str(),
                 if member.state.is_present() { said(Peer::Node(node)) } else { self.format() },
             )
         });
-        let alone = self.lone_gateways().map(move |(id, it)| (it.name.as_str(), said(Peer::Gateway(id))));
+        let alone =
+            self.standalone_gateways().map(move |(id, it)| (it.name.as_str(), said(Peer::Gateway(id))));
         members.chain(alone)
     }
 }
@@ -77,20 +78,20 @@ impl Event {
             | Self::Rebuilt { .. }
             | Self::RebuiltStamps { .. }
             | Self::WatermarkAfterLoss { .. }
-            | Self::Filled { .. }
+            | Self::Backfilled { .. }
             | Self::Attach { .. }
             | Self::Detach { .. }
             | Self::Clients(_)
             | Self::BarredClientClosed { .. }
-            | Self::HoldsUsed(_)
+            | Self::HoldsElapsed(_)
             | Self::ProbeOwner { .. }
             | Self::ConfirmOwner { .. }
             | Self::MarkedClean { .. }
             | Self::Arrive(_)
             | Self::Leave { .. }
             | Self::Watermarks(_)
-            | Self::GraceUsed(_)
-            | Self::ReservationUsed(_)
+            | Self::GraceElapsed(_)
+            | Self::MaintenanceElapsed(_)
             | Self::Rebalance(_)
             | Self::Retire { .. }
             | Self::GatewayHello { .. }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use paddock_types::{Generation, LayerId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::Usual;
+use crate::StaticDefault;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
@@ -41,7 +41,7 @@ pub struct SnapshotId(pub u64);
 /// A read takes the highest stamp in a chain, so no reader can tell how far a transfer has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
-    pub from: Origin,
+    pub from: TransferSource,
     pub into: LayerId,
     /// Tells this transfer from an earlier one between the same layers.
     pub since: Position,
@@ -56,7 +56,7 @@ impl Transfer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Origin {
+pub enum TransferSource {
     /// A coalesce: one layer of the same lineage, by itself.
     Layer(LayerId),
     /// A flattening: all that the snapshot under a clone shows.
@@ -65,8 +65,8 @@ pub enum Origin {
     Replicas(LayerId),
 }
 
-impl Usual for History {
-    fn usual() -> &'static Self {
+impl StaticDefault for History {
+    fn static_default() -> &'static Self {
         static NONE: LazyLock<History> = LazyLock::new(History::default);
         &NONE
     }
@@ -88,7 +88,7 @@ impl History {
 
     /// Whether a removed snapshot's layer is still to be coalesced away.
     pub fn is_coalescing(&self) -> bool {
-        self.reopening || matches!(self.transfer, Some(Transfer { from: Origin::Layer(_), .. }))
+        self.reopening || matches!(self.transfer, Some(Transfer { from: TransferSource::Layer(_), .. }))
     }
 
     /// Whether a seal or a transfer is outstanding.

@@ -18,10 +18,10 @@ mod export;
 mod format;
 mod health;
 mod history;
+mod lazy_box;
 mod member;
 mod ownership;
 mod quorum;
-mod rare;
 mod refusal;
 mod report;
 mod safety;
@@ -41,20 +41,22 @@ pub use command::Command;
 pub use damage::BlockId;
 pub use disk::{Attachment, Disk, GatewayMember, Layer, Limits, Session};
 pub use epoch::EpochRecord;
-pub use event::{Arrival, Departure, Entry, Event, HoldUsed, Proposal, ProposalId, Rebalance, Step, Used};
+pub use event::{
+    Arrival, Departure, Elapsed, Entry, Event, HoldElapsed, PlannedMove, Proposal, ProposalId, Rebalance,
+};
 pub use export::{AbsentClient, ExportStatus};
 pub use format::Format;
 pub use health::{Code, Exception, Health, Level, NodeCounts, Preview, SlotCounts};
-pub use history::{History, Origin, Snapshot, SnapshotId, Transfer};
-pub use member::{Absence, Intent, Member, MemberState, Reservation};
+pub use history::{History, Snapshot, SnapshotId, Transfer, TransferSource};
+pub use lazy_box::{LazyBox, StaticDefault};
+pub use member::{Absence, Intent, MaintenanceReservation, Member, MemberState};
 pub use ownership::{
     Bar, Claim, ClientIdentity, ClientList, Hold, Migration, Obstacle, OwnerChange, Ownership,
 };
 pub use paddock_placement::slot_of;
 pub use quorum::ReplicaSet;
-pub use rare::{Rare, Usual};
-pub use refusal::{Refusal, Unsafe};
-pub use report::{GatewayReport, Heard, Rates, Report, Reports, StoreReport};
+pub use refusal::{Refusal, UnsafeToStop};
+pub use report::{GatewayReport, Rates, ReceivedReport, Report, Reports, StoreReport};
 pub use slot::{AssignedReplica, Move, Slot};
 pub use state::{Recovery, Settings, State};
 pub use traffic::{Latencies, Ranking, Rate, Traffic};

@@ -23,7 +23,7 @@ pub struct Member {
     pub intent: Intent,
     /// From leaving until it is next `Up`, however often it comes and goes meanwhile.
     pub absence: Option<Absence>,
-    pub reservation: Option<Reservation>,
+    pub maintenance: Option<MaintenanceReservation>,
     pub continuity: Continuity,
 }
 
@@ -34,7 +34,7 @@ impl Member {
     }
 
     /// Whether to log the watermark. One from before the latest return may be of a history that was rolled back.
-    pub(crate) fn is_news(&self, watermark: Watermark) -> bool {
+    pub(crate) fn is_newer_watermark(&self, watermark: Watermark) -> bool {
         watermark.boot == self.rejoin_epoch && watermark != self.watermark && watermark.covers(self.watermark)
     }
 }
@@ -53,16 +53,16 @@ pub enum Intent {
 pub struct Absence {
     pub since: Epoch,
     /// How much of its grace the log has recorded as used. The true figure is a little higher.
-    pub used: Duration,
+    pub elapsed: Duration,
 }
 
 /// Leave to stop a node for maintenance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reservation {
+pub struct MaintenanceReservation {
     pub since: Position,
     pub lasts: Duration,
     /// How much of that the log has recorded as used.
-    pub used: Duration,
+    pub elapsed: Duration,
     /// Replaces the cluster's grace, if longer, while the reservation lasts.
     pub grace: Option<Duration>,
 }

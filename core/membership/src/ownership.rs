@@ -191,7 +191,7 @@ impl Ownership {
     ///
     /// Nobody can tell whether the guest has already moved. If it has, a new guest at the source would change the
     /// disk under it. So that claim keeps new clients from the source, unless they join one that is connected there.
-    pub fn rival_of(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
+    pub fn conflicting_claim(&self, host: GatewayId, client: ClientIdentity) -> Option<&Claim> {
         let is_new =
             self.owner().is_some_and(|owner| owner.host() == host && !owner.clients.contains(&client));
         self.destination().filter(|_| is_new)

@@ -43,7 +43,7 @@ pub enum Refusal {
     #[error("no data has been lost\n  next:  wait for absent nodes, or remove those that will never return")]
     NothingLost,
     #[error(transparent)]
-    Unsafe(#[from] Unsafe),
+    Unsafe(#[from] UnsafeToStop),
     #[error(
         "that needs {needed}, and the cluster uses {current}\n  \
          cause: some process is not upgraded yet, is away, or has `hold_format` set\n  \
@@ -110,7 +110,7 @@ pub enum Refusal {
 
 /// Why nodes may not stop now.
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
-pub enum Unsafe {
+pub enum UnsafeToStop {
     #[error(
         "cannot stop {node} and {peer} together\n  \
          cause: they are in different zones, so a slot can have 2 of its 3 copies on them\n  \

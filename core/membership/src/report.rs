@@ -1,16 +1,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_types::{DiskId, Fill, GatewayId, NodeId, Peer, Watermark};
+use paddock_types::{DiskId, GatewayId, NodeId, Peer, Utilization, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::{Format, State, Traffic};
 
 /// The latest that the voters have heard from each process.
-pub type Reports = BTreeMap<Peer, Heard>;
+pub type Reports = BTreeMap<Peer, ReceivedReport>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Heard {
+pub struct ReceivedReport {
     /// It was heard this long ago, or more recently.
     pub age: Duration,
     pub report: Report,
@@ -35,7 +35,7 @@ impl Report {
     /// What may be believed of this report, from a gateway that runs alone. It has no store and resyncs nothing,
     /// and knows only of the disks that it may read.
     #[must_use]
-    pub fn credible_from(self, gateway: GatewayId, state: &State) -> Self {
+    pub fn sanitized_for_gateway(self, gateway: GatewayId, state: &State) -> Self {
         let may_know = |&(disk, _): &(DiskId, u32)| {
             state.disk(disk).is_some_and(|disk| state.may_read(gateway, disk))
                 && !state.poses_as_node(Peer::Gateway(gateway))
@@ -84,7 +84,7 @@ pub struct StoreReport {
     /// All that resyncs have received since the process started.
     pub resynced_bytes: u64,
     pub catch_up_bytes: u64,
-    pub fill: Fill,
+    pub utilization: Utilization,
     /// The gateway that has most recently said that the node missed writes, if one has just now.
     pub hinted_by: Option<GatewayId>,
     /// The node has resynced all of its slots from both other replicas within this time, so it lacks no older write.

@@ -8,7 +8,7 @@ use paddock_types::{Epoch, NodeId, SlotId};
 use rustc_hash::FxHashMap;
 
 use crate::words::natural;
-use crate::{Disk, Intent, Member, MemberState, ReplicaSet, State, Step, Unsafe};
+use crate::{Disk, Intent, Member, MemberState, PlannedMove, ReplicaSet, State, UnsafeToStop};
 
 impl State {
     /// Whether the old replica is running with an intact copy, so that others can resync from it.
@@ -64,14 +64,15 @@ impl State {
     }
 
     /// Whether the step leads to the slot's present target.
-    pub(crate) fn is_wanted(&self, step: Step) -> bool {
+    pub(crate) fn is_wanted(&self, step: PlannedMove) -> bool {
         let places = self.placement().target(step.slot).zip(self.slots.nodes(step.slot));
         places.is_some_and(|(target, replicas)| self.leads_to(target, replicas, step))
     }
 
     /// Whether the step leads to the target and keeps three zones.
-    pub(crate) fn leads_to(&self, target: [NodeId; 3], replicas: [NodeId; 3], step: Step) -> bool {
-        let shares_zone = |&node: &NodeId| self.known(node).zone == self.known(step.incoming_replica).zone;
+    pub(crate) fn leads_to(&self, target: [NodeId; 3], replicas: [NodeId; 3], step: PlannedMove) -> bool {
+        let shares_zone =
+            |&node: &NodeId| self.expect_member(node).zone == self.expect_member(step.incoming_replica).zone;
         replicas.contains(&step.outgoing_replica)
             && !target.contains(&step.outgoing_replica)
             && target.contains(&step.incoming_replica)
@@ -80,16 +81,16 @@ impl State {
     }
 
     /// Whether a step that leads to the target may begin now.
-    pub(crate) fn may_open(&self, replicas: [NodeId; 3], step: Step) -> bool {
-        let incoming_replica = self.known(step.incoming_replica);
+    pub(crate) fn may_open(&self, replicas: [NodeId; 3], step: PlannedMove) -> bool {
+        let incoming_replica = self.expect_member(step.incoming_replica);
         incoming_replica.state.is_present()
-            && incoming_replica.reservation.is_none()
+            && incoming_replica.maintenance.is_none()
             && replicas.iter().all(|&node| node == step.outgoing_replica || self.is_present(node))
             && ReplicaSet::new(replicas).can_backfill_from(|node| self.is_verified_source(node, step.slot))
     }
 
     pub(crate) fn may_retire(&self, node: NodeId) -> bool {
-        self.known(node).intent == Intent::Remove && !self.is_out(node) && self.held_by(node) == 0
+        self.expect_member(node).intent == Intent::Remove && !self.is_out(node) && self.slot_count(node) == 0
     }
 
     /// Splits the cluster into groups that are safe to stop, one group at a time: its zones.
@@ -102,19 +103,19 @@ impl State {
     }
 
     /// Checks that every slot keeps a quorum without the wave, the slots of disks yet to be created included.
-    pub(crate) fn check_wave(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
-        let Some(first) = wave.first().map(|&node| self.known(node)) else { return Ok(()) };
+    pub(crate) fn check_wave(&self, wave: &BTreeSet<NodeId>) -> Result<(), UnsafeToStop> {
+        let Some(first) = wave.first().map(|&node| self.expect_member(node)) else { return Ok(()) };
         for (id, other) in self.members() {
             let (node, peer) = (first.name.clone(), other.name.clone());
             let elsewhere = other.zone != first.zone;
             match other.state {
-                _ if elsewhere && wave.contains(&id) => return Err(Unsafe::SpansZones { node, peer }),
-                _ if other.reservation.is_some() && (elsewhere || wave.contains(&id)) => {
-                    return Err(Unsafe::Reserved { node, peer });
+                _ if elsewhere && wave.contains(&id) => return Err(UnsafeToStop::SpansZones { node, peer }),
+                _ if other.maintenance.is_some() && (elsewhere || wave.contains(&id)) => {
+                    return Err(UnsafeToStop::Reserved { node, peer });
                 }
-                MemberState::Away if elsewhere => return Err(Unsafe::PeerAway { node, peer }),
+                MemberState::Away if elsewhere => return Err(UnsafeToStop::PeerAway { node, peer }),
                 MemberState::CatchingUp if !wave.contains(&id) => {
-                    return Err(Unsafe::PeerCatchingUp { node, peer });
+                    return Err(UnsafeToStop::PeerCatchingUp { node, peer });
                 }
                 _ => {}
             }
@@ -130,7 +131,7 @@ impl State {
             && self.unverified.is_empty()
             && self
                 .members()
-                .all(|(node, member)| member.state != MemberState::Out || self.held_by(node) == 0)
+                .all(|(node, member)| member.state != MemberState::Out || self.slot_count(node) == 0)
     }
 
     /// Goes through all slots. Only a change of a replica's zone can crowd one.
@@ -147,14 +148,16 @@ impl State {
     }
 
     pub(crate) fn is_crowded(&self, slot: SlotId) -> bool {
-        self.slots.nodes(slot).is_some_and(|replicas| has_twins(replicas.map(|node| &self.known(node).zone)))
+        self.slots
+            .nodes(slot)
+            .is_some_and(|replicas| has_twins(replicas.map(|node| &self.expect_member(node).zone)))
     }
 
-    fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), Unsafe> {
+    fn check_quorums_without(&self, wave: &BTreeSet<NodeId>) -> Result<(), UnsafeToStop> {
         let stays = |node, slot| {
             !wave.contains(&node)
                 && self.is_verified_source(node, slot)
-                && self.known(node).reservation.is_none()
+                && self.expect_member(node).maintenance.is_none()
         };
         let mut endangered = self.slots().filter_map(|(slot, replicas)| {
             let node = replicas.into_iter().find(|node| wave.contains(node))?;
@@ -162,15 +165,15 @@ impl State {
         });
         let Some((node, peer)) = endangered.next() else { return Ok(()) };
         let slots = 1 + endangered.count();
-        Err(Unsafe::LosesQuorum { node: self.name_of(node), peer: self.name_of(peer), slots })
+        Err(UnsafeToStop::LosesQuorum { node: self.name_of(node), peer: self.name_of(peer), slots })
     }
 
-    pub(crate) fn known(&self, node: NodeId) -> &Member {
+    pub(crate) fn expect_member(&self, node: NodeId) -> &Member {
         self.member(node).expect("replicas and targets are members, and members are never forgotten")
     }
 
     pub(crate) fn is_out(&self, node: NodeId) -> bool {
-        self.known(node).state == MemberState::Out
+        self.expect_member(node).state == MemberState::Out
     }
 
     fn is_accepted(&self, slot: SlotId) -> bool {

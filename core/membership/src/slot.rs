@@ -28,7 +28,7 @@ pub struct Move {
     pub epoch: Epoch,
     pub outgoing_replica: NodeId,
     pub incoming_replica: NodeId,
-    pub filled: bool,
+    pub backfilled: bool,
 }
 
 impl Slot {

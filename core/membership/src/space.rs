@@ -32,7 +32,7 @@ impl<'a> Space<'a> {
             // A node that is rebuilding has less than its slots hold.
             if member.state.is_present() && state.distrusted_slots(node).next().is_none() {
                 used += u128::from(store.used_bytes);
-                copies += u128::from(state.held_by(node));
+                copies += u128::from(state.slot_count(node));
             }
             room += if member.is_target() { u128::from(fill_limit(store)) } else { 0 };
         }
@@ -44,7 +44,7 @@ impl<'a> Space<'a> {
     /// How many more slots fit on the node. `None` until it has been heard.
     pub(crate) fn room_on(&self, node: NodeId) -> Option<usize> {
         let store = store_of(self.reports, node)?;
-        if store.fill.limits().iter().any(|&(_, percent)| u64::from(percent) > FILL_PERCENT) {
+        if store.utilization.limits().iter().any(|&(_, percent)| u64::from(percent) > FILL_PERCENT) {
             return Some(0);
         }
         let slots = fill_limit(store).saturating_sub(store.used_bytes) / self.slot_bytes.max(1);
@@ -53,7 +53,7 @@ impl<'a> Space<'a> {
 
     /// Whether the outgoing replica's copies must stay where they are.
     pub(crate) fn holds_back(&self, outgoing_replica: NodeId) -> bool {
-        self.overcommitted && !self.state.known(outgoing_replica).is_target()
+        self.overcommitted && !self.state.expect_member(outgoing_replica).is_target()
     }
 }
 

@@ -174,13 +174,13 @@ impl State {
 
     /// How long the member may be away before it goes `Out`.
     pub fn grace_of(&self, member: &Member) -> Duration {
-        let extended = member.reservation.and_then(|reservation| reservation.grace);
+        let extended = member.maintenance.and_then(|reservation| reservation.grace);
         self.settings.grace.max(extended.unwrap_or_default())
     }
 
     /// As of the last reading that was logged, so it can be up to ten seconds too long.
     pub fn grace_left(&self, member: &Member) -> Duration {
-        self.grace_of(member).saturating_sub(member.absence.map_or(Duration::ZERO, |absence| absence.used))
+        self.grace_of(member).saturating_sub(member.absence.map_or(Duration::ZERO, |absence| absence.elapsed))
     }
 
     /// Where slots should be. [`State::slot`] says where they are.
@@ -210,12 +210,12 @@ impl State {
     }
 
     /// The gateway, unless it is a node's own.
-    pub(crate) fn lone_gateway(&self, gateway: GatewayId) -> Option<&GatewayMember> {
+    pub(crate) fn standalone_gateway(&self, gateway: GatewayId) -> Option<&GatewayMember> {
         self.gateway(gateway).filter(|gateway| self.member_named(&gateway.name).is_none())
     }
 
     /// The live gateways that run alone. A node's own comes and goes with the node.
-    pub fn lone_gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
+    pub fn standalone_gateways(&self) -> impl Iterator<Item = (GatewayId, &GatewayMember)> {
         self.gateways().filter(|(_, gateway)| gateway.live && self.member_named(&gateway.name).is_none())
     }
 
@@ -239,8 +239,8 @@ impl State {
     }
 
     /// How many slots [`State::slots_of`] would yield.
-    pub fn held_by(&self, node: NodeId) -> u32 {
-        self.slots.held_by(node)
+    pub fn slot_count(&self, node: NodeId) -> u32 {
+        self.slots.slot_count(node)
     }
 
     /// The slots that came into use, went out of use or changed an old replica since `earlier`, in

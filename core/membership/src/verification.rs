@@ -141,8 +141,9 @@ impl State {
     ///
     /// Nodes that die in one blackout are reported gone in one epoch, so none of them counts as having missed writes.
     pub(crate) fn has_missed_writes_of(&self, third: NodeId, pair: [NodeId; 2]) -> bool {
-        let Some(since) = self.known(third).continuity.behind_since else { return false };
-        pair.into_iter().all(|node| self.is_present(node) || self.known(node).continuity.idle_from > since)
+        let Some(since) = self.expect_member(third).continuity.behind_since else { return false };
+        pair.into_iter()
+            .all(|node| self.is_present(node) || self.expect_member(node).continuity.idle_from > since)
     }
 
     /// The node's copy is whole, or is given up. Returns whether it was unverified.

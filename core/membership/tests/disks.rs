@@ -231,5 +231,5 @@ fn status_names_a_disk_that_only_its_gateway_knows_to_be_waiting() {
     heard.report.gateway.traffic = Some(Traffic { waiting, ..Traffic::default() });
 
     let [exception] = &cluster.health().exceptions[..] else { panic!("{:?}", cluster.codes()) };
-    assert_eq!((exception.code, &exception.nodes[..]), (Code::DisksWaiting, &["d2".to_owned()][..]));
+    assert_eq!((exception.code, &exception.names[..]), (Code::DisksWaiting, &["d2".to_owned()][..]));
 }

@@ -93,7 +93,7 @@ impl History {
             32..50 => Event::CaughtUp { node, rejoin_epoch },
             50..62 => Event::Rebuilt { node, rejoin_epoch, slots: state.distrusted_slots(node).collect() },
             62..72 => {
-                let steps = state.slots().map(|(slot, replicas)| Step {
+                let steps = state.slots().map(|(slot, replicas)| PlannedMove {
                     slot,
                     outgoing_replica: replicas[self.rng.usize(..3)],
                     incoming_replica: node,
@@ -157,12 +157,12 @@ fn check_state(state: &State, in_three_zones: bool) {
         assert!(
             incoming_replica.state.is_present()
                 && incoming_replica.rejoin_epoch <= moving.epoch
-                && incoming_replica.reservation.is_none()
+                && incoming_replica.maintenance.is_none()
         );
         assert!(state.slot(slot).unwrap().is_old_replica(moving.outgoing_replica));
     }
     for (node, member) in state.members() {
-        assert_eq!(state.held_by(node) as usize, state.slots_of(node).count());
+        assert_eq!(state.slot_count(node) as usize, state.slots_of(node).count());
         assert!(state.distrusted_slots(node).all(|slot| state.slot(slot).unwrap().is_old_replica(node)));
         assert!(member.state != MemberState::Away || member.absence.is_some());
     }
@@ -189,10 +189,10 @@ fn check_change(before: &State, after: &State, entry: &Entry, applied: &Applied)
     {
         assert!(made_epoch || old.all_replicas().eq(new.all_replicas()));
         for AssignedReplica { node, assignment } in new.replicas {
-            let said = |event: &Event| matches!(event, Event::Filled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
+            let said = |event: &Event| matches!(event, Event::Backfilled { node: n, moves, .. } if *n == node && moves.contains(&(id, assignment)));
             let filled = old.moving.is_some_and(|moving| {
                 (moving.incoming_replica, moving.epoch) == (node, assignment)
-                    && (moving.filled || events().any(said))
+                    && (moving.backfilled || events().any(said))
             });
             let kept = old.replicas.contains(&AssignedReplica { node, assignment });
             assert!(

@@ -10,7 +10,7 @@ fn begin(names: &[&str]) -> Command {
     Command::BeginMaintenance { nodes, lasts: seconds(1800), grace: Some(seconds(3600)) }
 }
 
-fn refusal(cluster: &mut Cluster, names: &[&str]) -> Unsafe {
+fn refusal(cluster: &mut Cluster, names: &[&str]) -> UnsafeToStop {
     let Err(Refusal::Unsafe(cause)) = cluster.command(begin(names)) else { panic!("{names:?} may stop") };
     cause
 }
@@ -41,21 +41,21 @@ fn the_plan_takes_every_node_through_a_reboot_and_stalls_nothing() {
 fn two_operators_cannot_both_get_a_yes() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
     let applied = cluster.order_all(vec![Event::Command(begin(&["n1"])), Event::Command(begin(&["n4"]))]);
-    let reserved = Unsafe::Reserved { node: "n4".into(), peer: "n1".into() };
+    let reserved = UnsafeToStop::Reserved { node: "n4".into(), peer: "n1".into() };
     assert_eq!((&applied.outcomes[0].1, &applied.outcomes[1].1), (&Ok(()), &Err(reserved.into())));
 }
 
 #[test]
 fn a_wave_is_refused_until_the_other_copies_are_whole() {
     let mut cluster = Cluster::new(9, 3).with_disks(4);
-    assert!(matches!(refusal(&mut cluster, &["n1", "n4"]), Unsafe::SpansZones { .. }));
+    assert!(matches!(refusal(&mut cluster, &["n1", "n4"]), UnsafeToStop::SpansZones { .. }));
     cluster.stop("n4");
-    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::PeerAway { .. }));
+    assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::PeerAway { .. }));
     cluster.wipe("n4");
     cluster.start("n4");
-    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::PeerCatchingUp { .. }));
+    assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::PeerCatchingUp { .. }));
     cluster.catch_up("n4");
-    assert!(matches!(refusal(&mut cluster, &["n1"]), Unsafe::LosesQuorum { peer, .. } if peer == "n4"));
+    assert!(matches!(refusal(&mut cluster, &["n1"]), UnsafeToStop::LosesQuorum { peer, .. } if peer == "n4"));
     cluster.rebuild("n4").unwrap();
     cluster.command(begin(&["n1", "n2", "n3"])).unwrap();
 }
@@ -68,7 +68,7 @@ fn a_reservation_extends_grace_until_it_expires() {
     cluster.run_for(seconds(1799));
     assert_eq!(cluster.codes(), [Code::NodesAway, Code::Maintenance]);
     cluster.run_for(seconds(2));
-    assert_eq!((cluster.member("n1").state, cluster.member("n2").reservation), (MemberState::Out, None));
+    assert_eq!((cluster.member("n1").state, cluster.member("n2").maintenance), (MemberState::Out, None));
 }
 
 #[test]
@@ -80,17 +80,17 @@ fn a_reserved_node_is_given_no_slot() {
     cluster.command(begin(&["n4"])).unwrap();
     cluster.fills = true;
     cluster.run_for(seconds(60));
-    assert!(cluster.moves_opened() > 0 && cluster.state.held_by(id("n4")) == 0);
+    assert!(cluster.moves_opened() > 0 && cluster.state.slot_count(id("n4")) == 0);
 }
 
 #[test]
 fn a_wave_is_refused_while_a_change_of_zone_leaves_two_copies_in_it() {
     let mut cluster = Cluster::new(12, 4).with_disks(16);
     cluster.command(Command::SetZone { node: id("n4"), zone: "z1".into() }).unwrap();
-    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), Unsafe::LosesQuorum { .. }));
+    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), UnsafeToStop::LosesQuorum { .. }));
 
     cluster.state = postcard::from_bytes(&postcard::to_stdvec(&cluster.state).unwrap()).unwrap();
-    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), Unsafe::LosesQuorum { .. }));
+    assert!(matches!(refusal(&mut cluster, &["n1", "n2", "n3", "n4"]), UnsafeToStop::LosesQuorum { .. }));
 
     cluster.run_for(seconds(30));
     cluster.command(begin(&["n1", "n2", "n3", "n4"])).unwrap();

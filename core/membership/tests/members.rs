@@ -94,12 +94,12 @@ fn late_news_of_an_earlier_absence_changes_nothing() {
     let mut cluster = Cluster::new(9, 3);
     let gone = cluster.departure("n1");
     cluster.stop("n1");
-    let expiry = Used { node: id("n1"), since: cluster.state.epoch(), used: seconds(600) };
+    let expiry = Elapsed { node: id("n1"), since: cluster.state.epoch(), elapsed: seconds(600) };
     cluster.start("n1");
     cluster.catch_up("n1");
     assert_eq!(cluster.order(gone), Err(Refusal::Stale));
     cluster.stop("n1");
-    assert_eq!(cluster.order(Event::GraceUsed(vec![expiry])), Err(Refusal::Stale));
+    assert_eq!(cluster.order(Event::GraceElapsed(vec![expiry])), Err(Refusal::Stale));
 }
 
 #[test]
@@ -124,15 +124,15 @@ fn a_store_is_trusted_only_if_it_has_all_that_it_was_known_to_have() {
         cluster.state.distrusted_slots(id("n1")).count()
     };
     assert_eq!(distrusted(|_| {}), 0);
-    assert_eq!(distrusted(|it| it.found.commits = 99), 16, "behind the logged watermark");
+    assert_eq!(distrusted(|it| it.drive_watermark.commits = 99), 16, "behind the logged watermark");
     assert_eq!(
-        distrusted(|it| it.heard = Some(Watermark { commits: 101, ..it.found })),
+        distrusted(|it| it.heard_watermark = Some(Watermark { commits: 101, ..it.drive_watermark })),
         16,
         "behind a heard watermark"
     );
-    assert_eq!(distrusted(|it| it.found.store = StoreId(9)), 16, "another store");
+    assert_eq!(distrusted(|it| it.drive_watermark.store = StoreId(9)), 16, "another store");
     assert_eq!(
-        distrusted(|it| it.lost = Losses::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
+        distrusted(|it| it.losses = Losses::Slots(vec![slot_of(Lineage(1), ObjectIndex(0)), SlotId(1 << 30)])),
         1
     );
 }
@@ -185,7 +185,7 @@ fn a_removed_node_hands_over_everything_before_it_goes_and_stays_gone() {
     assert_eq!(cluster.command(remove("n2")), Err(Refusal::TooFewZones { zones: 2 }));
     assert_eq!(cluster.order(Event::Retire { node: id("n1") }), Err(Refusal::Stale));
     cluster.settle();
-    assert_eq!((cluster.member("n1").state, cluster.state.held_by(id("n1"))), (MemberState::Out, 0));
+    assert_eq!((cluster.member("n1").state, cluster.state.slot_count(id("n1"))), (MemberState::Out, 0));
 
     let again = cluster.arrival("n1", "z1");
     assert_eq!(cluster.arrive(again), Err(Refusal::Removed { name: "n1".into() }));
@@ -203,7 +203,7 @@ fn a_node_that_is_removed_before_it_is_reported_gone_gets_no_grace() {
 
     assert_eq!(cluster.member("n1").state, MemberState::Out);
     cluster.settle();
-    assert_eq!(cluster.state.held_by(id("n1")), 0);
+    assert_eq!(cluster.state.slot_count(id("n1")), 0);
 }
 
 #[test]
@@ -226,7 +226,9 @@ fn wait_needs_a_fresh_and_clean_report_from_every_process() {
     for (age, hints_owed, expected) in [(3, 0, false), (1, 1, false), (1, 0, true)] {
         let report =
             Report { gateway: GatewayReport { hints_owed, ..GatewayReport::default() }, ..Report::default() };
-        cluster.reports.insert(Peer::Gateway(GatewayId::of("g1")), Heard { age: seconds(age), report });
+        cluster
+            .reports
+            .insert(Peer::Gateway(GatewayId::of("g1")), ReceivedReport { age: seconds(age), report });
         assert_eq!(settled(&cluster), expected);
     }
     cluster.store("n2").slots_behind = 3;

@@ -25,7 +25,7 @@ fn hand_over(slot: SlotId, moving: Move) -> Event {
 
 fn open(slot: SlotId, outgoing_replica: NodeId, incoming_replica: NodeId) -> Event {
     Event::Rebalance(Rebalance {
-        open: vec![Step { slot, outgoing_replica, incoming_replica }],
+        open: vec![PlannedMove { slot, outgoing_replica, incoming_replica }],
         ..Rebalance::default()
     })
 }
@@ -33,12 +33,12 @@ fn open(slot: SlotId, outgoing_replica: NodeId, incoming_replica: NodeId) -> Eve
 #[test]
 fn a_node_away_past_grace_is_replaced_and_nothing_else_moves() {
     let mut cluster = Cluster::new(9, 3).with_disks(32);
-    let held = cluster.state.held_by(id("n1")) as usize;
+    let held = cluster.state.slot_count(id("n1")) as usize;
     cluster.stop("n1");
     cluster.run_for(seconds(600));
     assert_eq!(cluster.codes(), [Code::NodesOut, Code::Rebalancing]);
     cluster.settle();
-    assert_eq!((cluster.moves_opened(), cluster.state.held_by(id("n1"))), (held, 0));
+    assert_eq!((cluster.moves_opened(), cluster.state.slot_count(id("n1"))), (held, 0));
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_join_storm_is_one_quick_rebalance_in_few_epochs() {
     }
     let stormy = cluster.state.epoch();
     assert!(cluster.settle() <= seconds(5));
-    let moved: u32 = (10..=15).map(|i| cluster.state.held_by(id(&format!("n{i}")))).sum();
+    let moved: u32 = (10..=15).map(|i| cluster.state.slot_count(id(&format!("n{i}")))).sum();
     assert_eq!(cluster.moves_opened(), moved as usize);
     assert!(moved > 7000 && cluster.state.epoch().0 - stormy.0 <= 16);
 }
@@ -94,7 +94,7 @@ fn a_incoming_replica_that_leaves_or_returns_loses_its_moves_and_its_notices() {
         cluster.start("n10");
         cluster.run_for(seconds(2));
         cluster.order_all(notices);
-        assert!(!cluster.state.slot(slot).unwrap().moving.unwrap().filled);
+        assert!(!cluster.state.slot(slot).unwrap().moving.unwrap().backfilled);
     }
 }
 
@@ -105,7 +105,7 @@ fn a_move_is_called_off_when_its_target_changes() {
     cluster.command(Command::SetIntent { node: id("n10"), intent: Intent::Drain }).unwrap();
     cluster.order(hand_over(slot, moving)).unwrap();
     cluster.settle();
-    assert_eq!(cluster.state.held_by(id("n10")), 0);
+    assert_eq!(cluster.state.slot_count(id("n10")), 0);
 }
 
 #[test]
@@ -169,12 +169,12 @@ fn a_full_node_is_given_nothing_and_a_paused_recovery_opens_nothing() {
     let mut cluster = Cluster::new(3, 3).with_disks(8);
     cluster.join("n4", "z1");
     cluster.store("n4").used_bytes = 901 * GIB;
-    cluster.store("n4").fill.capacity = 91;
+    cluster.store("n4").utilization.capacity = 91;
     cluster.run_for(seconds(10));
     assert_eq!(cluster.codes(), [Code::RecoveryHeld, Code::NearFull, Code::Rebalancing]);
     cluster.command(Command::PauseRecovery(true)).unwrap();
     cluster.store("n4").used_bytes = 0;
-    cluster.store("n4").fill.capacity = 0;
+    cluster.store("n4").utilization.capacity = 0;
     cluster.run_for(seconds(10));
     assert_eq!(cluster.moves_opened(), 0);
     cluster.command(Command::PauseRecovery(false)).unwrap();
@@ -185,7 +185,7 @@ fn a_full_node_is_given_nothing_and_a_paused_recovery_opens_nothing() {
 fn a_preview_names_what_will_move() {
     let mut cluster = Cluster::new(9, 3).with_disks(16);
     for name in (1..=9).map(|i| format!("n{i}")) {
-        cluster.store(&name).used_bytes = u64::from(cluster.state.held_by(id(&name))) * GIB;
+        cluster.store(&name).used_bytes = u64::from(cluster.state.slot_count(id(&name))) * GIB;
     }
     let command = Command::SetWeight { node: id("n1"), weight: 3 };
     let preview = Preview::of(&cluster.state, &cluster.reports, &command).unwrap();
@@ -236,13 +236,13 @@ fn a_rebuild_shows_the_bytes_to_move_and_when_it_will_end() {
 #[test]
 fn a_node_that_nears_a_limit_other_than_its_capacity_is_named_and_given_nothing() {
     for (limit, fill) in [
-        ("file system", Fill { file_system: 91, ..Fill::default() }),
-        ("objects", Fill { objects: 91, ..Fill::default() }),
-        ("extents", Fill { extents: 91, ..Fill::default() }),
+        ("file system", Utilization { file_system: 91, ..Utilization::default() }),
+        ("objects", Utilization { objects: 91, ..Utilization::default() }),
+        ("extents", Utilization { extents: 91, ..Utilization::default() }),
     ] {
         let mut cluster = Cluster::new(3, 3).with_disks(8);
         cluster.join("n4", "z1");
-        cluster.store("n4").fill = fill;
+        cluster.store("n4").utilization = fill;
         cluster.run_for(seconds(10));
         assert_eq!(cluster.moves_opened(), 0);
         assert_eq!(cluster.health().exceptions[1].message, format!("over 80% full ({limit}): n4"));

@@ -25,7 +25,7 @@ pub fn slots_of(lineage: Lineage, size: u64) -> Vec<SlotId> {
 }
 
 /// No disk of this many bytes uses more slots. The size need not be a valid one.
-pub fn most_slots(size: u64) -> usize {
+pub fn max_slots(size: u64) -> usize {
     let stripes = size.div_ceil(OBJECT_BYTES * u64::from(STRIPE_OBJECTS));
     usize::try_from((stripes * u64::from(STRIPE_WIDTH)).min(SLOT_COUNT.into())).expect("at most all slots")
 }

@@ -8,8 +8,8 @@ use paddock_membership::{Event, View};
 use paddock_store_api::{BlockStore, Done, Op, OpError, Requester};
 
 use paddock_types::{
-    Allowance, BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position,
-    RateLimiter, SlotId, Time, whole_layer,
+    BlockRange, Epoch, GatewayId, LayerId, NodeId, ObjectId, ObjectIndex, Peer, Position, RateLimiter,
+    ReserveAccess, SlotId, Time, whole_layer,
 };
 use paddock_wire::{ReplyBody, RequestId};
 use slab::Slab;
@@ -150,7 +150,7 @@ impl<S: BlockStore> Context<S> {
     /// The reply to a successful request. It also tells the gateway whether it must reserve space before its
     /// next write (quorum-write rule).
     pub(crate) fn done_reply(&self) -> ReplyBody {
-        let is_low_on_space = self.store.free_bytes(Allowance::Ordinary) < self.tuning.low_space_bytes;
+        let is_low_on_space = self.store.free_bytes(ReserveAccess::Ordinary) < self.tuning.low_space_bytes;
         if is_low_on_space { ReplyBody::DoneLowOnSpace } else { ReplyBody::Done }
     }
 

@@ -66,7 +66,7 @@ impl DamageTracker {
         if let (Some(recheck), Ok(Done::Blocks(blocks))) = (&mut self.recheck, result) {
             let damaged = blocks.iter().filter(|(_, version, _)| version.content == Content::Damaged);
             recheck.found.extend(damaged.map(|(block, ..)| BlockId { object, block }));
-            recheck.found.truncate(BlockId::MOST_LISTED);
+            recheck.found.truncate(BlockId::MAX_LISTED);
         }
         self.check_next_object(cx);
     }

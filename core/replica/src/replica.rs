@@ -147,7 +147,7 @@ impl<S: BlockStore> Replica<S> {
             slots_behind: self.slots_behind(),
             resynced_bytes: self.cx.counters.resync_received_bytes.total(),
             catch_up_bytes: self.cx.counters.resync_received_bytes.catch_up,
-            fill: self.cx.store.fill(),
+            utilization: self.cx.store.fill(),
             hinted_by: self.cx.hinted_by(),
             compared_within: self
                 .resync

@@ -1,7 +1,7 @@
 //! The operations that a store can be asked to do, and their results.
 
 use paddock_types::{
-    Allowance, BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, Peer, SlotId, Time,
+    BlockRange, Blocks, Epoch, LayerId, ObjectId, ObjectIndex, Peer, ReserveAccess, SlotId, Time,
 };
 use smallvec::SmallVec;
 
@@ -10,10 +10,10 @@ use smallvec::SmallVec;
 pub enum Op {
     /// Keeps, for each block, the higher of the stored and the given version. Done once the result is
     /// durable. The blocks must be valid, and must include all their data.
-    Write { object: ObjectId, blocks: Blocks, allowance: Allowance },
+    Write { object: ObjectId, blocks: Blocks, reserve_access: ReserveAccess },
     /// Reserves the space that a write of these versions would take, until that write arrives or the
     /// reservation [expires](crate::BlockStore::expire). Fails if that write would fail.
-    Reserve { object: ObjectId, versions: Blocks, allowance: Allowance, until: Time },
+    Reserve { object: ObjectId, versions: Blocks, reserve_access: ReserveAccess, until: Time },
     /// Cancels a space reservation, because its write will not come.
     Release { object: ObjectId, versions: Blocks },
     /// Finds each block's highest version among the layers. Done once those versions are durable. A block

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_types::{Allowance, Digest, Epoch, Fill, Losses, ObjectId, SlotId, Time, Watermark};
+use paddock_types::{Digest, Epoch, Losses, ObjectId, ReserveAccess, SlotId, Time, Utilization, Watermark};
 
 use crate::{Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, Requester};
 
@@ -96,10 +96,10 @@ pub trait BlockStore: Sized {
     fn capacity_bytes(&self) -> u64;
 
     /// How close the store is to each of its limits.
-    fn fill(&self) -> Fill;
+    fn fill(&self) -> Utilization;
 
     /// How much more data a requester that holds no space reservation could write.
-    fn free_bytes(&self, allowance: Allowance) -> u64;
+    fn free_bytes(&self, reserve_access: ReserveAccess) -> u64;
 
     /// The next device operation that a submitted operation is waiting for. Call this until it returns `None`
     /// after every batch of submissions and outcomes. Writes that are submitted between two such rounds of

@@ -5,7 +5,7 @@ use std::io;
 
 use paddock_store_api::{Action, BlockStore, Device, Done, Identity, MemoryDevice, Op, OpError, Outcome};
 use paddock_types::{
-    Allowance, BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, SlotId, Stamp, StoreId,
+    BlockRange, Blocks, Content, Digest, Generation, NodeId, ObjectId, ReserveAccess, SlotId, Stamp, StoreId,
     Time, Version,
 };
 
@@ -33,7 +33,7 @@ pub fn version(sequence: u64, content: Content) -> Version {
 
 pub fn write(object: ObjectId, blocks: std::ops::Range<u16>, version: Version) -> Op {
     let blocks = build(BlockRange::new(blocks.start, blocks.end), true, |_| version);
-    Op::Write { object, blocks, allowance: Allowance::Ordinary }
+    Op::Write { object, blocks, reserve_access: ReserveAccess::Ordinary }
 }
 
 pub fn read(ObjectId { slot, layer, index }: ObjectId, range: BlockRange) -> Op {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use paddock_store_api::{BlockStore, Done, FileSystemSpace, MemoryDevice, Op, OpError, Requester};
 use paddock_types::Content::{Data, Zero};
-use paddock_types::{Allowance, BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, SlotId, Time};
+use paddock_types::{BlockRange, Blocks, Epoch, GatewayId, LayerId, Peer, ReserveAccess, SlotId, Time};
 
 use crate::Engine;
 use crate::bench::{Bench, MIB, settings, version, write};
@@ -52,7 +52,7 @@ pub(crate) fn one_gateway_s_reservations_leave_most_of_the_free_space_to_the_oth
     let reserve = |index| Op::Reserve {
         object: object(0, 0, index),
         versions: build(BlockRange::OBJECT, false, |_| version(1, Data)),
-        allowance: Allowance::WholeReserve,
+        reserve_access: ReserveAccess::WholeReserve,
         until: Time::NEVER,
     };
     assert!((0..100).any(|index| attempt_for(&mut bench, "hoarder", reserve(index)).is_err()));
@@ -70,7 +70,7 @@ pub(crate) fn abandoned_writes_reserve_space_for_their_blocks_only_once<E: Engin
             versions: build(BlockRange::new(attempt, attempt + 256), false, |_| {
                 version(attempt.into(), Data)
             }),
-            allowance: Allowance::Ordinary,
+            reserve_access: ReserveAccess::Ordinary,
             until: Time::NEVER,
         };
         assert_eq!(attempt_for(&mut bench, "gateway", reserve), Ok(Done::Ok), "attempt {attempt}");
@@ -84,11 +84,11 @@ pub(crate) fn a_gateway_that_claims_the_reserve_for_every_write_leaves_a_quarter
         Op::Write {
             object: object(slot, 0, index / 64),
             blocks: Blocks { start: u16::try_from(index % 64 * 16).unwrap(), ..blocks },
-            allowance: Allowance::WholeReserve,
+            reserve_access: ReserveAccess::WholeReserve,
         }
     };
     assert!((0..2000).any(|index| attempt_for(&mut bench, "liar", claim(0, index)).is_err()));
-    assert_eq!(bench.store.free_bytes(Allowance::WholeReserve), MIB / 2);
+    assert_eq!(bench.store.free_bytes(ReserveAccess::WholeReserve), MIB / 2);
 
     assert_eq!(attempt_for(&mut bench, "reader", claim(1, 0)), Ok(Done::Ok));
 }
@@ -123,7 +123,11 @@ pub(crate) fn a_full_store_still_overwrites_writes_back_zeroes_and_deletes<E: En
 
         bench.apply(write(object(0, 0, 0), 0..1024, version(2, Data)));
         let blocks = build(BlockRange::OBJECT, true, |_| version(1, Data));
-        bench.apply(Op::Write { object: object(0, 1, 0), blocks, allowance: Allowance::WholeReserve });
+        bench.apply(Op::Write {
+            object: object(0, 1, 0),
+            blocks,
+            reserve_access: ReserveAccess::WholeReserve,
+        });
         bench.apply(write(object(0, 0, 99), 0..1024, version(1, Zero)));
         bench.apply(write(object(0, 0, 1), 0..1024, version(2, Zero)));
         bench.apply(Op::DropLayer { slot: SlotId(0), layer: LayerId(1) });
@@ -138,7 +142,7 @@ pub(crate) fn reserved_space_goes_to_no_other_write_until_it_is_released_or_expi
     let reserve = |index| Op::Reserve {
         object: object(0, 0, index),
         versions: versions.clone(),
-        allowance: Allowance::Ordinary,
+        reserve_access: ReserveAccess::Ordinary,
         until,
     };
     (0..15).for_each(|index| bench.apply(reserve(index)));

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use paddock_store_api::{BlockStore, Done, MemoryDevice, Op, OpError};
 use paddock_types::{
-    Allowance, BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, SlotId, Time, Version,
+    BlockRange, Content, Epoch, LayerId, OBJECT_BLOCKS, ObjectId, ReserveAccess, SlotId, Time, Version,
 };
 
 use crate::Engine;
@@ -127,7 +127,7 @@ impl<E: Engine> Workload<E> {
                 Op::Write {
                     object,
                     blocks: build(BlockRange::OBJECT, true, |_| zero),
-                    allowance: Allowance::Ordinary,
+                    reserve_access: ReserveAccess::Ordinary,
                 }
             }
             _ => self.write(object, range),
@@ -157,7 +157,7 @@ impl<E: Engine> Workload<E> {
         Op::Write {
             object,
             blocks,
-            allowance: if random.bool() { Allowance::WholeReserve } else { Allowance::Ordinary },
+            reserve_access: if random.bool() { ReserveAccess::WholeReserve } else { ReserveAccess::Ordinary },
         }
     }
 

@@ -5,7 +5,7 @@
 use std::ops::{Add, Range, Sub};
 
 use paddock_store_api::{FileSystemSpace, OpenError};
-use paddock_types::{Allowance, Fill, OBJECT_BYTES};
+use paddock_types::{OBJECT_BYTES, ReserveAccess, Utilization};
 
 use crate::Settings;
 use crate::index::Index;
@@ -137,7 +137,7 @@ impl Limits {
         for_data(Limit::Capacity).min(for_data(Limit::FileSystem))
     }
 
-    pub(crate) fn fill(&self, stored: Amount) -> Fill {
+    pub(crate) fn fill(&self, stored: Amount) -> Utilization {
         let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
             let (level, ceiling) = (self.level(limit, stored), self.ceiling(limit));
             if level >= ceiling {
@@ -145,29 +145,29 @@ impl Limits {
             }
             (u128::from(level) * 100).div_ceil(ceiling.into()).try_into().expect("it is a percentage")
         });
-        Fill { capacity, file_system, objects, extents }
+        Utilization { capacity, file_system, objects, extents }
     }
 
     /// Whether a write may add this much to what is taken. A limit to which it adds nothing never refuses it.
-    pub(crate) fn admits(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
-        let kept_quarters = match allowance {
+    pub(crate) fn admits(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
+        let kept_quarters = match reserve_access {
             // A discard over a snapshot adds metadata alone, and must work when data is refused.
-            Allowance::Ordinary if added.data_bytes == 0 => 3,
-            Allowance::HalfReserveForMetadata if added.data_bytes == 0 => 2,
-            _ => kept_quarters(allowance),
+            ReserveAccess::Ordinary if added.data_bytes == 0 => 3,
+            ReserveAccess::HalfReserveForMetadata if added.data_bytes == 0 => 2,
+            _ => kept_quarters(reserve_access),
         };
         LIMITS.into_iter().all(|limit| {
             let after = self.level(limit, taken + added);
             after == self.level(limit, taken)
                 || after <= self.usable(limit, kept_quarters)
-                || limit == Limit::FileSystem && self.ballast_covers(taken, added, allowance)
+                || limit == Limit::FileSystem && self.ballast_covers(taken, added, reserve_access)
         })
     }
 
     /// How much more data fits. An object or an extent that is left counts as a whole object's data.
-    pub(crate) fn free_bytes(&self, taken: Amount, allowance: Allowance) -> u64 {
+    pub(crate) fn free_bytes(&self, taken: Amount, reserve_access: ReserveAccess) -> u64 {
         let [capacity, file_system, objects, extents] = LIMITS.map(|limit| {
-            self.usable(limit, kept_quarters(allowance)).saturating_sub(self.level(limit, taken))
+            self.usable(limit, kept_quarters(reserve_access)).saturating_sub(self.level(limit, taken))
         });
         capacity.min(file_system).min(objects.min(extents) * OBJECT_BYTES)
     }
@@ -236,10 +236,10 @@ impl Limits {
 
     /// When the file system is full, the reserve is gone too. Discards and reads must still store their stamps,
     /// so metadata may take up to half of the ballast, and discards up to half of that. A quarter stays for removals.
-    fn ballast_covers(&self, taken: Amount, added: Amount, allowance: Allowance) -> bool {
+    fn ballast_covers(&self, taken: Amount, added: Amount, reserve_access: ReserveAccess) -> bool {
         let Some(shortage) = self.shortage else { return false };
         let wanted = self.overflow_bytes(taken);
-        let share = if allowance == Allowance::Ordinary { wanted / 4 } else { wanted / 2 };
+        let share = if reserve_access == ReserveAccess::Ordinary { wanted / 4 } else { wanted / 2 };
         added.data_bytes == 0
             && !self.lacks_ballast(taken)
             && (taken + added).metadata_bytes <= shortage.metadata_bytes + share
@@ -275,11 +275,11 @@ impl Limits {
     }
 }
 
-fn kept_quarters(allowance: Allowance) -> u64 {
-    match allowance {
-        Allowance::Ordinary | Allowance::HalfReserveForMetadata => 4,
-        Allowance::HalfReserve => 2,
-        Allowance::WholeReserve => 0,
+fn kept_quarters(reserve_access: ReserveAccess) -> u64 {
+    match reserve_access {
+        ReserveAccess::Ordinary | ReserveAccess::HalfReserveForMetadata => 4,
+        ReserveAccess::HalfReserve => 2,
+        ReserveAccess::WholeReserve => 0,
     }
 }
 

@@ -1,20 +1,18 @@
 //! The words that every part of Paddock shares. This crate knows no protocol.
 
-mod allowance;
 mod blocks;
 mod digest;
-mod fill;
 mod geometry;
 mod ids;
 mod losses;
 mod names;
 mod rate;
+mod reserve_access;
 mod time;
+mod utilization;
 
-pub use allowance::Allowance;
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
 pub use digest::Digest;
-pub use fill::Fill;
 pub use geometry::{
     BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex, whole_layer, whole_slot,
 };
@@ -25,4 +23,6 @@ pub use ids::{
 pub use losses::Losses;
 pub use names::is_plain_name;
 pub use rate::{RateLimit, RateLimiter};
+pub use reserve_access::ReserveAccess;
 pub use time::Time;
+pub use utilization::Utilization;

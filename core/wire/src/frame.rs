@@ -28,7 +28,7 @@ impl Request {
     /// Appends the frame's head to `head`, and returns the data that must follow it.
     pub fn encode(&self, head: &mut Vec<u8>) -> Bytes {
         encode_head(self, head);
-        match &self.ask {
+        match &self.body {
             RequestBody::Write { blocks, .. } => blocks.data.clone(),
             _ => Bytes::new(),
         }
@@ -39,10 +39,10 @@ impl Request {
         let fits = |range: BlockRange, with_data: bool| {
             range.is_valid() && (!with_data || range.count() <= MAX_DATA_BLOCKS)
         };
-        let well_formed = match &mut request.ask {
+        let well_formed = match &mut request.body {
             RequestBody::Write { blocks, .. } => attach(blocks, data) && blocks.is_complete(),
             _ if !data.is_empty() => false,
-            RequestBody::Room { versions, .. } => versions.is_valid(),
+            RequestBody::ReserveSpace { versions, .. } => versions.is_valid(),
             RequestBody::Read { range, with_data, .. }
             | RequestBody::Resync(Query::Blocks { range, with_data, .. }) => fits(*range, *with_data),
             RequestBody::Resync(Query::Summary { first, last, .. }) => {
@@ -63,7 +63,7 @@ impl Reply {
 
     pub fn decode(frame: Bytes) -> Result<Self, WireError> {
         let (mut reply, data) = decode_head::<Self>(frame)?;
-        let well_formed = match &mut reply.answer {
+        let well_formed = match &mut reply.body {
             ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) => {
                 attach(blocks, data)
             }
@@ -83,7 +83,7 @@ impl Reply {
     }
 
     fn data(&self) -> Bytes {
-        match &self.answer {
+        match &self.body {
             ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) => {
                 blocks.data.clone()
             }

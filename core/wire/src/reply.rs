@@ -19,7 +19,7 @@ pub struct Reply {
     pub epoch: Epoch,
     /// How far the replica had come: no stamp in the answer is of a later generation.
     pub position: Position,
-    pub answer: ReplyBody,
+    pub body: ReplyBody,
     /// How far the replica's store had come. A gateway that later finds it behind this knows of a rollback (rejoin rule).
     pub watermark: Watermark,
 }

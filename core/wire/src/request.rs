@@ -1,6 +1,6 @@
 use paddock_types::{
-    Allowance, BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, NodeId, ObjectId, ObjectIndex,
-    Position, SlotId,
+    BlockRange, Blocks, Digest, DiskId, Epoch, Generation, LayerId, NodeId, ObjectId, ObjectIndex, Position,
+    ReserveAccess, SlotId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ pub struct Request {
     pub epoch: Epoch,
     /// How far the sender has come, so that a refusal can bring the entries it lacks.
     pub position: Position,
-    pub ask: RequestBody,
+    pub body: RequestBody,
 }
 
 /// Pairs a reply with its request. One sender never uses an id twice.
@@ -20,25 +20,25 @@ pub struct RequestId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestBody {
     /// Store these versions, durably.
-    Write { fence: FencingToken, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
+    Write { token: FencingToken, index: ObjectIndex, blocks: Blocks, kind: WriteKind },
     /// The highest durable version of each block, among the layers of the target's lineage.
     Read { target: Target, index: ObjectIndex, range: BlockRange, with_data: bool },
     /// The digests of the top layer's objects in one slot, for the consistency check (unclean-disk rule).
-    Survey { fence: FencingToken, slot: SlotId, from: ObjectIndex },
+    ObjectDigests { token: FencingToken, slot: SlotId, from: ObjectIndex },
     /// A hint: writes to these slots were acknowledged without you.
-    Missed { slots: Vec<SlotId> },
+    Hint { slots: Vec<SlotId> },
     /// Are you serving, and done with what I sent before?
     Ping,
     /// A page of a resync. Only nodes may ask for one.
     Resync(Query),
-    /// Sets room aside for a write of these versions, which is to follow. With no allowance it is not
+    /// Sets room aside for a write of these versions, which is to follow. With no reserve_access it is not
     /// to follow after all, and the room is free again.
-    Room {
-        fence: FencingToken,
+    ReserveSpace {
+        token: FencingToken,
         index: ObjectIndex,
         versions: Blocks,
         kind: WriteKind,
-        allowance: Option<Allowance>,
+        reserve_access: Option<ReserveAccess>,
     },
     /// Which objects exist in one slot of a sealed layer, and with `with_chain` of the layers of its lineage
     /// below it. Only nodes may ask, for a transfer.
@@ -61,7 +61,7 @@ pub struct FencingToken {
 pub enum WriteKind {
     Ordinary,
     /// This replica has said that it has room, and the others were sent the write on its word.
-    Expected,
+    Reserved,
     /// Goes to this layer, and not to the top one. Only nodes may send it, and its fence names the
     /// transfer's generation instead of the disk's.
     Transfer(LayerId),

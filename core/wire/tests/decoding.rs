@@ -25,13 +25,13 @@ fn blocks() -> Blocks {
 fn requests() -> impl Iterator<Item = Request> {
     let (index, range, object) = (ObjectIndex(9), BlockRange::new(3, 200), ObjectId::default());
     let asks = [
-        RequestBody::Write { fence: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
-        RequestBody::Room {
-            fence: FENCE,
+        RequestBody::Write { token: FENCE, index, blocks: blocks(), kind: WriteKind::Ordinary },
+        RequestBody::ReserveSpace {
+            token: FENCE,
             index,
             versions: Blocks { data: Bytes::new(), ..blocks() },
             kind: WriteKind::Ordinary,
-            allowance: None,
+            reserve_access: None,
         },
         RequestBody::Read { target: Target::Disk(FENCE), index, range, with_data: true },
         RequestBody::ResyncedFrom {
@@ -40,7 +40,7 @@ fn requests() -> impl Iterator<Item = Request> {
             slots: vec![SlotId(70_000)],
             held_at: Epoch(4),
         },
-        RequestBody::Missed { slots: vec![SlotId(1), SlotId(70_000)] },
+        RequestBody::Hint { slots: vec![SlotId(1), SlotId(70_000)] },
         RequestBody::List { layer: object.layer, with_chain: true, slot: object.slot, from: index },
         RequestBody::Resync(Query::Summary {
             first: object,
@@ -49,7 +49,12 @@ fn requests() -> impl Iterator<Item = Request> {
         }),
         RequestBody::Resync(Query::Blocks { object, range, with_data: true }),
     ];
-    asks.into_iter().map(|ask| Request { id: RequestId(1), epoch: Epoch(2), position: Position(400), ask })
+    asks.into_iter().map(|ask| Request {
+        id: RequestId(1),
+        epoch: Epoch(2),
+        position: Position(400),
+        body: ask,
+    })
 }
 
 fn replies() -> impl Iterator<Item = Reply> {
@@ -65,7 +70,7 @@ fn replies() -> impl Iterator<Item = Reply> {
         id: RequestId(1),
         epoch: Epoch(2),
         position: Position(400),
-        answer,
+        body: answer,
         watermark: Watermark::default(),
     })
 }
@@ -110,7 +115,7 @@ fn a_mangled_frame_is_refused_or_well_formed() {
             }
         }
         let frame = Bytes::from(frame);
-        match Request::decode(frame.clone()).map(|request| request.ask) {
+        match Request::decode(frame.clone()).map(|request| request.body) {
             Ok(RequestBody::Write { blocks, .. }) => {
                 assert!(blocks.range().is_valid());
                 assert!(blocks.iter().all(|(_, version, data)| version.has_data() == data.is_some()));
@@ -122,7 +127,7 @@ fn a_mangled_frame_is_refused_or_well_formed() {
             _ => {}
         }
         if let Ok(Reply {
-            answer: ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks),
+            body: ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks),
             ..
         }) = Reply::decode(frame)
         {

@@ -149,8 +149,8 @@ fn of_replica(out: &mut Exposition<'_>, store: StoreReport, counters: Counters) 
     let Counters { reads, snapshot_reads, writes, stale_epoch_refusals, damaged_blocks, .. } = counters;
     out.gauge("store_used_bytes", "Space holding data", store.used_bytes)?;
     out.gauge("store_capacity_bytes", "The most data that the store holds", store.capacity_bytes)?;
-    let fill = store.fill.limits().map(|(limit, percent)| (limit, u64::from(percent)));
-    out.gauges("store_fill_percent", "How close the store is to each of its limits", "limit", fill)?;
+    let fill = store.utilization.limits().map(|(limit, percent)| (limit, u64::from(percent)));
+    out.gauges("store_utilization_percent", "How close the store is to each of its limits", "limit", fill)?;
     out.gauge("slots_behind", "Slots in which the node knows that it lacks writes", store.slots_behind)?;
     out.counter("replica_reads", "Reads served to gateways", reads)?;
     out.counter("replica_snapshot_reads", "Reads served of snapshots and of clones' images", snapshot_reads)?;

@@ -314,7 +314,7 @@ impl Cluster {
                 }
             }
             replica::Output::Reply { link, mut reply } => {
-                reply.answer = self.forged_answer.take().unwrap_or(reply.answer);
+                reply.body = self.forged_answer.take().unwrap_or(reply.body);
                 self.nodes[usize::try_from(link).expect("it is an index")].replica.reply(now, from, reply);
             }
             replica::Output::Request { to, request } => {
@@ -360,11 +360,11 @@ pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Waterm
         weight: 1,
         address,
         session,
-        follows,
-        found,
-        heard: None,
+        previous_rejoin: follows,
+        drive_watermark: found,
+        heard_watermark: None,
         is_remembered: true,
-        lost,
+        losses: lost,
     }))
 }
 

@@ -193,13 +193,13 @@ impl Tunings {
         };
         let balancer = paddock_membership::Tuning {
             tick: lease / 4,
-            pace: lease / rng.pick(&[2, 20]),
+            batch_interval: lease / rng.pick(&[2, 20]),
             settle: lease / rng.pick(&[2, 20]),
-            settle_at_most: lease * 2,
+            max_settle: lease * 2,
             watermark_interval: lease / rng.pick(&[1, 4]),
-            moves_into_node: rng.pick(&[1, 3, 128]),
-            moves_in_all: rng.pick(&[4, 4096]),
-            slice: rng.pick(&[3, 4096]),
+            max_moves_into_node: rng.pick(&[1, 3, 128]),
+            max_moves: rng.pick(&[4, 4096]),
+            slots_per_poll: rng.pick(&[3, 4096]),
         };
         let group = paddock_consensus::Tuning {
             log_entries: rng.pick(&[4, 16, 8192]),

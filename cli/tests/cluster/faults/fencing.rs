@@ -99,14 +99,18 @@ fn a_write_of_an_older_epoch_on_a_fresh_connection_is_refused_counted_and_change
     let version = Version { stamp: Stamp { generation, sequence: 1 << 40 }, content: Content::Data };
     let blocks = Blocks::uniform(BlockRange::new(0, 1), version, Bytes::from_static(&NEW));
     let fence = FencingToken { disk: DiskId(1), generation };
-    let ask =
-        RequestBody::Write { fence, index: ObjectIndex(0), blocks, kind: paddock_wire::WriteKind::Ordinary };
+    let ask = RequestBody::Write {
+        token: fence,
+        index: ObjectIndex(0),
+        blocks,
+        kind: paddock_wire::WriteKind::Ordinary,
+    };
     let write_under = |epoch, replica: &str| {
         let request = Request {
             id: RequestId(1),
             epoch: Epoch(epoch),
             position: Position(generation.0),
-            ask: ask.clone(),
+            body: ask.clone(),
         };
         rig.ask_as("g1", replica, &request)
     };
@@ -156,7 +160,7 @@ impl Rig {
             poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
             events.iter().for_each(|event| assert!(links.ready(event)));
             match links.poll() {
-                Some(LinkEvent::Reply { frame, .. }) => return Reply::decode(frame).unwrap().answer,
+                Some(LinkEvent::Reply { frame, .. }) => return Reply::decode(frame).unwrap().body,
                 Some(event) => panic!("{event:?}"),
                 None => {}
             }

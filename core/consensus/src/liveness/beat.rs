@@ -68,10 +68,15 @@ pub(super) struct Heartbeat {
 
 impl Heartbeat {
     /// Takes out of a gateway's heartbeat all that only a node can know.
-    pub(super) fn credible_from(self, from: Peer, state: &State) -> Self {
+    pub(super) fn sanitized_for_gateway(self, from: Peer, state: &State) -> Self {
         let Peer::Gateway(gateway) = from else { return self };
         let standing = Standing { watermark: None, ..self.standing };
-        Self { standing, report: self.report.credible_from(gateway, state), silent: Vec::new(), ..self }
+        Self {
+            standing,
+            report: self.report.sanitized_for_gateway(gateway, state),
+            silent: Vec::new(),
+            ..self
+        }
     }
 }
 
@@ -172,7 +177,9 @@ impl Stay {
 
         let nodes = nodes.map(|(node, member)| Self::Node { node, rejoin_epoch: member.rejoin_epoch });
         nodes.chain(
-            state.lone_gateways().map(|(gateway, member)| Self::Gateway { gateway, since: member.since }),
+            state
+                .standalone_gateways()
+                .map(|(gateway, member)| Self::Gateway { gateway, since: member.since }),
         )
     }
 

@@ -53,7 +53,7 @@ impl Listener {
     /// Returns whether control should hear of it soon.
     pub(super) fn hear(&mut self, now: Time, from: Peer, heartbeat: Heartbeat, state: &State) -> bool {
         let Heartbeat { session, sent, standing, report, silent, number } =
-            heartbeat.credible_from(from, state);
+            heartbeat.sanitized_for_gateway(from, state);
         let mut furthest = Progress::of(number, &report);
         if let Some(last) = self.records.get_mut(&from).filter(|last| last.session == session) {
             furthest = furthest.join(last.furthest);

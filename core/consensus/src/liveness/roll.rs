@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use paddock_membership::{Heard, Report, Reports, Session, State};
+use paddock_membership::{ReceivedReport, Report, Reports, Session, State};
 use paddock_types::{Epoch, NodeId, Peer, Time, Watermark};
 
 use super::beat::{Progress, Standing, Stay};
@@ -79,7 +79,7 @@ impl Roll {
     pub(crate) fn reports(&self, now: Time) -> Reports {
         self.records
             .iter()
-            .map(|(&peer, record)| (peer, Heard { age: now - record.at, report: record.report }))
+            .map(|(&peer, record)| (peer, ReceivedReport { age: now - record.at, report: record.report }))
             .collect()
     }
 

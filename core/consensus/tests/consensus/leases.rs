@@ -62,7 +62,7 @@ fn a_lease_that_the_former_voters_granted_runs_out_before_anyone_is_reported_gon
     // The two acknowledge the incoming replica's voter, and never hear that it is committed.
     cluster.latency = 20_000..20_001;
     cluster.wait(seconds(1), "it is reserved", |cluster| {
-        cluster.newest.member(cluster.id(others[0])).unwrap().reservation.is_some()
+        cluster.newest.member(cluster.id(others[0])).unwrap().maintenance.is_some()
     });
     cluster.wait(seconds(1), "it is seated", |cluster| cluster.voters().len() == 4);
     cluster.cut_off(&others);

@@ -243,7 +243,7 @@ impl DiskAttachment {
         is_quiesced: bool,
     ) -> Option<Event> {
         let is_for_clients = self.has_guests() && !disk.ownership.is_destination(cx.me.gateway);
-        let is_needed = is_for_clients || (self.is_background && cx.view.needs_caretaker(disk));
+        let is_needed = is_for_clients || (self.is_background && cx.view.has_background_work(disk));
         let must_go = !is_needed || cx.view.is_switching_over(disk);
         self.stage = match (must_go, may_seal(disk), is_quiesced) {
             (false, false, _) => Stage::Serving(token),

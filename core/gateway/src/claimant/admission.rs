@@ -103,7 +103,7 @@ impl Claimant {
             _ if is_barred => Some(OpenError::ClientBarred { name, host: host() }),
             Some(Obstacle::Claimed(claim)) => return decide_on_claimed(cx, disk, claim, opening),
             Some(Obstacle::TooManySnapshots) => Some(OpenError::TooManyClients { name }),
-            None if let Some(rival) = self.rival_of(cx, identity) => {
+            None if let Some(rival) = self.conflicting_claim(cx, identity) => {
                 Some(OpenError::InUse { name, owner: cx.view.host_name(rival.host()) })
             }
             None if self.client_list(cx).is_some_and(|list| list.clients.len() > Claim::MAX_CLIENTS) => {

@@ -258,9 +258,9 @@ impl Claimant {
     }
 
     /// The claim of a migration's destination, if that keeps this client from joining the source's.
-    fn rival_of<'a>(&self, cx: &'a Context, client: ClientIdentity) -> Option<&'a Claim> {
+    fn conflicting_claim<'a>(&self, cx: &'a Context, client: ClientIdentity) -> Option<&'a Claim> {
         let disk = cx.view.disk_named(&self.name)?;
-        let rival = disk.ownership.rival_of(cx.me.gateway, client)?;
+        let rival = disk.ownership.conflicting_claim(cx.me.gateway, client)?;
         // The state may still count a connection that has just closed.
         let keeps_out = match cx.view.connected_owner(disk) {
             Some(_) => self.open_connections().next().is_none(),
@@ -274,7 +274,8 @@ impl Claimant {
         let barred = barred_clients(cx, &self.name);
         self.connections.iter().filter(|connection| match connection.state {
             ConnectionState::Opening(_) => {
-                !barred.contains(&connection.identity) && self.rival_of(cx, connection.identity).is_none()
+                !barred.contains(&connection.identity)
+                    && self.conflicting_claim(cx, connection.identity).is_none()
             }
             ConnectionState::Open(..) => true,
             ConnectionState::Fenced => false,

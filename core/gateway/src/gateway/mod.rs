@@ -170,7 +170,7 @@ impl Gateway {
 
     pub fn reply(&mut self, now: Time, from: NodeId, mut reply: Reply) {
         self.cx.now = now;
-        if let ReplyBody::Refused(Refusal::Stale(entries)) = &mut reply.answer
+        if let ReplyBody::Refused(Refusal::Stale(entries)) = &mut reply.body
             && reply.position > self.cx.view.position()
         {
             self.cx.out.extend((!entries.is_empty()).then(|| Output::Offer(mem::take(entries))));

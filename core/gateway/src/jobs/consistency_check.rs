@@ -108,7 +108,7 @@ impl ConsistencyCheck {
                     return CheckProgress::Restamp(Piece { index, range, purpose: Purpose::Restamp });
                 }
                 Step::CompareObjects { slot, from } => {
-                    (slot, RequestBody::Survey { fence: self.token, slot, from })
+                    (slot, RequestBody::ObjectDigests { token: self.token, slot, from })
                 }
                 Step::CompareBlocks { index } => {
                     let (target, range) = (Target::Disk(self.token), BlockRange::OBJECT);

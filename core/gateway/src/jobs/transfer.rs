@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::iter;
 use std::time::Duration;
 
-use paddock_membership::{Disk, Event, Origin, State, Transfer};
+use paddock_membership::{Disk, Event, State, Transfer, TransferSource};
 use paddock_types::{BlockRange, DiskId, Generation, LayerId, Lineage, ObjectIndex, SlotId, Time, Version};
 
 use crate::IoError;
@@ -104,7 +104,7 @@ impl Copier {
         }
         let (step, transfer) = (self.steps.pop()?, self.transfer);
         self.running += 1;
-        if let Origin::Replicas(_) = transfer.from {
+        if let TransferSource::Replicas(_) = transfer.from {
             self.resume_at = pace.charge(cx, step);
         }
         let (index, range, purpose) = match step {
@@ -151,8 +151,8 @@ impl Copier {
     /// A reconciliation skips the blocks that an earlier one has compared, as when a layer was reopened since.
     fn oldest_generation(&self, state: &State) -> Generation {
         match self.transfer.from {
-            Origin::Replicas(layer) => state.unreconciled_since([layer]).unwrap_or_default(),
-            Origin::Layer(_) | Origin::Base(_) => Generation::default(),
+            TransferSource::Replicas(layer) => state.unreconciled_since([layer]).unwrap_or_default(),
+            TransferSource::Layer(_) | TransferSource::Base(_) => Generation::default(),
         }
     }
 
@@ -174,8 +174,8 @@ pub(crate) fn source(state: &State, transfer: Transfer, lineage: Lineage) -> Opt
 /// The layers that the transfer copies from, one for each lineage, from the top down.
 fn sources(state: &State, transfer: Transfer) -> impl Iterator<Item = (Lineage, LayerId)> {
     let (first, most) = match transfer.from {
-        Origin::Layer(layer) | Origin::Replicas(layer) => (layer, 1),
-        Origin::Base(base) => (base, usize::MAX),
+        TransferSource::Layer(layer) | TransferSource::Replicas(layer) => (layer, 1),
+        TransferSource::Base(base) => (base, usize::MAX),
     };
     let layers = iter::successors(Some(first), |&layer| state.base(layer)).take(most);
     layers.filter_map(|layer| Some((state.layer(layer)?.lineage, layer)))

@@ -4,7 +4,7 @@ use std::iter;
 
 use bytes::{Bytes, BytesMut};
 use paddock_types::{
-    Allowance, BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, Stamp, Version,
+    BLOCK_BYTES, BlockRange, Blocks, BlocksBuilder, Content, Generation, ReserveAccess, Stamp, Version,
 };
 
 use crate::quorum::resolver::{ReadRepair, ReadResult};
@@ -84,9 +84,9 @@ pub(crate) fn cause(resolved: &ReadResult, doubted_before: Generation) -> WriteC
     };
     if resolved.repairs.contains(&ReadRepair::Restamp) {
         // While a replica is absent, every block that is read may need one.
-        WriteCause::RequiredRepair(Allowance::HalfReserve)
+        WriteCause::RequiredRepair(ReserveAccess::HalfReserve)
     } else if iter::zip(resolved.blocks.versions(), &resolved.repairs).any(is_unfinished) {
-        WriteCause::RequiredRepair(Allowance::WholeReserve)
+        WriteCause::RequiredRepair(ReserveAccess::WholeReserve)
     } else {
         WriteCause::OptionalRepair
     }

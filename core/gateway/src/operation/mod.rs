@@ -9,7 +9,7 @@ pub(crate) mod piece;
 pub(crate) mod table;
 pub(crate) mod target;
 
-use paddock_membership::{Origin, Transfer};
+use paddock_membership::{Transfer, TransferSource};
 use paddock_placement::slot_of;
 use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
 use paddock_wire::{FencingToken, Reply, Target};
@@ -147,7 +147,7 @@ impl Operation {
                 self.phase = Phase::Listing(Listing::new(call, layer, transfer.from, self.piece.index));
                 return Ok(());
             }
-            &Purpose::Transfer { transfer: Transfer { from: Origin::Replicas(layer), .. }, copy } => {
+            &Purpose::Transfer { transfer: Transfer { from: TransferSource::Replicas(layer), .. }, copy } => {
                 let (call, Piece { index, range, .. }) = (self.new_call(cx, layer)?, &self.piece);
                 self.phase = Phase::Comparing(Comparison::new(call, layer, *index, *range, copy));
                 return Ok(());
@@ -362,7 +362,7 @@ impl Operation {
     fn base_showing_through(&self, cx: &Context, layer: LayerId, blocks: &Blocks) -> Option<LayerId> {
         let is_single_layer = matches!(
             self.piece.purpose,
-            Purpose::Transfer { transfer: Transfer { from: Origin::Layer(_), .. }, .. }
+            Purpose::Transfer { transfer: Transfer { from: TransferSource::Layer(_), .. }, .. }
         );
         let is_unwritten = blocks.spans.iter().any(|span| span.version == Version::UNWRITTEN);
         if is_single_layer || !(is_unwritten || blocks.has_damage()) {

@@ -1,4 +1,4 @@
-use paddock_membership::{Origin, SnapshotId, State};
+use paddock_membership::{SnapshotId, State, TransferSource};
 use paddock_types::{DiskId, LayerId};
 use paddock_wire::{FencingToken, Target};
 
@@ -53,8 +53,10 @@ impl IoTarget {
                 Ok((Target::Sealed(layer), layer))
             }
             Self::Transfer(_) => match disk.history.transfer.ok_or(IoError::Fenced)?.from {
-                Origin::Layer(layer) | Origin::Replicas(layer) => Ok((Target::Layer(layer), layer)),
-                Origin::Base(base) => Ok((Target::Sealed(base), base)),
+                TransferSource::Layer(layer) | TransferSource::Replicas(layer) => {
+                    Ok((Target::Layer(layer), layer))
+                }
+                TransferSource::Base(base) => Ok((Target::Sealed(base), base)),
             },
         }
     }

@@ -168,8 +168,8 @@ impl QuorumCall {
         if entry.first.is_none_or(|first| reply.id < first) || entry.state == CallState::Answered {
             return None;
         }
-        let full = reply.answer == ReplyBody::Refused(Refusal::Full);
-        let answer = (reply.epoch == self.epoch).then(|| fits(reply.answer)).flatten();
+        let full = reply.body == ReplyBody::Refused(Refusal::Full);
+        let answer = (reply.epoch == self.epoch).then(|| fits(reply.body)).flatten();
         entry.state = match answer {
             Some(_) => CallState::Answered,
             None => CallState::Refused { full, again_at: cx.now + backoff(cx.tuning.retry, entry.tries - 1) },

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use paddock_membership::{MemberState, Origin};
+use paddock_membership::{MemberState, TransferSource};
 use paddock_types::{LayerId, NodeId, ObjectIndex};
 use paddock_wire::{IndexPage, Reply, ReplyBody, RequestBody};
 
@@ -17,7 +17,7 @@ pub(crate) struct Listing {
     pub call: QuorumCall,
     layer: LayerId,
     /// What kind of transfer the list is for.
-    origin: Origin,
+    origin: TransferSource,
     from: ObjectIndex,
     answers: BTreeMap<NodeId, ReplicaList>,
 }
@@ -30,7 +30,7 @@ struct ReplicaList {
 }
 
 impl Listing {
-    pub(crate) fn new(call: QuorumCall, layer: LayerId, origin: Origin, from: ObjectIndex) -> Self {
+    pub(crate) fn new(call: QuorumCall, layer: LayerId, origin: TransferSource, from: ObjectIndex) -> Self {
         Self { call, layer, origin, from, answers: BTreeMap::new() }
     }
 
@@ -51,7 +51,7 @@ impl Listing {
         if self.has_heard_enough(cx) {
             return Some(self.union());
         }
-        if matches!(self.origin, Origin::Replicas(_)) && !self.call.all_are_up(cx) {
+        if matches!(self.origin, TransferSource::Replicas(_)) && !self.call.all_are_up(cx) {
             return None;
         }
         // A replica that was still catching up may have finished by the time that it is asked again.
@@ -59,7 +59,7 @@ impl Listing {
             self.call.reopen_later(cx, node);
         }
         let Self { layer, from, .. } = *self;
-        let (slot, with_chain) = (self.call.slot_id(), matches!(self.origin, Origin::Base(_)));
+        let (slot, with_chain) = (self.call.slot_id(), matches!(self.origin, TransferSource::Base(_)));
         self.call.ask_all(cx, tracker, |_| RequestBody::List { layer, with_chain, slot, from });
         None
     }
@@ -71,7 +71,7 @@ impl Listing {
         let slot = self.call.slot;
         let has_caught_up = |node| self.answers.get(&node).is_some_and(|list| list.caught_up);
         // A reconciliation looks for what only one replica has.
-        if let Origin::Replicas(_) = self.origin {
+        if let TransferSource::Replicas(_) = self.origin {
             return slot.replica_set().is_every_replica(has_caught_up);
         }
         let is_gone = |node| {

@@ -102,8 +102,8 @@ impl QuorumRead {
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, reply: Reply) {
         let range = self.spec.range;
-        let is_not_resynced = matches!(reply.answer, ReplyBody::NotResynced(_));
-        let is_uncompared = is_not_resynced || matches!(reply.answer, ReplyBody::Uncompared(_));
+        let is_not_resynced = matches!(reply.body, ReplyBody::NotResynced(_));
+        let is_uncompared = is_not_resynced || matches!(reply.body, ReplyBody::Uncompared(_));
         let fits = |answer| match answer {
             ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks)
                 if blocks.range() == range =>

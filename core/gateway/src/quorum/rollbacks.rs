@@ -70,7 +70,7 @@ impl Rollbacks {
             }
             return None;
         };
-        if reply.watermark.boot != seen.watermark.boot || reply.answer.is_refusal() {
+        if reply.watermark.boot != seen.watermark.boot || reply.body.is_refusal() {
             return None;
         }
         if reply.watermark > seen.watermark {

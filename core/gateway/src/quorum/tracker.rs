@@ -104,7 +104,7 @@ impl TrackedReplica {
     /// Notes an answer to a request that was sent at `sent_at`.
     fn hear(&mut self, cx: &Context, sent_at: Time, reply: &Reply) {
         self.heard_at = cx.now;
-        if cx.now - sent_at >= cx.tuning.resend / 2 && !reply.answer.is_refusal() {
+        if cx.now - sent_at >= cx.tuning.resend / 2 && !reply.body.is_refusal() {
             self.backlog = Some(Backlog { reached: sent_at, until: cx.now + cx.tuning.resend });
         }
     }
@@ -188,7 +188,7 @@ impl ReplicaTracker {
         let id = self.next_id;
         self.next_id.0 += 1;
         self.sent.insert(id.0, Sent { node, at: cx.now, epoch: cx.view.epoch(), bytes, purpose });
-        let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), ask };
+        let request = Request { id, epoch: cx.view.epoch(), position: cx.view.position(), body: ask };
         cx.out.push_back(Output::Request { to: node, request });
         id
     }
@@ -218,9 +218,9 @@ impl ReplicaTracker {
         }
         replica.hear(cx, sent.at, reply);
         replica.stuck = false;
-        replica.down = matches!(reply.answer, ReplyBody::Refused(Refusal::NotServing));
+        replica.down = matches!(reply.body, ReplyBody::Refused(Refusal::NotServing));
         replica.fails_pings = replica.down;
-        match reply.answer {
+        match reply.body {
             ReplyBody::Done => replica.ample_space_under = Some(reply.epoch),
             ReplyBody::DoneLowOnSpace | ReplyBody::Refused(Refusal::Full | Refusal::AwaitsSpace) => {
                 replica.ample_space_under = None
@@ -233,13 +233,13 @@ impl ReplicaTracker {
         match sent.purpose {
             RequestPurpose::Operation(operation) => return Some(operation),
             // Requests that the transport dropped would otherwise keep the window shut until they are forgotten.
-            RequestPurpose::Ping if reply.answer.is_done() => self.lose_before(cx, node, reply.id),
+            RequestPurpose::Ping if reply.body.is_done() => self.lose_before(cx, node, reply.id),
             RequestPurpose::ResyncQuery(query) => {
-                if let ReplyBody::Resynced(slots) = &reply.answer {
+                if let ReplyBody::Resynced(slots) = &reply.body {
                     Rollbacks::resynced(cx, node, query, slots);
                 }
             }
-            _ if matches!(reply.answer, ReplyBody::Refused(_)) => self.fail(cx, sent),
+            _ if matches!(reply.body, ReplyBody::Refused(_)) => self.fail(cx, sent),
             _ => {}
         }
         None
@@ -250,7 +250,7 @@ impl ReplicaTracker {
         let Lost { at, operation, .. } = self.lost.remove(&reply.id)?;
         self.tracker.entry(node).or_default().hear(cx, at, reply);
         // A refusal would only put off the request that has been sent in this one's place.
-        operation.filter(|_| !reply.answer.is_refusal())
+        operation.filter(|_| !reply.body.is_refusal())
     }
 
     /// Until when the request is taken to be in its replica's queue. To send it again would lengthen that queue.
@@ -428,12 +428,7 @@ impl ReplicaTracker {
         } else if replica.hints_in_flight == 0 && gathered >= cx.tuning.hint_min && settled {
             let slots: Vec<_> = (0..HINTS_PER_REQUEST).map_while(|_| replica.hints.pop_first()).collect();
             replica.hints_in_flight = slots.len();
-            self.dispatch(
-                cx,
-                node,
-                RequestBody::Missed { slots: slots.clone() },
-                RequestPurpose::Hints(slots),
-            );
+            self.dispatch(cx, node, RequestBody::Hint { slots: slots.clone() }, RequestPurpose::Hints(slots));
         } else if replica.stuck && replica.unanswered_bytes == 0 {
             self.dispatch(cx, node, RequestBody::Ping, RequestPurpose::Ping);
         }

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use paddock_membership::MemberState;
-use paddock_types::{Allowance, Blocks, LayerId, NodeId, ObjectIndex};
+use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
@@ -34,7 +34,7 @@ pub(crate) struct Write {
 pub(crate) enum WriteCause {
     Guest,
     /// A read cannot end without it, so it may have this much if there is no ordinary room.
-    RequiredRepair(Allowance),
+    RequiredRepair(ReserveAccess),
     /// A read brings an acknowledged write to a replica that missed it. It can end without that.
     OptionalRepair,
     Transfer(LayerId),
@@ -43,7 +43,7 @@ pub(crate) enum WriteCause {
 #[derive(Debug)]
 enum Stage {
     /// Nothing has been sent but the versions.
-    Reserving(Allowance),
+    Reserving(ReserveAccess),
     /// The replicas that had room are held to it, even if that takes some of their reserve.
     Storing { had_space: SmallVec<[NodeId; 4]> },
 }
@@ -60,7 +60,7 @@ pub(crate) enum Written {
 impl QuorumWrite {
     pub(crate) fn new(call: QuorumCall, write: Write) -> Self {
         // Zeroes ask for room too, because their stamps may need a new record or page of a table.
-        Self { call, write, stage: Stage::Reserving(Allowance::Ordinary) }
+        Self { call, write, stage: Stage::Reserving(ReserveAccess::Ordinary) }
     }
 
     pub(crate) fn accept(&mut self, cx: &Context, node: NodeId, mut reply: Reply) {
@@ -70,9 +70,9 @@ impl QuorumWrite {
         let is_reserving =
             matches!((self.write.cause, &self.stage), (WriteCause::RequiredRepair(_), Stage::Reserving(_)));
         if (self.write.cause == WriteCause::OptionalRepair || is_reserving)
-            && reply.answer == ReplyBody::Refused(Refusal::AwaitsSpace)
+            && reply.body == ReplyBody::Refused(Refusal::AwaitsSpace)
         {
-            reply.answer = ReplyBody::Refused(Refusal::Full);
+            reply.body = ReplyBody::Refused(Refusal::Full);
         }
         self.call.accept(cx, node, reply, |answer| answer.is_done().then_some(()));
     }
@@ -80,7 +80,7 @@ impl QuorumWrite {
     /// Asks whoever must be asked now. `None` until the write is decided.
     pub(crate) fn advance(&mut self, cx: &mut Context, tracker: &mut ReplicaTracker) -> Option<Written> {
         match self.stage {
-            Stage::Reserving(allowance) => self.reserve_space(cx, tracker, allowance),
+            Stage::Reserving(reserve_access) => self.reserve_space(cx, tracker, reserve_access),
             Stage::Storing { .. } => self.store(cx, tracker),
         }
     }
@@ -89,7 +89,7 @@ impl QuorumWrite {
         &mut self,
         cx: &mut Context,
         tracker: &mut ReplicaTracker,
-        allowance: Allowance,
+        reserve_access: ReserveAccess,
     ) -> Option<Written> {
         // A read does not wait for a replica that has room and is silent.
         let is_awaited = |node| self.write.cause == WriteCause::Guest || tracker.may_answer(cx, node);
@@ -101,20 +101,20 @@ impl QuorumWrite {
             return self.enter(cx, tracker, Stage::Storing { had_space });
         }
         let is_refused = self.is_refused(cx, tracker);
-        if is_refused && allowance != self.max_allowance() {
+        if is_refused && reserve_access != self.max_allowance() {
             return self.enter(cx, tracker, Stage::Reserving(self.max_allowance()));
         }
-        let ask = |allowance| {
+        let ask = |reserve_access| {
             let Write { token, index, ref blocks, cause } = self.write;
             let versions = Blocks { start: blocks.start, spans: blocks.spans.clone(), data: Bytes::new() };
-            RequestBody::Room { fence: token, index, versions, kind: cause.kind(false), allowance }
+            RequestBody::ReserveSpace { token, index, versions, kind: cause.kind(false), reserve_access }
         };
         if is_refused {
             self.call.restart(tracker);
             self.call.ask_all(cx, tracker, |_| ask(None));
             return Some(Written::Nowhere);
         }
-        self.call.ask_all(cx, tracker, |_| ask(Some(allowance)));
+        self.call.ask_all(cx, tracker, |_| ask(Some(reserve_access)));
         None
     }
 
@@ -143,7 +143,7 @@ impl QuorumWrite {
             .collect();
         let kind = |node| cause.kind(expected.contains(&node));
         self.call.ask_all(cx, tracker, |node| RequestBody::Write {
-            fence: token,
+            token,
             index,
             blocks: blocks.clone(),
             kind: kind(node),
@@ -152,12 +152,12 @@ impl QuorumWrite {
     }
 
     /// The most that the write may ask for, once there is no ordinary room.
-    fn max_allowance(&self) -> Allowance {
+    fn max_allowance(&self) -> ReserveAccess {
         match self.write.cause {
-            WriteCause::Guest | WriteCause::OptionalRepair => Allowance::Ordinary,
+            WriteCause::Guest | WriteCause::OptionalRepair => ReserveAccess::Ordinary,
             WriteCause::RequiredRepair(most) if self.call.slot.moving.is_none() => most,
             // In a move, every block may be short of a quorum.
-            WriteCause::RequiredRepair(_) | WriteCause::Transfer(_) => Allowance::HalfReserve,
+            WriteCause::RequiredRepair(_) | WriteCause::Transfer(_) => ReserveAccess::HalfReserve,
         }
     }
 
@@ -200,7 +200,7 @@ impl WriteCause {
     fn kind(self, is_expected: bool) -> WriteKind {
         match self {
             Self::Transfer(into) => WriteKind::Transfer(into),
-            _ if is_expected => WriteKind::Expected,
+            _ if is_expected => WriteKind::Reserved,
             _ => WriteKind::Ordinary,
         }
     }

@@ -6,7 +6,7 @@ use paddock_placement::slots_of;
 use paddock_types::{DiskId, Epoch, Generation, LayerId, Lineage, SlotId};
 
 use super::{Change, Outcome, check_name};
-use crate::{Access, Disk, Layer, Limits, OwnerChange, Ownership, Rare, Refusal};
+use crate::{Access, Disk, Layer, LazyBox, Limits, OwnerChange, Ownership, Refusal};
 
 impl Change<'_> {
     /// This needs no epoch: a request for the disk names a later generation, which the replica waits for.
@@ -34,8 +34,8 @@ impl Change<'_> {
             ownership: Ownership::Free,
             ownership_changed: self.state.position,
             last_owner_change: OwnerChange::Ordinary,
-            history: Rare::default(),
-            limits: Rare::default(),
+            history: LazyBox::default(),
+            limits: LazyBox::default(),
             access,
         };
         self.acquire(&disk.slots(), self.state.epoch());

@@ -6,7 +6,7 @@
 use paddock_types::{DiskId, Generation, LayerId};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Disk, Layer, Origin, Refusal, Snapshot, SnapshotId, Transfer};
+use crate::{Disk, Layer, Refusal, Snapshot, SnapshotId, Transfer, TransferSource};
 
 /// Bounds the layers that one read looks through.
 const MAX_SNAPSHOTS: usize = 256;
@@ -87,16 +87,18 @@ impl Change<'_> {
         require(disk.history.transfer == Some(transfer))?;
         let name = disk.name.clone();
         match transfer.from {
-            Origin::Base(_) => {
+            TransferSource::Base(_) => {
                 self.set_parent(transfer.into, None);
                 self.disk_mut(id).history.flattening = false;
                 self.causes.name(name, "flattened");
             }
-            Origin::Layer(layer) => {
+            TransferSource::Layer(layer) => {
                 self.splice_out(id, layer);
                 self.causes.name(name, "coalesced a layer");
             }
-            Origin::Replicas(layer) => self.change_layer(layer, |layer| layer.unreconciled_since = None),
+            TransferSource::Replicas(layer) => {
+                self.change_layer(layer, |layer| layer.unreconciled_since = None)
+            }
         }
         self.review_layers(id);
         Ok(())
@@ -139,12 +141,12 @@ impl Change<'_> {
         let coalesce = pairs
             .iter()
             .find(|&&(newer, _)| newer != disk.top)
-            .map(|&(newer, older)| (Origin::Layer(newer), older));
-        let copy = base.map(|base| (Origin::Base(base), bottom)).or(coalesce);
+            .map(|&(newer, older)| (TransferSource::Layer(newer), older));
+        let copy = base.map(|base| (TransferSource::Base(base), bottom)).or(coalesce);
         // A reconciliation waits for absent replicas, so it comes last: coalesces and flattenings must not.
         let is_unreconciled = |&layer: &LayerId| self.state.unreconciled_since([layer]).is_some();
         let unreconciled = disk.history.sealed.iter().copied().find(is_unreconciled);
-        let wanted = copy.or(unreconciled.map(|layer| (Origin::Replicas(layer), layer)));
+        let wanted = copy.or(unreconciled.map(|layer| (TransferSource::Replicas(layer), layer)));
         if let Some((from, into)) = copy {
             self.inherit_doubt(from, into);
         }
@@ -157,11 +159,15 @@ impl Change<'_> {
 
     /// If the replicas of a transfer's origin disagree, two tries of one copy may write different blocks. So the
     /// layer that they go to must be reconciled in the origin's place.
-    fn inherit_doubt(&mut self, from: Origin, into: LayerId) {
+    fn inherit_doubt(&mut self, from: TransferSource, into: LayerId) {
         let state = &*self.state;
         let since = match from {
-            Origin::Layer(layer) | Origin::Replicas(layer) => state.unreconciled_since([layer, into]),
-            Origin::Base(base) => state.unreconciled_since(state.all_layers_under(base).chain([into])),
+            TransferSource::Layer(layer) | TransferSource::Replicas(layer) => {
+                state.unreconciled_since([layer, into])
+            }
+            TransferSource::Base(base) => {
+                state.unreconciled_since(state.all_layers_under(base).chain([into]))
+            }
         };
         self.change_layer(into, |layer| layer.unreconciled_since = since);
     }
@@ -228,8 +234,9 @@ impl Change<'_> {
             snapshot.layer = parent.expect("a named layer is coalesced only into its parent");
         }
         // A clone that is being flattened from this layer must go on from the one that replaces it.
-        let from_layer =
-            |disk: &&Disk| disk.history.transfer.is_some_and(|transfer| transfer.from == Origin::Base(layer));
+        let from_layer = |disk: &&Disk| {
+            disk.history.transfer.is_some_and(|transfer| transfer.from == TransferSource::Base(layer))
+        };
         let clones =
             self.state.background_jobs.iter().filter_map(|&disk| self.state.disk(disk)).filter(from_layer);
         for clone in Vec::from_iter(clones.map(|clone| clone.id)) {

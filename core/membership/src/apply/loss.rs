@@ -5,7 +5,7 @@ use paddock_types::{Epoch, Losses, NodeId, SlotId, Watermark};
 use super::{Change, Outcome, any, require};
 use crate::ReplicaSet;
 use crate::verification::OwnWatermark;
-use crate::{AssignedReplica, Refusal, Step};
+use crate::{AssignedReplica, PlannedMove, Refusal};
 
 impl Change<'_> {
     pub(super) fn distrust(&mut self, node: NodeId, lost: &Losses) {
@@ -48,7 +48,7 @@ impl Change<'_> {
         epoch: Epoch,
     ) -> Outcome {
         let member = self.current(node, watermark.boot)?;
-        let is_news = member.is_news(watermark);
+        let is_news = member.is_newer_watermark(watermark);
         require(is_news || member.watermark.covers(watermark))?;
         if is_news {
             let own_watermark = OwnWatermark { watermark, replaced: member.heartbeat_watermark() };
@@ -63,14 +63,15 @@ impl Change<'_> {
     /// needs no verifier for those that it shared with a replica that had returned without its data by then.
     pub(super) fn waive_verification(&mut self, node: NodeId, epoch: Epoch) {
         let state = &*self.state;
-        let needless = state.unmarked_losses(node).filter(|&(_, by)| state.known(by).rejoin_epoch <= epoch);
+        let needless =
+            state.unmarked_losses(node).filter(|&(_, by)| state.expect_member(by).rejoin_epoch <= epoch);
         for (slot, by) in Vec::from_iter(needless) {
             self.state.lost_verifiers.remove(&(slot, by, node));
         }
     }
 
     fn distrust_copy(&mut self, node: NodeId, slot: SlotId) {
-        self.state.distrusted.insert((node, slot), self.state.known(node).rejoin_epoch);
+        self.state.distrusted.insert((node, slot), self.state.expect_member(node).rejoin_epoch);
         // A rebuild resyncs from both other replicas, which includes any verifier.
         self.state.forget_verifiers(node, slot);
     }
@@ -145,7 +146,7 @@ impl Change<'_> {
                 continue;
             }
             self.call_off(slot);
-            while let Some(Step { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
+            while let Some(PlannedMove { outgoing_replica, incoming_replica, .. }) = self.replacement(slot) {
                 self.replace(
                     slot,
                     outgoing_replica,
@@ -165,11 +166,11 @@ impl Change<'_> {
     }
 
     /// A running node of the target to put in place of a replica that is `Out`, if there are both.
-    fn replacement(&self, slot: SlotId) -> Option<Step> {
+    fn replacement(&self, slot: SlotId) -> Option<PlannedMove> {
         let (target, replicas) = (self.state.placement().target(slot)?, self.state.slots.nodes(slot)?);
         let dead = replicas.into_iter().filter(|&node| self.state.is_out(node));
         dead.flat_map(|outgoing_replica| {
-            target.map(|incoming_replica| Step { slot, outgoing_replica, incoming_replica })
+            target.map(|incoming_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
         })
         .find(|&step| {
             self.state.is_present(step.incoming_replica) && self.state.leads_to(target, replicas, step)

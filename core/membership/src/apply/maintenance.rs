@@ -5,16 +5,17 @@ use std::time::Duration;
 use paddock_types::{NodeId, Position};
 
 use super::{Change, Outcome};
-use crate::{Refusal, Reservation, Used};
+use crate::{Elapsed, MaintenanceReservation, Refusal};
 
 impl Change<'_> {
     pub(super) fn reserve(&mut self, nodes: &[NodeId], lasts: Duration, grace: Option<Duration>) -> Outcome {
         self.check_members(nodes)?;
         let wave = nodes.iter().copied().filter(|&node| !self.state.is_out(node)).collect();
         self.state.check_wave(&wave)?;
-        let reservation = Reservation { since: self.state.position, lasts, used: Duration::ZERO, grace };
+        let reservation =
+            MaintenanceReservation { since: self.state.position, lasts, elapsed: Duration::ZERO, grace };
         for node in wave {
-            self.state.members.update(node, |member| member.reservation = Some(reservation));
+            self.state.members.update(node, |member| member.maintenance = Some(reservation));
             // A handover would give the wave a copy that the check did not count.
             self.call_off_moves_into(node);
         }
@@ -24,15 +25,19 @@ impl Change<'_> {
     pub(super) fn release(&mut self, nodes: &[NodeId]) -> Outcome {
         self.check_members(nodes)?;
         for &node in nodes {
-            self.state.members.update(node, |member| member.reservation = None);
+            self.state.members.update(node, |member| member.maintenance = None);
         }
         Ok(())
     }
 
-    pub(super) fn reservation_used(&mut self, Used { node, since, used }: Used<Position>) -> Outcome {
-        let held = self.member(node)?.reservation.filter(|held| held.since == since).ok_or(Refusal::Stale)?;
-        let left = (used < held.lasts).then_some(Reservation { used: used.max(held.used), ..held });
-        self.state.members.update(node, |member| member.reservation = left);
+    pub(super) fn reservation_used(
+        &mut self,
+        Elapsed { node, since, elapsed: used }: Elapsed<Position>,
+    ) -> Outcome {
+        let held = self.member(node)?.maintenance.filter(|held| held.since == since).ok_or(Refusal::Stale)?;
+        let left =
+            (used < held.lasts).then_some(MaintenanceReservation { elapsed: used.max(held.elapsed), ..held });
+        self.state.members.update(node, |member| member.maintenance = left);
         Ok(())
     }
 

@@ -5,28 +5,30 @@ use std::time::Duration;
 use paddock_types::{Epoch, GatewayId, Losses, NodeId, Watermark};
 
 use super::{Change, Outcome, check_name, require};
-use crate::{Absence, Arrival, BlockId, Continuity, Departure, Intent, Member, MemberState, Refusal, Used};
+use crate::{
+    Absence, Arrival, BlockId, Continuity, Departure, Elapsed, Intent, Member, MemberState, Refusal,
+};
 
 impl Change<'_> {
     pub(super) fn arrive(&mut self, arrival: &Arrival) -> Outcome {
         let node = NodeId::of(&arrival.name);
         let Some(member) = self.state.member(node) else {
-            require(arrival.follows.is_none())?;
+            require(arrival.previous_rejoin.is_none())?;
             return self.join(node, arrival);
         };
         if member.name != arrival.name {
             return Err(Refusal::NameCollides { name: arrival.name.clone(), other: member.name.clone() });
         }
-        require(arrival.follows == Some(member.rejoin_epoch))?;
+        require(arrival.previous_rejoin == Some(member.rejoin_epoch))?;
         // A removed node that still holds slots may have the only copies left, so it is let back in.
-        if member.intent == Intent::Remove && self.state.is_out(node) && self.state.held_by(node) == 0 {
-            if arrival.found.store == member.watermark.store {
+        if member.intent == Intent::Remove && self.state.is_out(node) && self.state.slot_count(node) == 0 {
+            if arrival.drive_watermark.store == member.watermark.store {
                 return Err(Refusal::Removed { name: arrival.name.clone() });
             }
             return self.join(node, arrival);
         }
         // Even the same process is checked, because its host may have been reverted together with its memory.
-        let lost = if is_intact(arrival, member) { &arrival.lost } else { &Losses::All };
+        let lost = if is_intact(arrival, member) { &arrival.losses } else { &Losses::All };
         let is_checked = arrival.session == member.session
             || arrival.is_remembered
             || member.continuity.has_final_watermark;
@@ -54,11 +56,11 @@ impl Change<'_> {
             address: arrival.address.clone(),
             state: MemberState::Up,
             rejoin_epoch: self.epoch,
-            watermark: arrival.found,
+            watermark: arrival.drive_watermark,
             session: arrival.session,
             intent: Intent::Serve,
             absence: None,
-            reservation: None,
+            maintenance: None,
             continuity: Continuity::default(),
         };
         self.state.members.insert(node, member);
@@ -74,9 +76,9 @@ impl Change<'_> {
             member.address.clone_from(&arrival.address);
             member.session = arrival.session;
             // Even if it is lower: what the store once had is now accounted for by distrust.
-            member.watermark = arrival.found;
+            member.watermark = arrival.drive_watermark;
             member.continuity.marked_before = self.epoch;
-            member.continuity.record_rejoin(self.epoch, arrival.found, is_trusted);
+            member.continuity.record_rejoin(self.epoch, arrival.drive_watermark, is_trusted);
             // If the voters remember the node, the cluster ran on while it restarted. After a blackout it did not.
             if is_checked {
                 member.continuity.behind_since.get_or_insert(self.epoch);
@@ -100,9 +102,10 @@ impl Change<'_> {
             member.continuity.idle_from = if was_idle { member.continuity.marked_before } else { self.epoch };
             member.continuity.behind_since.get_or_insert(self.epoch);
             member.state = MemberState::Away;
-            member.absence.get_or_insert(Absence { since: self.epoch, used: Duration::ZERO });
-            member.watermark =
-                watermark.filter(|&watermark| member.is_news(watermark)).unwrap_or(member.watermark);
+            member.absence.get_or_insert(Absence { since: self.epoch, elapsed: Duration::ZERO });
+            member.watermark = watermark
+                .filter(|&watermark| member.is_newer_watermark(watermark))
+                .unwrap_or(member.watermark);
             member.continuity.has_final_watermark = watermark == Some(member.watermark);
         });
         // Removing a node that has only just died must end its grace, as removing it a lease later would.
@@ -129,7 +132,7 @@ impl Change<'_> {
     }
 
     pub(super) fn watermark(&mut self, node: NodeId, watermark: Watermark) -> Outcome {
-        require(self.member(node)?.is_news(watermark))?;
+        require(self.member(node)?.is_newer_watermark(watermark))?;
         self.state.members.update(node, |member| {
             (member.watermark, member.continuity.marked_before) = (watermark, self.epoch)
         });
@@ -138,7 +141,7 @@ impl Change<'_> {
 
     /// A list that is ordered late does no harm: the node sees that it is wrong, and sends another.
     pub(super) fn damaged(&mut self, node: NodeId, blocks: &[BlockId]) -> Outcome {
-        require(self.member(node)?.state.is_present() && blocks.len() <= BlockId::MOST_LISTED)?;
+        require(self.member(node)?.state.is_present() && blocks.len() <= BlockId::MAX_LISTED)?;
         match blocks {
             [] => self.state.damage.remove(&node),
             _ => self.state.damage.insert(node, blocks.to_vec()),
@@ -146,11 +149,11 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn grace_used(&mut self, Used { node, since, used }: Used<Epoch>) -> Outcome {
+    pub(super) fn grace_used(&mut self, Elapsed { node, since, elapsed: used }: Elapsed<Epoch>) -> Outcome {
         let member = self.member(node)?;
         let absence = member.absence.filter(|absence| absence.since == since).ok_or(Refusal::Stale)?;
         let expires = member.state == MemberState::Away && used >= self.state.grace_of(member);
-        let absence = Absence { since, used: used.max(absence.used) };
+        let absence = Absence { since, elapsed: used.max(absence.elapsed) };
         self.state.members.update(node, |member| member.absence = Some(absence));
         if expires {
             self.put_out(node, "ran out of grace");
@@ -207,7 +210,7 @@ impl Change<'_> {
     fn put_out(&mut self, node: NodeId, deed: &'static str) {
         self.state
             .members
-            .update(node, |member| (member.state, member.reservation) = (MemberState::Out, None));
+            .update(node, |member| (member.state, member.maintenance) = (MemberState::Out, None));
         self.state.damage.remove(&node);
         self.depart(node, deed);
     }
@@ -242,9 +245,10 @@ fn is_intact(arrival: &Arrival, member: &Member) -> bool {
     // A store serves only after its arrival is logged, so a watermark of any other store says nothing.
     // One from before the latest return was judged then, and must not count against the node twice.
     let heard = arrival
-        .heard
+        .heard_watermark
         .filter(|heard| heard.store == member.watermark.store && heard.boot >= member.rejoin_epoch);
-    arrival.found.covers(member.watermark) && heard.is_none_or(|heard| arrival.found.covers(heard))
+    arrival.drive_watermark.covers(member.watermark)
+        && heard.is_none_or(|heard| arrival.drive_watermark.covers(heard))
 }
 
 fn check_weight(weight: u32) -> Outcome {

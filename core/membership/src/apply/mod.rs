@@ -21,7 +21,7 @@ use paddock_types::{Epoch, is_plain_name};
 
 use crate::epoch::Causes;
 use crate::{
-    Absence, Arrival, Command, Entry, EpochRecord, Event, ProposalId, Refusal, Settings, State, Used,
+    Absence, Arrival, Command, Elapsed, Entry, EpochRecord, Event, ProposalId, Refusal, Settings, State,
 };
 
 pub(crate) use moves::MAX_MOVES_INTO_NODE;
@@ -65,8 +65,8 @@ impl State {
             change.command(command)?;
             // A shorter grace may be used up already, which the balancer would say within a second.
             for (node, member) in self.members() {
-                if let Some(Absence { since, used }) = member.absence {
-                    _ = change.grace_used(Used { node, since, used });
+                if let Some(Absence { since, elapsed: used }) = member.absence {
+                    _ = change.grace_used(Elapsed { node, since, elapsed: used });
                 }
             }
             Ok(())
@@ -107,14 +107,14 @@ impl Change<'_> {
             Event::WatermarkAfterLoss { node, watermark, epoch } => {
                 self.watermark_after_loss(node, watermark, epoch)
             }
-            Event::GraceUsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
-            Event::ReservationUsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
+            Event::GraceElapsed(ref nodes) => any(nodes, |&used| self.grace_used(used)),
+            Event::MaintenanceElapsed(ref nodes) => any(nodes, |&used| self.reservation_used(used)),
             Event::Retire { node } => self.retire(node),
             Event::RebuiltStamps { node, rejoin_epoch, ref slots } => {
                 self.rebuilt_stamps(node, rejoin_epoch, slots)
             }
             Event::Rebuilt { node, rejoin_epoch, ref slots } => self.rebuilt(node, rejoin_epoch, slots),
-            Event::Filled { node, rejoin_epoch, ref moves } => self.filled(node, rejoin_epoch, moves),
+            Event::Backfilled { node, rejoin_epoch, ref moves } => self.filled(node, rejoin_epoch, moves),
             Event::Rebalance(ref steps) => self.rebalance(steps),
             Event::GatewayHello { ref name, session } => {
                 self.check_gateway_name(name)?;
@@ -138,7 +138,7 @@ impl Change<'_> {
             Event::BarredClientClosed { ref name, host, since, client } => {
                 self.barred_client_closed(name, host, since, client)
             }
-            Event::HoldsUsed(ref holds) => any(holds, |&used| self.hold_used(used)),
+            Event::HoldsElapsed(ref holds) => any(holds, |&used| self.hold_used(used)),
             Event::Damaged { node, ref blocks } => self.damaged(node, blocks),
             Event::Barrier => Ok(()),
             Event::RaiseFormat(format) => {

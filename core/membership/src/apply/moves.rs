@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use paddock_types::{Epoch, NodeId, SlotId};
 
 use super::{Change, Outcome, any, require};
-use crate::{AssignedReplica, Move, Rebalance, Refusal, Step};
+use crate::{AssignedReplica, Move, PlannedMove, Rebalance, Refusal};
 
 /// The bound of the joint-quorum rule. The balancer stays far below it when slots are large.
 pub(crate) const MAX_MOVES_INTO_NODE: usize = 256;
@@ -29,7 +29,7 @@ impl Change<'_> {
 
     fn open(
         &mut self,
-        step @ Step { slot, outgoing_replica, incoming_replica }: Step,
+        step @ PlannedMove { slot, outgoing_replica, incoming_replica }: PlannedMove,
         incoming: &mut usize,
     ) -> Outcome {
         let replicas = self.state.slots.nodes(slot).ok_or(Refusal::Stale)?;
@@ -38,7 +38,7 @@ impl Change<'_> {
         require(self.state.is_wanted(step) && self.state.may_open(replicas, step))?;
         self.state.slots.set_move(
             slot,
-            Some(Move { epoch: self.epoch, outgoing_replica, incoming_replica, filled: false }),
+            Some(Move { epoch: self.epoch, outgoing_replica, incoming_replica, backfilled: false }),
         );
         self.causes.count("move", "opened");
         *incoming += 1;
@@ -49,16 +49,17 @@ impl Change<'_> {
         self.current(node, rejoin_epoch)?;
         any(moves, |&(slot, epoch)| {
             let moving = self.named_move(slot, epoch)?;
-            require(moving.incoming_replica == node && !moving.filled)?;
-            self.state.slots.set_move(slot, Some(Move { filled: true, ..moving }));
+            require(moving.incoming_replica == node && !moving.backfilled)?;
+            self.state.slots.set_move(slot, Some(Move { backfilled: true, ..moving }));
             Ok(())
         })
     }
 
     fn hand_over(&mut self, slot: SlotId, epoch: Epoch) -> Outcome {
-        let Move { outgoing_replica, incoming_replica, filled, .. } = self.named_move(slot, epoch)?;
+        let Move { outgoing_replica, incoming_replica, backfilled: filled, .. } =
+            self.named_move(slot, epoch)?;
         require(filled)?;
-        if self.state.is_wanted(Step { slot, outgoing_replica, incoming_replica }) {
+        if self.state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica }) {
             self.state.slots.set_move(slot, None);
             self.replace(
                 slot,

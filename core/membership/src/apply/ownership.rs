@@ -8,8 +8,8 @@ use paddock_types::{DiskId, GatewayId, Position};
 use super::{Change, Outcome, require};
 use crate::export::SnapshotClaim;
 use crate::{
-    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldUsed, OwnerChange, Ownership,
-    Refusal, SnapshotId,
+    Access, Attachment, Bar, Claim, ClientIdentity, ClientList, Disk, Hold, HoldElapsed, OwnerChange,
+    Ownership, Refusal, SnapshotId,
 };
 
 /// Whom to bar when a claim is ended against its clients' will.
@@ -72,7 +72,7 @@ impl Change<'_> {
         } else if disk.ownership.claim_of(host).is_some() {
             if self.state.connected_owner(disk).is_none()
                 && let Some(rival) =
-                    list.clients.iter().find_map(|&client| disk.ownership.rival_of(host, client))
+                    list.clients.iter().find_map(|&client| disk.ownership.conflicting_claim(host, client))
             {
                 require(!rival.protects())?;
                 self.dispossess_destination(id, Barring::Host);
@@ -134,7 +134,7 @@ impl Change<'_> {
         Ok(())
     }
 
-    pub(super) fn hold_used(&mut self, HoldUsed { since, used }: HoldUsed) -> Outcome {
+    pub(super) fn hold_used(&mut self, HoldElapsed { since, elapsed: used }: HoldElapsed) -> Outcome {
         let logged = self.state.claims.hold_used_mut(since).ok_or(Refusal::Stale)?;
         *logged = used.max(*logged);
         if *logged < self.state.settings.hold {
@@ -233,7 +233,8 @@ impl Change<'_> {
         }
         let (name, ends_ownership) = (disk.name.clone(), owner.is_some());
         // A hypervisor's gateway that has listed no client must not keep the right to write either.
-        let is_excluded = |&host: &GatewayId| !access.allows(host) && self.state.lone_gateway(host).is_some();
+        let is_excluded =
+            |&host: &GatewayId| !access.allows(host) && self.state.standalone_gateway(host).is_some();
         if let Some(host) = disk.attachment.map(|held| held.gateway).filter(is_excluded) {
             self.fence_host(id, host);
         }
@@ -332,7 +333,7 @@ impl Change<'_> {
         let (mut after, position) = (before.clone(), self.state.position);
         let result = change(&mut after);
         for claim in after.claims_mut() {
-            if claim.has_connections && self.state.running(claim.by).is_some() {
+            if claim.has_connections && self.state.live_process(claim.by).is_some() {
                 claim.hold = Hold::Unneeded;
             } else if claim.hold == Hold::Unneeded {
                 claim.hold = Hold::Running(position);

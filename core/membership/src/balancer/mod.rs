@@ -15,7 +15,7 @@ use paddock_types::{Epoch, NodeId, Position, Time};
 use self::mover::Mover;
 use self::stopwatches::{Stopwatches, Wait};
 use crate::report::store_of;
-use crate::{Event, HoldUsed, Member, MemberState, Reports, State, Used};
+use crate::{Elapsed, Event, HoldElapsed, Member, MemberState, Reports, State};
 
 /// Make one on becoming the leader of a quorum, and drop it on ceasing to be: grace runs while it exists.
 #[derive(Clone, Debug)]
@@ -37,31 +37,31 @@ pub struct Tuning {
     /// How often clocks are read while any runs, and how soon a lost proposal is made again.
     pub tick: Duration,
     /// The least time between two batches of moves, because each epoch restarts the I/O in flight.
-    pub pace: Duration,
+    pub batch_interval: Duration,
     /// Targets must stand still this long before moves begin, so that a join storm is one rebalance.
     pub settle: Duration,
     /// Moves begin after this long even so.
-    pub settle_at_most: Duration,
+    pub max_settle: Duration,
     /// The least time between two logs of the watermarks. It grows with the cluster.
     pub watermark_interval: Duration,
     /// Open moves into one node. Slots that lack a copy may go beyond it, to twice as many.
-    pub moves_into_node: usize,
-    pub moves_in_all: usize,
+    pub max_moves_into_node: usize,
+    pub max_moves: usize,
     /// How many slots one call of `poll` looks at.
-    pub slice: usize,
+    pub slots_per_poll: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         Self {
             tick: Duration::from_secs(1),
-            pace: Duration::from_millis(250),
+            batch_interval: Duration::from_millis(250),
             settle: Duration::from_secs(2),
-            settle_at_most: Duration::from_secs(20),
+            max_settle: Duration::from_secs(20),
             watermark_interval: Duration::from_secs(5),
-            moves_into_node: 128,
-            moves_in_all: 2048,
-            slice: 4096,
+            max_moves_into_node: 128,
+            max_moves: 2048,
+            slots_per_poll: 4096,
         }
     }
 }
@@ -90,17 +90,17 @@ impl Balancer {
             Some(Wait {
                 key: node,
                 since: absence.since,
-                logged: absence.used,
+                logged: absence.elapsed,
                 limit: state.grace_of(member),
                 run,
             })
         });
         let reservations = state.members().filter_map(|(node, member)| {
-            let held = member.reservation?;
+            let held = member.maintenance?;
             Some(Wait {
                 key: node,
                 since: held.since,
-                logged: held.used,
+                logged: held.elapsed,
                 limit: held.lasts,
                 run: Some(Epoch::default()),
             })
@@ -113,13 +113,17 @@ impl Balancer {
             run: Some(Epoch::default()),
         });
         let mut events = self.mover.poll(now, state, reports);
-        let absences = self.absences.read(now, absences, |node, since, used| Used { node, since, used });
-        events.extend(absences.map(Event::GraceUsed));
-        let reservations =
-            self.reservations.read(now, reservations, |node, since, used| Used { node, since, used });
-        events.extend(reservations.map(Event::ReservationUsed));
-        let holds = self.holds.read(now, holds, |since, (), used| HoldUsed { since, used });
-        events.extend(holds.map(Event::HoldsUsed));
+        let absences =
+            self.absences.read(now, absences, |node, since, used| Elapsed { node, since, elapsed: used });
+        events.extend(absences.map(Event::GraceElapsed));
+        let reservations = self.reservations.read(now, reservations, |node, since, used| Elapsed {
+            node,
+            since,
+            elapsed: used,
+        });
+        events.extend(reservations.map(Event::MaintenanceElapsed));
+        let holds = self.holds.read(now, holds, |since, (), used| HoldElapsed { since, elapsed: used });
+        events.extend(holds.map(Event::HoldsElapsed));
         events.extend(self.watermarks(now, state, reports));
         events.extend(self.raise_format(now, state, reports));
         events
@@ -140,7 +144,7 @@ impl Balancer {
             return None;
         }
         self.raise_not_before = now + self.tuning.tick;
-        let understood = state.readers(reports).map(|(_, format)| format).min()?;
+        let understood = state.log_readers(reports).map(|(_, format)| format).min()?;
         (understood > state.format()).then_some(Event::RaiseFormat(understood))
     }
 
@@ -168,7 +172,7 @@ impl Balancer {
         let wanted = state.members().filter(|(_, member)| takes_all || just_rejoined(member));
         let news = wanted.filter_map(|(node, member)| {
             store_of(reports, node)
-                .filter(|store| member.is_news(store.watermark))
+                .filter(|store| member.is_newer_watermark(store.watermark))
                 .map(|store| (node, store.watermark))
         });
         let watermarks: Vec<_> = news.collect();

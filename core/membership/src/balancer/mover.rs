@@ -85,7 +85,7 @@ impl Mover {
         if !Arc::ptr_eq(&self.placement, state.placement()) {
             self.placement = Arc::clone(state.placement());
             let since = if let Phase::Settling { since, .. } = self.phase { since } else { now };
-            let until = (now + self.tuning.settle).min(since + self.tuning.settle_at_most);
+            let until = (now + self.tuning.settle).min(since + self.tuning.max_settle);
             (self.phase, self.round) = (Phase::Settling { since, until }, None);
         }
         if matches!(self.phase, Phase::Settling { until, .. } if until <= now) {
@@ -95,7 +95,7 @@ impl Mover {
             && *resume <= now
         {
             *resume = now + BREATH;
-            if let Some(wants) = survey.advance(state, self.tuning.slice) {
+            if let Some(wants) = survey.advance(state, self.tuning.slots_per_poll) {
                 self.phase = Phase::Moving(wants);
             }
         }
@@ -110,7 +110,7 @@ impl Mover {
             || state.members().any(|(node, _)| state.may_retire(node));
         match (has_work, position == state.position()) {
             (false, _) => Time::NEVER,
-            (true, false) => ended + self.tuning.pace,
+            (true, false) => ended + self.tuning.batch_interval,
             (true, true) => ended + self.tuning.tick,
         }
     }

@@ -8,7 +8,7 @@ use super::Tuning;
 use super::survey::Want;
 use crate::apply::MAX_MOVES_INTO_NODE;
 use crate::space::Space;
-use crate::{Move, Rebalance, State, Step};
+use crate::{Move, PlannedMove, Rebalance, State};
 
 /// Roughly what may be in flight to one node. Large slots move a few at a time, so that each is
 /// finished, and a copy gained, soon after it is begun.
@@ -39,13 +39,13 @@ impl Round {
     pub(super) fn begin(state: &State) -> Self {
         let (mut steps, mut incoming, mut open) = (Rebalance::default(), BTreeMap::new(), 0);
         let most_moves = (MOVES_TIMES_MEMBERS / state.members().len().max(1)).max(FEWEST_MOVES_IN_ROUND);
-        for (slot, Move { epoch, outgoing_replica, incoming_replica, filled }) in state.moves() {
+        for (slot, Move { epoch, outgoing_replica, incoming_replica, backfilled: filled }) in state.moves() {
             if filled && steps.hand_over.len() < most_moves {
                 steps.hand_over.push((slot, epoch));
                 // It holds nothing until this round is applied, but has had its debut.
                 incoming.entry(incoming_replica).or_default();
             } else if state.is_lost(slot)
-                || !state.is_wanted(Step { slot, outgoing_replica, incoming_replica })
+                || !state.is_wanted(PlannedMove { slot, outgoing_replica, incoming_replica })
             {
                 steps.call_off.push((slot, epoch));
             } else {
@@ -65,15 +65,15 @@ impl Round {
         tuning: &Tuning,
     ) -> bool {
         let by_size = usize::try_from(BYTES_INTO_NODE / space.slot_bytes.max(1)).unwrap_or(usize::MAX);
-        let per_node = by_size.max(FEWEST_MOVES_INTO_NODE).min(tuning.moves_into_node);
-        let (mut kept, mut budget) = (self.next, tuning.slice);
+        let per_node = by_size.max(FEWEST_MOVES_INTO_NODE).min(tuning.max_moves_into_node);
+        let (mut kept, mut budget) = (self.next, tuning.slots_per_poll);
         while budget > 0 && self.next < wants.len() {
             let want = wants[self.next];
             self.next += 1;
             let leeway = if want.urgent { 2 } else { 1 };
             let incoming = self.incoming.get(&want.incoming_replica).copied().unwrap_or(0);
             // Most wants wait for their incoming replica, and passing over one costs too little to count.
-            if self.open < tuning.moves_in_all * leeway
+            if self.open < tuning.max_moves * leeway
                 && self.opened.len() < self.most_moves
                 && incoming < (per_node * leeway).min(MAX_MOVES_INTO_NODE)
             {
@@ -97,7 +97,8 @@ impl Round {
 
     fn try_open(&mut self, state: &State, space: &Space, want: Want, mut replicas: [NodeId; 3]) {
         let Want { slot, incoming_replica, target, .. } = want;
-        let is_debut = state.held_by(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
+        let is_debut =
+            state.slot_count(incoming_replica) == 0 && !self.incoming.contains_key(&incoming_replica);
         if state.slots.moving(slot).is_some()
             || self.opened.contains(&slot)
             || is_debut && self.debuts == DEBUTS_IN_ROUND
@@ -106,7 +107,7 @@ impl Round {
         }
         replicas.sort_by_key(|&node| state.is_source(node, slot));
         let step = replicas
-            .map(|outgoing_replica| Step { slot, outgoing_replica, incoming_replica })
+            .map(|outgoing_replica| PlannedMove { slot, outgoing_replica, incoming_replica })
             .into_iter()
             .find(|&step| {
                 state.leads_to(target, replicas, step)

@@ -21,7 +21,7 @@ pub struct Exception {
     /// What the operator should do, if anything.
     pub next: String,
     /// All the nodes concerned, or the disks that wait. The message names only a few.
-    pub nodes: Vec<String>,
+    pub names: Vec<String>,
 }
 
 macro_rules! codes {
@@ -210,22 +210,22 @@ impl Found<'_> {
             |_, member| member.state == MemberState::Away,
         );
         self.nodes(Code::NodesOut, "out, and not yet replaced", |node, member| {
-            member.state == MemberState::Out && state.held_by(node) > 0
+            member.state == MemberState::Out && state.slot_count(node) > 0
         });
         self.nodes(Code::Rebuilding, "rebuilding lost data", |node, member| {
             member.state.is_present() && state.distrusted_slots(node).next().is_some()
         });
         self.nodes(Code::CatchingUp, "catching up", |_, member| member.state == MemberState::CatchingUp);
         self.nodes(Code::Drained, "drained", |node, member| {
-            member.intent == Intent::Drain && state.held_by(node) == 0
+            member.intent == Intent::Drain && state.slot_count(node) == 0
         });
-        self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.reservation.is_some());
+        self.nodes(Code::Maintenance, "reserved for maintenance", |_, member| member.maintenance.is_some());
     }
 
     fn in_space(&mut self, reports: &Reports, space: &Space, findings: &Findings) {
         let near = |node, member: &Member| {
             let store = store_of(reports, node).filter(|_| member.state.is_present());
-            let limits = store.into_iter().flat_map(|store| store.fill.limits());
+            let limits = store.into_iter().flat_map(|store| store.utilization.limits());
             limits.filter(|&(_, percent)| percent > NEAR_FULL_PERCENT).map(|(limit, _)| limit)
         };
         let limits: BTreeSet<_> =
@@ -247,8 +247,8 @@ impl Found<'_> {
 
     fn in_formats(&mut self, reports: &Reports) {
         let (state, current) = (self.state, self.state.format());
-        let offered = state.readers(reports).map(|(_, format)| format).max().unwrap_or(current);
-        let behind = state.readers(reports).filter(|&(_, format)| current < offered && format < offered);
+        let offered = state.log_readers(reports).map(|(_, format)| format).max().unwrap_or(current);
+        let behind = state.log_readers(reports).filter(|&(_, format)| current < offered && format < offered);
         let names = behind.map(|(name, _)| name.to_owned()).collect();
         self.names(Code::Upgrading, &format!("the cluster uses {current}, and {offered} waits for"), names);
     }
@@ -259,7 +259,7 @@ impl Found<'_> {
                 code,
                 message: message(),
                 next: code.next_step().into(),
-                nodes: Vec::new(),
+                names: Vec::new(),
             });
         }
     }
@@ -273,7 +273,7 @@ impl Found<'_> {
         nodes.sort_by(|a, b| natural(a).cmp(&natural(b)));
         if !nodes.is_empty() {
             let message = format!("{lead}: {}", list(&nodes));
-            self.list.push(Exception { code, message, next: code.next_step().into(), nodes });
+            self.list.push(Exception { code, message, next: code.next_step().into(), names: nodes });
         }
     }
 }

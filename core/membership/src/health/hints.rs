@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use paddock_types::{GatewayId, Peer};
 
-use crate::{Claim, Heard, Reports, State};
+use crate::{Claim, ReceivedReport, Reports, State};
 
 /// The gateways that say that they owe a hint, or have just sent one to a node that is behind.
 pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
@@ -24,7 +24,7 @@ pub(super) fn senders(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
 pub(super) fn unheard(state: &State, reports: &Reports) -> BTreeSet<GatewayId> {
     let longest = longest_silence(state);
     let is_unheard = |&id: &GatewayId| reports.get(&Peer::Gateway(id)).is_none_or(|it| it.age >= longest);
-    let silent = BTreeSet::from_iter(state.lone_gateways().map(|(id, _)| id).filter(is_unheard));
+    let silent = BTreeSet::from_iter(state.standalone_gateways().map(|(id, _)| id).filter(is_unheard));
     hosts_with_disks(state).filter(|host| silent.contains(host)).collect()
 }
 
@@ -44,7 +44,7 @@ fn hosts_with_disks(state: &State) -> impl Iterator<Item = GatewayId> {
 pub(super) fn are_overruled(state: &State, reports: &Reports, waited: Duration) -> bool {
     // A report is a little older than the heartbeat that carries it.
     let margin = state.settings().lease;
-    let confirms = |&Heard { age, report }: &Heard| {
+    let confirms = |&ReceivedReport { age, report }: &ReceivedReport| {
         let compared_within = report.store.and_then(|store| store.compared_within);
         let age = compared_within.map(|within| within.saturating_add(age).saturating_add(margin));
         // A node's own gateway is trusted like the node.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::space::Space;
 use crate::words::count;
-use crate::{Heard, MemberState, Rates, Reports, State};
+use crate::{MemberState, Rates, ReceivedReport, Reports, State};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
@@ -180,7 +180,7 @@ impl Health {
                 silence = Some(silence.map_or(longest, |silence| silence.min(longest)));
             }
             self.longest_silence = self.longest_silence.zip(silence).map(|(longest, it)| longest.max(it));
-            let Some(&Heard { report, .. }) = heard else { continue };
+            let Some(&ReceivedReport { report, .. }) = heard else { continue };
             let store = report.store.unwrap_or_default();
             findings.behind += store.slots_behind as usize + report.gateway.hints_owed as usize;
             self.used_bytes = self.used_bytes.saturating_add(store.used_bytes);
@@ -214,6 +214,6 @@ impl Health {
 /// The processes that should be heartbeating: present nodes, and live gateways that run alone.
 fn running(state: &State) -> impl Iterator<Item = Peer> {
     let nodes = state.members().filter(|(_, member)| member.state.is_present());
-    let alone = state.lone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));
+    let alone = state.standalone_gateways().map(|(gateway, _)| Peer::Gateway(gateway));
     nodes.map(|(node, _)| Peer::Node(node)).chain(alone)
 }

@@ -35,10 +35,10 @@ impl Preview {
             weight,
             address: String::new(),
             session: Session(0),
-            follows: None,
-            found: Watermark::default(),
-            heard: None,
-            lost: Losses::None,
+            previous_rejoin: None,
+            drive_watermark: Watermark::default(),
+            heard_watermark: None,
+            losses: Losses::None,
             is_remembered: false,
         };
         Ok(Self::between(state, &state.supposing_join(&arrival)?, reports))

@@ -28,7 +28,7 @@ impl Slots {
         self.rows.len()
     }
 
-    pub(crate) fn held_by(&self, node: NodeId) -> u32 {
+    pub(crate) fn slot_count(&self, node: NodeId) -> u32 {
         self.held.get(&node).copied().unwrap_or(0)
     }
 

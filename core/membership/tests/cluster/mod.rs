@@ -111,10 +111,10 @@ impl Cluster {
             weight: 1,
             address: format!("{name}:7400"),
             session: Session(self.proposals.try_into().unwrap()),
-            follows: self.state.member(id(name)).map(|member| member.rejoin_epoch),
-            found: self.store(name).watermark,
-            heard: None,
-            lost: Losses::None,
+            previous_rejoin: self.state.member(id(name)).map(|member| member.rejoin_epoch),
+            drive_watermark: self.store(name).watermark,
+            heard_watermark: None,
+            losses: Losses::None,
             is_remembered: true,
         }
     }
@@ -161,10 +161,10 @@ impl Cluster {
     /// A notice from each incoming replica, for all its moves.
     pub fn fill_notices(&self) -> Vec<Event> {
         let mut unfilled: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.filled) {
+        for (slot, moving) in self.state.moves().filter(|(_, moving)| !moving.backfilled) {
             unfilled.entry(moving.incoming_replica).or_default().push((slot, moving.epoch));
         }
-        let notice = |(node, moves)| Event::Filled {
+        let notice = |(node, moves)| Event::Backfilled {
             node,
             rejoin_epoch: self.state.member(node).unwrap().rejoin_epoch,
             moves,

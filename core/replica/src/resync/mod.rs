@@ -95,14 +95,14 @@ impl Resync {
         if self.reviewed_epoch.replace(cx.view.epoch()) != Some(cx.view.epoch()) {
             // A node that is being given its first slots cannot have seen a guest yet, so assume that there
             // are some.
-            if cx.view.held_by(cx.me) == 0 && self.scheduler.is_empty() {
+            if cx.view.slot_count(cx.me) == 0 && self.scheduler.is_empty() {
                 cx.last_guest_io = Some(cx.now);
             }
             for slot in cx.view.distrusted_slots(cx.me).filter(|&slot| !self.reports.has_rebuilt(slot)) {
                 self.scheduler.set(cx, Scope::Slot(slot), Reason::Rebuild);
             }
             for (slot, moving) in cx.view.moves().filter(|(_, moving)| moving.incoming_replica == cx.me) {
-                if !moving.filled && !self.reports.has_backfilled(slot, moving.epoch) {
+                if !moving.backfilled && !self.reports.has_backfilled(slot, moving.epoch) {
                     self.uncompared.insert(slot);
                     self.scheduler.set(cx, Scope::Slot(slot), Reason::Backfill);
                 }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use paddock_types::{Allowance, NodeId, ObjectId, SlotId, whole_slot};
+use paddock_types::{NodeId, ObjectId, ReserveAccess, SlotId, whole_slot};
 
 /// What one task brings up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,15 +68,15 @@ impl Reason {
     }
 
     /// How much of the store's reserve the resync may use. While this node was absent, read repairs may have
-    /// used half of the other replicas' reserves for stamps (unclean-disk rule). With a smaller allowance for
+    /// used half of the other replicas' reserves for stamps (unclean-disk rule). With a smaller reserve_access for
     /// the same stamps, the node could never catch up in a full cluster.
-    pub(super) fn allowance(self) -> Allowance {
+    pub(super) fn reserve_access(self) -> ReserveAccess {
         match self {
             Self::CatchUp | Self::Rebuild | Self::Repair | Self::AntiEntropy(_) => {
-                Allowance::HalfReserveForMetadata
+                ReserveAccess::HalfReserveForMetadata
             }
             // A read can do without the resync, and a move can wait.
-            Self::Read | Self::Backfill => Allowance::Ordinary,
+            Self::Read | Self::Backfill => ReserveAccess::Ordinary,
         }
     }
 

@@ -72,7 +72,7 @@ impl Reports {
             cx.view
                 .slot(slot)
                 .and_then(|slot| slot.moving)
-                .is_some_and(|moving| moving.epoch == epoch && !moving.filled)
+                .is_some_and(|moving| moving.epoch == epoch && !moving.backfilled)
         });
     }
 
@@ -95,7 +95,7 @@ impl Reports {
         }
         let moves = Vec::from_iter(self.backfilled.clone().into_iter().filter(|(slot, _)| is_due(slot)));
         if !moves.is_empty() {
-            events.push(Event::Filled { node, rejoin_epoch, moves });
+            events.push(Event::Backfilled { node, rejoin_epoch, moves });
         }
         if self.caught_up
             && cx.view.member(node).is_some_and(|member| member.state == MemberState::CatchingUp)

@@ -121,12 +121,12 @@ impl Session {
         self.check(cx)?;
         // An answer from an older epoch could carry an orphan write that the replicas of this epoch have
         // already ruled out, and would bring that write back (fencing rule).
-        if reply.epoch != cx.view.epoch() || matches!(reply.answer, ReplyBody::Refused(Refusal::Stale(_))) {
+        if reply.epoch != cx.view.epoch() || matches!(reply.body, ReplyBody::Refused(Refusal::Stale(_))) {
             self.requeue(query);
             return Ok(());
         }
         self.in_flight -= 1;
-        match (query, reply.answer) {
+        match (query, reply.body) {
             (Query::Summary { first, last, .. }, ReplyBody::Summary(summary)) => {
                 self.narrow(cx, first..=last, summary)?
             }
@@ -267,7 +267,7 @@ impl Session {
             blocks.data.clear();
         }
         if cx.view.layer(object.layer).is_some() {
-            let write = Op::Write { object, blocks, allowance: self.reason.allowance() };
+            let write = Op::Write { object, blocks, reserve_access: self.reason.reserve_access() };
             self.submit(cx, Step::Store { since: cx.now }, write);
         }
     }

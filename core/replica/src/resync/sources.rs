@@ -57,7 +57,7 @@ impl Sources {
             id,
             epoch: cx.view.epoch(),
             position: cx.view.position(),
-            ask: RequestBody::Resync(query),
+            body: RequestBody::Resync(query),
         };
         cx.out.push_back(Output::Request { to: source, request });
     }

@@ -3,7 +3,7 @@
 use paddock_membership::Slot;
 use paddock_store_api::{BlockStore, Op, Requester};
 use paddock_types::{
-    Allowance, BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, SlotId, Stamp, Version,
+    BlockRange, Blocks, ObjectId, ObjectIndex, Peer, Position, ReserveAccess, SlotId, Stamp, Version,
 };
 use paddock_wire::{FencingToken, Query, Refusal, ReplyBody, Request, RequestBody, Target, WriteKind};
 use smallvec::SmallVec;
@@ -31,9 +31,9 @@ pub(super) fn admit(
     check_sender(&cx.view, caller.peer)?;
     check_epoch(&cx.view, request.epoch)?;
     let resync = resync.as_deref_mut().ok_or(Blocked::NotRejoined)?;
-    check_capacity(cx, rejoin, caller.peer, &request.ask)?;
+    check_capacity(cx, rejoin, caller.peer, &request.body)?;
     let to = ReplyAddress::of(caller, request);
-    let Plan { slot, fence, reply_kind, op } = match &request.ask {
+    let Plan { slot, fence, reply_kind, op } = match &request.body {
         RequestBody::Ping => {
             // The barrier puts this reply behind the replies to all earlier writes. A gateway that gets it
             // therefore knows that any earlier write without a reply was lost.
@@ -44,7 +44,7 @@ pub(super) fn admit(
             );
             return Ok(());
         }
-        RequestBody::Missed { slots } => {
+        RequestBody::Hint { slots } => {
             for &slot in slots {
                 resync.repair(cx, slot);
             }
@@ -56,22 +56,22 @@ pub(super) fn admit(
             reply(cx, to, request.epoch, ReplyBody::Resynced(resynced));
             return Ok(());
         }
-        &RequestBody::Write { fence, index, ref blocks, kind } => {
+        &RequestBody::Write { token: fence, index, ref blocks, kind } => {
             let object = destination(cx, caller, request.position, (fence, index, blocks), kind)?;
-            let allowance = match kind {
-                WriteKind::Ordinary => Allowance::Ordinary,
-                WriteKind::Transfer(_) => Allowance::HalfReserve,
-                WriteKind::Expected => Allowance::WholeReserve,
+            let reserve_access = match kind {
+                WriteKind::Ordinary => ReserveAccess::Ordinary,
+                WriteKind::Transfer(_) => ReserveAccess::HalfReserve,
+                WriteKind::Reserved => ReserveAccess::WholeReserve,
             };
-            let op = Op::Write { object, blocks: blocks.clone(), allowance };
+            let op = Op::Write { object, blocks: blocks.clone(), reserve_access };
             Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Stored, op }
         }
-        &RequestBody::Room { fence, index, ref versions, kind, allowance } => {
+        &RequestBody::ReserveSpace { token: fence, index, ref versions, kind, reserve_access } => {
             let object = destination(cx, caller, request.position, (fence, index, versions), kind)?;
             let (versions, until) = (versions.clone(), cx.now + cx.tuning.reservation_timeout);
-            let op = match allowance {
+            let op = match reserve_access {
                 None => Op::Release { object, versions },
-                Some(allowance) => Op::Reserve { object, versions, allowance, until },
+                Some(reserve_access) => Op::Reserve { object, versions, reserve_access, until },
             };
             Plan { slot: object.slot, fence: Some(fence), reply_kind: ReplyKind::Reserved, op }
         }
@@ -79,7 +79,7 @@ pub(super) fn admit(
             check_reader(&cx.view, target, caller.peer, request.position)?;
             plan_read(cx, resync, request.position, target, (index, range, with_data))?
         }
-        &RequestBody::Survey { fence, slot, from } => {
+        &RequestBody::ObjectDigests { token: fence, slot, from } => {
             let layer = check_generation(&cx.view, fence)?.top;
             check_reader(&cx.view, Target::Disk(fence), caller.peer, request.position)?;
             check_can_survey(cx, resync, slot)?;
@@ -120,7 +120,7 @@ fn count_guest_io(cx: &mut Context<impl BlockStore>, reply_kind: ReplyKind, requ
         _ => return,
     }
     cx.last_guest_io = Some(cx.now);
-    if matches!(request.ask, RequestBody::Read { target: Target::Sealed(_), .. }) {
+    if matches!(request.body, RequestBody::Read { target: Target::Sealed(_), .. }) {
         cx.counters.snapshot_reads += 1;
     }
 }
@@ -139,7 +139,7 @@ fn check_capacity(
         return Err(Blocked::NotReady(NotReady::Overloaded));
     }
     match ask {
-        RequestBody::Missed { slots } | RequestBody::ResyncedFrom { slots, .. }
+        RequestBody::Hint { slots } | RequestBody::ResyncedFrom { slots, .. }
             if !cx.accept_hints(peer, slots.len()) =>
         {
             Err(Blocked::NotReady(NotReady::TooManyHints))
@@ -166,7 +166,7 @@ fn destination(
 ) -> Result<ObjectId, Blocked> {
     let (disk, layer) = match kind {
         WriteKind::Transfer(into) => (check_transfer(&cx.view, fence, into, caller.peer)?, into),
-        WriteKind::Ordinary | WriteKind::Expected => {
+        WriteKind::Ordinary | WriteKind::Reserved => {
             let disk = check_generation(&cx.view, fence)?;
             check_writer(&cx.view, disk, caller.peer)?;
             let oldest = cx.view.oldest_writable_generation(disk);

@@ -194,24 +194,29 @@ impl Service {
 
 impl ReplyAddress {
     fn of(caller: Caller, request: &Request) -> Self {
-        let position = (!matches!(request.ask, RequestBody::Resync(_))).then_some(request.position);
+        let position = (!matches!(request.body, RequestBody::Resync(_))).then_some(request.position);
         Self { link: caller.link, peer: caller.peer, id: request.id, position }
     }
 }
 
 fn reply(cx: &mut Context<impl BlockStore>, to: ReplyAddress, epoch: Epoch, answer: ReplyBody) {
-    let reply =
-        Reply { id: to.id, epoch, position: cx.view.position(), answer, watermark: cx.store.watermark() };
+    let reply = Reply {
+        id: to.id,
+        epoch,
+        position: cx.view.position(),
+        body: answer,
+        watermark: cx.store.watermark(),
+    };
     cx.out.push_back(Output::Reply { link: to.link, reply });
 }
 
 fn held_size(request: &Request) -> usize {
     // A held request keeps the buffer that it arrived in, so even a small request takes about a page.
-    4096 + match &request.ask {
-        RequestBody::Write { blocks, .. } | RequestBody::Room { versions: blocks, .. } => {
+    4096 + match &request.body {
+        RequestBody::Write { blocks, .. } | RequestBody::ReserveSpace { versions: blocks, .. } => {
             blocks.data.len() + size_of_val(blocks.spans.as_slice())
         }
-        RequestBody::Missed { slots } | RequestBody::ResyncedFrom { slots, .. } => {
+        RequestBody::Hint { slots } | RequestBody::ResyncedFrom { slots, .. } => {
             size_of_val(slots.as_slice())
         }
         _ => 0,

@@ -4,7 +4,7 @@
 //! each gateway has drawn from the reserve, and makes each leave a quarter of what it found there.
 
 use paddock_store_api::Requester;
-use paddock_types::Allowance;
+use paddock_types::ReserveAccess;
 
 use super::Store;
 use crate::limits::Amount;
@@ -23,21 +23,26 @@ pub(super) enum Admission {
 }
 
 impl Store {
-    pub(super) fn admission(&self, requester: Requester, added: Amount, allowance: Allowance) -> Admission {
+    pub(super) fn admission(
+        &self,
+        requester: Requester,
+        added: Amount,
+        reserve_access: ReserveAccess,
+    ) -> Admission {
         if added == Amount::default() {
             return Admission::Ordinary;
         }
         let (limits, taken) = (&self.space.limits, self.taken(Some(requester)));
-        if limits.admits(taken, added, Allowance::Ordinary) {
+        if limits.admits(taken, added, ReserveAccess::Ordinary) {
             return Admission::Ordinary;
         }
-        let left = |taken| limits.free_bytes(taken, Allowance::WholeReserve);
+        let left = |taken| limits.free_bytes(taken, ReserveAccess::WholeReserve);
         let bytes = left(taken) - left(taken + added);
         let drawn = self.drawn.get(&requester).copied().unwrap_or(0) + bytes;
         let least = LEAST_SHARE_BYTES.max(limits.amount(0, (1, 1), (0, 0)).data_bytes);
         let is_within_share =
             requester == Requester::Local || bytes == 0 || drawn <= least.max(3 * left(taken + added));
-        if is_within_share && limits.admits(taken, added, allowance) {
+        if is_within_share && limits.admits(taken, added, reserve_access) {
             Admission::Reserve { bytes }
         } else {
             Admission::Refused
@@ -46,7 +51,8 @@ impl Store {
 
     /// Once the reserve is whole again, what each gateway drew from it no longer matters.
     pub(super) fn forget_drawings(&mut self) {
-        if !self.drawn.is_empty() && self.space.limits.free_bytes(self.stored(), Allowance::Ordinary) > 0 {
+        if !self.drawn.is_empty() && self.space.limits.free_bytes(self.stored(), ReserveAccess::Ordinary) > 0
+        {
             self.drawn.clear();
         }
     }
@@ -59,7 +65,7 @@ impl Store {
     pub(super) fn taken(&self, requester: Option<Requester>) -> Amount {
         let stored = self.stored();
         let bound_bytes = || {
-            let free = self.space.limits.free_bytes(stored, Allowance::Ordinary);
+            let free = self.space.limits.free_bytes(stored, ReserveAccess::Ordinary);
             (free / 4).clamp(LEAST_SHARE_BYTES, MOST_HELD_BYTES)
         };
         stored + self.promises.held_against(requester, bound_bytes)

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use paddock_store_api::{
     BlockStore, Device, Done, FileSystemSpace, Io, IoId, Op, OpError, OpenError, Outcome, Requester,
 };
-use paddock_types::{Allowance, Digest, Epoch, Fill, Losses, ObjectId, SlotId, Time, Watermark, whole_slot};
+use paddock_types::{
+    Digest, Epoch, Losses, ObjectId, ReserveAccess, SlotId, Time, Utilization, Watermark, whole_slot,
+};
 
 use super::Store;
 use crate::Settings;
@@ -73,7 +75,7 @@ impl BlockStore for Store {
         self.space.limits.capacity_bytes(self.stored())
     }
 
-    fn fill(&self) -> Fill {
+    fn fill(&self) -> Utilization {
         self.space.limits.fill(self.stored())
     }
 
@@ -104,8 +106,12 @@ impl BlockStore for Store {
         self.queue.stirred = true;
     }
 
-    fn free_bytes(&self, allowance: Allowance) -> u64 {
-        if self.space.has(true, true) { self.space.limits.free_bytes(self.taken(None), allowance) } else { 0 }
+    fn free_bytes(&self, reserve_access: ReserveAccess) -> u64 {
+        if self.space.has(true, true) {
+            self.space.limits.free_bytes(self.taken(None), reserve_access)
+        } else {
+            0
+        }
     }
 
     fn prepare_scrub(&mut self) {

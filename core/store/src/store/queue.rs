@@ -159,11 +159,11 @@ impl Store {
 
     fn attempt_op(&mut self, token: u64, op: &Op, requester: Requester) -> Attempt {
         match *op {
-            Op::Write { object, ref blocks, allowance } => {
-                return self.write(token, requester, (object, blocks), allowance);
+            Op::Write { object, ref blocks, reserve_access } => {
+                return self.write(token, requester, (object, blocks), reserve_access);
             }
-            Op::Reserve { object, ref versions, allowance, until } => {
-                return self.promise(token, requester, (object, versions), allowance, until);
+            Op::Reserve { object, ref versions, reserve_access, until } => {
+                return self.promise(token, requester, (object, versions), reserve_access, until);
             }
             Op::Release { object, ref versions } => {
                 self.promises.end(requester, object, versions);

@@ -3,7 +3,7 @@
 use bytes::{Bytes, BytesMut};
 use paddock_store_api::{Done, OpError, Requester};
 use paddock_types::{
-    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Digest, OBJECT_BLOCKS, ObjectId, Stamp, Time,
+    BLOCK_BYTES, BlockRange, Blocks, Content, Digest, OBJECT_BLOCKS, ObjectId, ReserveAccess, Stamp, Time,
     Version,
 };
 use smallvec::SmallVec;
@@ -72,7 +72,7 @@ impl Store {
         token: u64,
         requester: Requester,
         (object, blocks): (ObjectId, &Blocks),
-        allowance: Allowance,
+        reserve_access: ReserveAccess,
     ) -> Attempt {
         let range = blocks.range();
         let plan = match self.fetch(object, range) {
@@ -90,7 +90,7 @@ impl Store {
             _ => return Attempt::Later,
         };
         self.promises.end(requester, object, blocks);
-        let admission = self.admission(requester, self.added(&plan), allowance);
+        let admission = self.admission(requester, self.added(&plan), reserve_access);
         if plan.runs.is_empty() {
             // The versions that beat it may not be durable themselves.
             self.reply_after(self.unsettled.last_change(object, range), token, Ok(Done::Ok));
@@ -117,7 +117,7 @@ impl Store {
         token: u64,
         requester: Requester,
         (object, versions): (ObjectId, &Blocks),
-        allowance: Allowance,
+        reserve_access: ReserveAccess,
         until: Time,
     ) -> Attempt {
         let plan = match self.fetch(object, versions.range()) {
@@ -130,7 +130,7 @@ impl Store {
         let amount = self.added(&plan);
         let fits = has_places
             && !self.promises.has_too_many(requester)
-            && self.admission(requester, amount, allowance) != Admission::Refused;
+            && self.admission(requester, amount, reserve_access) != Admission::Refused;
         if fits {
             self.promises.make(object, versions, Promise { requester, amount, until });
         }

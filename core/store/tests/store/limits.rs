@@ -7,7 +7,7 @@ use paddock_store_api::{BlockStore, FileSystemSpace, Op, OpError};
 use paddock_store_conformance::bench::{FIRST, MIB, version, write};
 use paddock_store_conformance::model::{build, object};
 use paddock_types::Content::Data;
-use paddock_types::{Allowance, LayerId, SlotId, Time};
+use paddock_types::{LayerId, ReserveAccess, SlotId, Time};
 
 use crate::{Bench, settings};
 
@@ -34,10 +34,10 @@ fn the_limit_on_objects_shows_and_keeps_a_reserve() {
     let mut bench = Bench::new(Settings { max_objects: 320, ..settings(1024 * MIB) });
     let small = |index| write(object(0, 0, index), 0..1, version(1, Data));
     assert_eq!((0..).find(|&index| bench.attempt(small(index)).is_err()), Some(310));
-    assert_eq!((bench.store.fill().objects, bench.store.free_bytes(Allowance::Ordinary)), (97, 0));
+    assert_eq!((bench.store.fill().objects, bench.store.free_bytes(ReserveAccess::Ordinary)), (97, 0));
 
     let blocks = build(FIRST, true, |_| version(1, Data));
-    bench.apply(Op::Write { object: object(0, 0, 310), blocks, allowance: Allowance::WholeReserve });
+    bench.apply(Op::Write { object: object(0, 0, 310), blocks, reserve_access: ReserveAccess::WholeReserve });
 }
 
 #[test]

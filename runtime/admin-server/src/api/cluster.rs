@@ -10,7 +10,7 @@ use paddock_admin_types::IDEMPOTENCY_KEY_HEADER;
 use paddock_admin_types::{Kind, Problem, Voter};
 use paddock_consensus::{QuorumStatus, VoterState, fits_an_entry};
 use paddock_daemon::Handle;
-use paddock_membership::{Command, Event, Heard, Outcome, ProposalId, Reports, View};
+use paddock_membership::{Command, Event, Outcome, ProposalId, ReceivedReport, Reports, View};
 use paddock_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -86,7 +86,7 @@ impl Cluster {
         let reports = quorum_status
             .heard
             .iter()
-            .map(|heard| (heard.peer, Heard { age: now - heard.at, report: heard.report }));
+            .map(|heard| (heard.peer, ReceivedReport { age: now - heard.at, report: heard.report }));
         Ok(Survey { view: self.handle.view(), reports: reports.collect(), has_quorum, quorum_status })
     }
 

@@ -123,13 +123,13 @@ fn describe(survey: &Survey, node: NodeId, member: &Member) -> Node {
         },
         rejoin_epoch: member.rejoin_epoch.0,
         voter: survey.voter_of(node),
-        slots: survey.view.held_by(node),
+        slots: survey.view.slot_count(node),
         used_bytes: store.map(|store| store.used_bytes),
         capacity_bytes: store.map(|store| store.capacity_bytes),
         grace_left_seconds: (member.state == MemberState::Away)
             .then(|| survey.view.grace_left(member).as_secs()),
         reservation_left_seconds: member
-            .reservation
-            .map(|held| held.lasts.saturating_sub(held.used).as_secs()),
+            .maintenance
+            .map(|held| held.lasts.saturating_sub(held.elapsed).as_secs()),
     }
 }

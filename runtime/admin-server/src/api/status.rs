@@ -148,7 +148,7 @@ fn exception(exception: &membership::Exception, health: &membership::Health) -> 
         code: exception.code.name().to_owned(),
         message: exception.message.clone(),
         next: exception.next.clone(),
-        names: if exception.code == Code::DisksStalled { &health.stalled_disks } else { &exception.nodes }
+        names: if exception.code == Code::DisksStalled { &health.stalled_disks } else { &exception.names }
             .clone(),
     }
 }

@@ -10,7 +10,7 @@ use paddock_device::{Backend, Driver};
 use paddock_store::{Settings, Store};
 use paddock_store_api::{BlockStore, Done, Identity, Op};
 use paddock_types::{
-    Allowance, BlockRange, Blocks, Content, Generation, NodeId, ObjectId, Stamp, StoreId, Version,
+    BlockRange, Blocks, Content, Generation, NodeId, ObjectId, ReserveAccess, Stamp, StoreId, Version,
 };
 
 pub(crate) struct Loop {
@@ -28,7 +28,11 @@ pub(crate) fn settings(capacity_bytes: u64) -> Settings {
 pub(crate) fn write(object: ObjectId, range: BlockRange, sequence: u64, data: Bytes) -> Op {
     let content = if data.is_empty() { Content::Zero } else { Content::Data };
     let version = Version { stamp: Stamp { generation: Generation(1), sequence }, content };
-    Op::Write { object, blocks: Blocks::uniform(range, version, data), allowance: Allowance::Ordinary }
+    Op::Write {
+        object,
+        blocks: Blocks::uniform(range, version, data),
+        reserve_access: ReserveAccess::Ordinary,
+    }
 }
 
 impl Loop {

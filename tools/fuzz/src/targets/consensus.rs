@@ -11,7 +11,9 @@ use paddock_consensus::{
     Beat, Config, Control, Liveness, LivenessOutput, MAX_MESSAGE_BYTES, Message, Output, Role, Tuning,
     genesis,
 };
-use paddock_membership::{Command, Event, Health, Heard, ProposalId, Reports, Session, Settings, State};
+use paddock_membership::{
+    Command, Event, Health, ProposalId, ReceivedReport, Reports, Session, Settings, State,
+};
 use paddock_types::{GatewayId, Losses, NodeId, Peer, Position, Time, Watermark};
 
 use crate::Reached;
@@ -253,8 +255,9 @@ impl Cluster {
             Output::Rejoined { .. } => (node.is_returning, node.has_rejoined) = (false, true),
             Output::Ordered { id, .. } => _ = self.ordered.insert(id),
             Output::QuorumStatus(quorum_status) => {
-                let heard =
-                    |it: &paddock_consensus::Heard| (it.peer, Heard { age: now - it.at, report: it.report });
+                let heard = |it: &paddock_consensus::Heard| {
+                    (it.peer, ReceivedReport { age: now - it.at, report: it.report })
+                };
                 let health =
                     Health::of(&self.state, &Reports::from_iter(quorum_status.heard.iter().map(heard)));
                 _ = health.eta();

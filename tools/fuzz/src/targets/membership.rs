@@ -9,8 +9,8 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use paddock_membership::{
-    Balancer, Bar, Command, Disk, Entry, Event, Health, Heard, Preview, Proposal, ProposalId, Report,
-    Reports, Session, State, StoreReport, Traffic, Tuning,
+    Balancer, Bar, Command, Disk, Entry, Event, Health, Preview, Proposal, ProposalId, ReceivedReport,
+    Report, Reports, Session, State, StoreReport, Traffic, Tuning,
 };
 use paddock_types::{GatewayId, Losses, Peer, StoreId, Time, Watermark};
 
@@ -60,7 +60,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
 
 fn honest_reports(state: &State) -> Reports {
     let store = Some(StoreReport { capacity_bytes: 1 << 40, ..StoreReport::default() });
-    let heard = Heard { age: Duration::ZERO, report: Report { store, ..Report::default() } };
+    let heard = ReceivedReport { age: Duration::ZERO, report: Report { store, ..Report::default() } };
     state.members().map(|(node, _)| (Peer::Node(node), heard)).collect()
 }
 
@@ -105,7 +105,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             240.. => {
                 if let Some((peer, report)) = dictionary.generate::<(Peer, _)>(input) {
-                    reports.insert(peer, Heard { age: Duration::ZERO, report });
+                    reports.insert(peer, ReceivedReport { age: Duration::ZERO, report });
                 }
                 false
             }

@@ -166,7 +166,7 @@ fn send(
     mut request: Request,
     reached: &mut Reached,
 ) {
-    request.id = match (peer, &request.ask) {
+    request.id = match (peer, &request.body) {
         (Peer::Node(_), _) => NODE_REQUEST,
         (_, RequestBody::Write { .. }) => WRITE,
         _ => RequestId(0),
@@ -188,7 +188,7 @@ const NODE_REQUEST: RequestId = RequestId(2);
 fn check_replies(cluster: &mut Cluster, reached: &mut Reached) {
     for reply in cluster.replies.drain(..) {
         assert!(reply.frame_bytes() <= MAX_FRAME_BYTES, "a reply is too long to be sent");
-        reached.extend(match &reply.answer {
+        reached.extend(match &reply.body {
             ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks)
                 if reply.id != NODE_REQUEST =>
             {
@@ -222,7 +222,7 @@ fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
 
 /// Only what a node's decoder lets through reaches its replica.
 fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Request> {
-    if let RequestBody::Write { blocks, .. } = &mut request.ask {
+    if let RequestBody::Write { blocks, .. } = &mut request.body {
         attach_data(blocks, 0xee + u8::from(has_other_data));
     }
     let mut frame = Vec::new();
@@ -233,14 +233,14 @@ fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Reques
 
 fn well_formed(mut reply: Reply) -> Option<ReplyBody> {
     if let ReplyBody::Blocks(blocks) | ReplyBody::NotResynced(blocks) | ReplyBody::Uncompared(blocks) =
-        &mut reply.answer
+        &mut reply.body
     {
         attach_data(blocks, 0xee);
     }
     let mut frame = Vec::new();
     let data = reply.encode(&mut frame);
     frame.extend(data);
-    Reply::decode(frame.into()).ok().map(|reply| reply.answer)
+    Reply::decode(frame.into()).ok().map(|reply| reply.body)
 }
 
 fn attach_data(blocks: &mut Blocks, byte: u8) {

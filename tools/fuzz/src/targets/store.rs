@@ -12,8 +12,8 @@ use bytes::Bytes;
 use paddock_store::{Inspection, Settings, Store};
 use paddock_store_api::{BlockStore, Device, Done, FileSystemSpace, Identity, MemoryDevice, Op, OpError};
 use paddock_types::{
-    Allowance, BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId,
-    OBJECT_BLOCKS, ObjectId, ObjectIndex, SlotId, Stamp, StoreId, Time, Version,
+    BLOCK_BYTES, BlockRange, Blocks, Content, Epoch, Generation, LayerId, Losses, NodeId, OBJECT_BLOCKS,
+    ObjectId, ObjectIndex, ReserveAccess, SlotId, Stamp, StoreId, Time, Version,
 };
 
 use crate::Reached;
@@ -168,8 +168,10 @@ impl Bench {
         let with_data = range.iter().filter(|_| content == Content::Data);
         let data = Vec::from_iter(with_data.map(|block| data_of(stamp, block))).concat();
         let blocks = Blocks::uniform(range, Version { stamp, content }, data.into());
-        self.store
-            .submit(self.writes.len() as u64, Op::Write { object, blocks, allowance: Allowance::Ordinary });
+        self.store.submit(
+            self.writes.len() as u64,
+            Op::Write { object, blocks, reserve_access: ReserveAccess::Ordinary },
+        );
         self.writes.push((object, range, stamp));
     }
 

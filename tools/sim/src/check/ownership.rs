@@ -126,8 +126,9 @@ impl Step<'_> {
                 Event::Command(Command::AcceptLoss { ref slots }) => {
                     disk.slots().iter().any(|it| slots.contains(it))
                 }
-                Event::HoldsUsed(ref holds) => holds.iter().any(|reading| {
-                    claim.hold == Hold::Running(reading.since) && reading.used >= self.later.settings().hold
+                Event::HoldsElapsed(ref holds) => holds.iter().any(|reading| {
+                    claim.hold == Hold::Running(reading.since)
+                        && reading.elapsed >= self.later.settings().hold
                 }),
                 Event::Command(Command::Migrate { disk: id, .. }) => id == disk.id && is_destination,
                 Event::Attach { disk: id, to, .. } => {

@@ -31,7 +31,9 @@ impl Progress {
             RequestBody::Read { target: Target::Disk(fence), index, range, .. } => {
                 (fence, index, range.start, false)
             }
-            RequestBody::Write { fence, index, ref blocks, .. } => (fence, index, blocks.range().start, true),
+            RequestBody::Write { token: fence, index, ref blocks, .. } => {
+                (fence, index, blocks.range().start, true)
+            }
             _ => return,
         };
         let block = u64::from(index.0) * u64::from(OBJECT_BLOCKS) + u64::from(first);

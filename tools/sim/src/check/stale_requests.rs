@@ -20,7 +20,7 @@ impl StaleRequestCheck {
 
     /// Whether the reply is a refusal, or answers an admissible request under that request's own epoch.
     pub(crate) fn allows(&self, replica: HostId, link: Link, reply: &Reply) -> bool {
-        matches!(reply.answer, ReplyBody::Refused(_))
+        matches!(reply.body, ReplyBody::Refused(_))
             || self.admissible.contains(&(replica, link.number(), reply.id, reply.epoch))
     }
 }

@@ -15,7 +15,7 @@ use paddock_replica::Replica;
 use paddock_store::Store;
 use paddock_store_api::{BlockStore, MemoryDevice};
 use paddock_types::{
-    Allowance, DiskId, GatewayId, Generation, NodeId, OBJECT_BYTES, Peer, Position, Time, Watermark,
+    DiskId, GatewayId, Generation, NodeId, OBJECT_BYTES, Peer, Position, ReserveAccess, Time, Watermark,
 };
 use paddock_wire::{Refusal, ReplyBody};
 
@@ -296,7 +296,7 @@ impl Process {
             while let Some(effect) = replica.poll(reading) {
                 let store = replica.machine().store();
                 if let ReplicaEffect::Reply { reply, .. } = &effect
-                    && reply.answer == ReplyBody::Refused(Refusal::Full)
+                    && reply.body == ReplyBody::Refused(Refusal::Full)
                     && is_full(store)
                 {
                     unsent.push(Effect::RefusedAsFull(store.slots().map(|(slot, _)| slot).collect()));
@@ -374,7 +374,7 @@ impl Process {
                 matches!(identity, ClientIdentity::Process { .. }) && !running.contains(&identity)
             }),
             ToGateway::Reply(from, reply) => {
-                if reply.epoch == view.epoch() && !reply.answer.is_refusal() {
+                if reply.epoch == view.epoch() && !reply.body.is_refusal() {
                     let seen = self.watermarks_seen.entry(from).or_default();
                     *seen = reply.watermark.max(*seen);
                 }
@@ -412,5 +412,5 @@ impl Process {
 
 /// Whether the largest request may not fit.
 fn is_full(store: &Store) -> bool {
-    store.waits_for_space() || store.free_bytes(Allowance::Ordinary) < OBJECT_BYTES
+    store.waits_for_space() || store.free_bytes(ReserveAccess::Ordinary) < OBJECT_BYTES
 }

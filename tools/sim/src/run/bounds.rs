@@ -14,7 +14,7 @@ const WRITE_WEIGHT: u64 = 2;
 impl Setup {
     /// The balancer's own pause between the batches of so many handovers.
     pub(super) fn time_between(&self, batches: u64) -> Duration {
-        times(self.tunings.group.balancer.pace, batches)
+        times(self.tunings.group.balancer.batch_interval, batches)
     }
 
     /// What each batch waits for besides: the incoming replica gathers its notices, and the leader spaces epochs out.

@@ -4,7 +4,7 @@ use std::iter;
 
 use paddock_membership::Disk;
 use paddock_store_api::BlockStore;
-use paddock_types::{Allowance, BLOCK_BYTES, NodeId};
+use paddock_types::{BLOCK_BYTES, NodeId, ReserveAccess};
 
 use super::Run;
 use crate::check::Violation;
@@ -50,11 +50,11 @@ fn lacks_space(world: &World, disk: &Disk, block: u64, bytes: u64) -> bool {
     let highest = versions.iter().max();
     let has_highest =
         |node| iter::zip(slot.all_replicas(), &versions).any(|it| (it.0, Some(it.1)) == (node, highest));
-    let allowance = match (versions.contains(&None), slot.replica_set().is_write_quorum(has_highest)) {
+    let reserve_access = match (versions.contains(&None), slot.replica_set().is_write_quorum(has_highest)) {
         (false, true) => return false,
-        (false, false) if slot.moving.is_none() => Allowance::WholeReserve,
-        _ => Allowance::HalfReserve,
+        (false, false) if slot.moving.is_none() => ReserveAccess::WholeReserve,
+        _ => ReserveAccess::HalfReserve,
     };
     let store = |node| Some(world.host(world.host_of(node)).process.as_ref()?.replica()?.store());
-    slot.all_replicas().filter_map(store).any(|store| store.free_bytes(allowance) < bytes)
+    slot.all_replicas().filter_map(store).any(|store| store.free_bytes(reserve_access) < bytes)
 }

@@ -369,7 +369,7 @@ impl Run {
         let balancer = self.world.setup.tunings.group.balancer;
         let needed = 3 * self.world.head().slots().count() as u64;
         let made = needed.min(self.world.totals.count(Work::Handovers) - handovers);
-        let most_batches = made / balancer.moves_into_node.min(balancer.moves_in_all) as u64;
+        let most_batches = made / balancer.max_moves_into_node.min(balancer.max_moves) as u64;
         most_batches.min(self.world.totals.count(Work::HandoverBatches) - batches)
     }
 
@@ -487,7 +487,7 @@ impl Run {
             |&(_, node): &_| world.totals.has(Fault::BitRot) && world.head().is_present(node);
         world.nodes().filter(may_be_damaged).find_map(|(host, node)| {
             let (mut bad, listed) = (world.bad_blocks(host)?, world.head().damage_on(node));
-            bad.truncate(BlockId::MOST_LISTED);
+            bad.truncate(BlockId::MAX_LISTED);
             (bad != listed)
                 .then(|| format!("{} lists {listed:?} as damaged, and not {bad:?}", world.host(host).name))
         })

@@ -217,10 +217,10 @@ impl Cluster {
         let (object, range) = locate(disk, block.number);
         let target = Target::Disk(FencingToken { disk: disk.id, generation: disk.generation });
         let ask = RequestBody::Read { target, index: object.index, range, with_data: true };
-        let request = Request { id: RequestId(0), epoch, position: self.state().position(), ask };
+        let request = Request { id: RequestId(0), epoch, position: self.state().position(), body: ask };
         self.world.probe(node, Link { host: self.gateway(1), life: 0, lane: Lane::Guest }, request);
         self.wait_until(|cluster| cluster.world.probed.is_some());
-        match self.world.probed.take().expect("it has come").answer {
+        match self.world.probed.take().expect("it has come").body {
             ReplyBody::Blocks(found) | ReplyBody::Uncompared(found) => {
                 Ok(self.world.values(block.number, &found).map_or("damaged", |values| self.word(values[0])))
             }

@@ -54,7 +54,7 @@ impl Cluster {
             _ => Bytes::new(),
         };
         let blocks = Blocks::uniform(range, version, data);
-        self.ask_as(gateway, node, RequestBody::Write { fence, index: object.index, blocks, kind })
+        self.ask_as(gateway, node, RequestBody::Write { token: fence, index: object.index, blocks, kind })
     }
 
     /// Tells the checker that the block may read as any forgery so far, as a clone of a forged snapshot may.
@@ -96,7 +96,7 @@ impl Cluster {
     #[track_caller]
     pub fn answer(&mut self) -> ReplyBody {
         self.wait_until(|cluster| cluster.world.probed.is_some());
-        self.world.probed.take().expect("it has come").answer
+        self.world.probed.take().expect("it has come").body
     }
 
     /// Sends a request a hundred times at once, over a link whose replies nobody reads.
@@ -108,7 +108,7 @@ impl Cluster {
 
     fn send_over(&mut self, link: Link, node: HostId, epoch: Epoch, ask: RequestBody) {
         let state = self.control(node).and_then(|control| control.view()).expect("the node runs");
-        let request = Request { id: RequestId(0), epoch, position: state.position(), ask };
+        let request = Request { id: RequestId(0), epoch, position: state.position(), body: ask };
         self.world.probe(node, link, request);
     }
 

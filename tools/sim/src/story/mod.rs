@@ -26,7 +26,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use paddock_consensus::QuorumStatus;
 use paddock_gateway::{ClientId, IoError, OpenError};
-use paddock_membership::{Command, Disk, Health, Heard, Member, Slot, State};
+use paddock_membership::{Command, Disk, Health, Member, ReceivedReport, Slot, State};
 use paddock_replica::Counters;
 use paddock_store_api::BlockStore;
 use paddock_types::{BLOCK_BYTES, DiskId, GatewayId, NodeId, OBJECT_BYTES, ObjectIndex, SlotId, whole_slot};
@@ -271,7 +271,8 @@ impl Cluster {
 
     pub fn health_after_waiting(&mut self, through: HostId, waited: Duration) -> Health {
         let heard = self.quorum_status(through).heard;
-        let reports = heard.into_iter().map(|it| (it.peer, Heard { age: Duration::ZERO, report: it.report }));
+        let reports =
+            heard.into_iter().map(|it| (it.peer, ReceivedReport { age: Duration::ZERO, report: it.report }));
         Health::after_waiting(self.state(), &reports.collect(), waited)
     }
 

@@ -140,7 +140,7 @@ impl World {
         if let Event::Arrive(arrival) = event {
             let node = NodeId::of(&arrival.name);
             let has_ended = |&epoch: &Epoch| head.member(node).is_some_and(|it| it.rejoin_epoch != epoch);
-            if let Some(epoch) = arrival.follows.filter(has_ended) {
+            if let Some(epoch) = arrival.previous_rejoin.filter(has_ended) {
                 self.absences.departures.insert((node, epoch));
             }
         }
@@ -176,7 +176,7 @@ impl World {
                 }
             }
             // A node that restarts while the cluster runs on misses writes, even if it is never reported gone.
-            Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard.is_some() => {
+            Event::Arrive(ref arrival) if arrival.is_remembered && arrival.heard_watermark.is_some() => {
                 let (node, now) = (NodeId::of(&arrival.name), self.now());
                 let returns = earlier.member(node).zip(head.member(node));
                 if returns.is_some_and(|(was, is)| was.rejoin_epoch != is.rejoin_epoch) {

@@ -87,13 +87,13 @@ impl Traffic {
             // The closing of a connection is not intercepted. Delivered late, it would be taken for the closing of
             // a newer connection, which TCP never does.
             (_, Packet::Closed(_)) if self != Self::Everything => false,
-            (Self::Writes, Packet::Request(_, request)) => matches!(request.ask, RequestBody::Write { .. }),
+            (Self::Writes, Packet::Request(_, request)) => matches!(request.body, RequestBody::Write { .. }),
             (Self::ConsistencyChecks, Packet::Request(_, request)) => {
-                matches!(request.ask, RequestBody::Survey { .. })
+                matches!(request.body, RequestBody::ObjectDigests { .. })
             }
             (Self::ResyncData, Packet::Reply(link, reply)) => {
                 link.lane == Lane::Resync
-                    && matches!(&reply.answer, ReplyBody::Blocks(blocks) | ReplyBody::Uncompared(blocks) if !blocks.data.is_empty())
+                    && matches!(&reply.body, ReplyBody::Blocks(blocks) | ReplyBody::Uncompared(blocks) if !blocks.data.is_empty())
             }
             _ => matches!(
                 (self, packet.lane()),

@@ -39,11 +39,11 @@ impl World {
 
     pub(super) fn transmit(&mut self, from: HostId, to: HostId, packet: Packet) {
         if let Packet::Request(_, request) = &packet {
-            self.write_log.observe(self.queue.now(), &request.ask);
+            self.write_log.observe(self.queue.now(), &request.body);
         }
         let Some(packet) = self.pass_interceptors(from, to, packet) else { return };
         if let (Some(progress), Packet::Request(_, request)) = (&mut self.progress, &packet) {
-            progress.observe(self.queue.now(), from, &request.ask);
+            progress.observe(self.queue.now(), from, &request.body);
         }
         let sent = &mut self.hosts[from.0].control_bytes;
         let packet = if self.setup.encode { packet.through_encoding(sent) } else { packet };

@@ -43,7 +43,7 @@ impl WriteLog {
     }
 
     pub(super) fn observe(&mut self, now: Time, ask: &RequestBody) {
-        let RequestBody::Write { fence, index, blocks, .. } = ask else { return };
+        let RequestBody::Write { token: fence, index, blocks, .. } = ask else { return };
         let mut start = blocks.range().start;
         for span in &blocks.spans {
             let end = start.saturating_add(span.count);

@@ -43,7 +43,7 @@ fn a_gateway_whose_requests_wait_for_a_future_epoch_leaves_capacity_for_another_
 fn a_gateway_cannot_have_a_node_compare_slots_without_end() {
     let (mut cluster, _, block) = monday(Sim::new().tune(|tuning| tuning.replica.hints.burst = 1000));
     let ([node, ..], epoch) = (cluster.replicas(block), cluster.state().epoch());
-    let hints = RequestBody::Missed { slots: vec![cluster.slot_id(block); 900] };
+    let hints = RequestBody::Hint { slots: vec![cluster.slot_id(block); 900] };
 
     let is_accepted = [2, 2, 1].map(|gateway| {
         cluster.begin_ask(cluster.gateway(gateway), node, epoch, hints.clone());

@@ -60,13 +60,13 @@ fn a_move_whose_target_changes_leaves_the_old_replicas_in_place() {
 #[test]
 fn an_incoming_replica_that_restarts_takes_no_slot_without_the_data() {
     let (mut cluster, guest, block) =
-        monday(seven_nodes().tune(|tuning| tuning.group.balancer.pace = minutes(1)));
+        monday(seven_nodes().tune(|tuning| tuning.group.balancer.batch_interval = minutes(1)));
     let [outgoing_replica, remaining_replica, behind] = cluster.replicas(block);
     cluster.intercept(Traffic::Resyncs, &[behind], &[outgoing_replica, remaining_replica]);
     cluster.write_to(&[outgoing_replica, remaining_replica], guest, block, "tuesday");
     let moving = begin_move(&mut cluster, block);
     cluster.release(moving.handover);
-    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.filled));
+    cluster.wait_until(|cluster| cluster.slot(block).moving.is_some_and(|moving| moving.backfilled));
 
     cluster.intercept_all(Traffic::Resyncs);
     cluster.stop(moving.incoming_replica, Ending::Kill);
@@ -103,8 +103,8 @@ fn a_balancer_that_plans_faster_than_epochs_are_made_builds_no_backlog_of_old_pl
         .tune(|tunings| {
             let group = &mut tunings.group;
             (group.batch_bytes, group.epoch_gap) = (64, Duration::from_millis(100));
-            (group.balancer.tick, group.balancer.moves_into_node) = (Duration::from_millis(20), 4);
-            group.balancer.pace = group.balancer.tick;
+            (group.balancer.tick, group.balancer.max_moves_into_node) = (Duration::from_millis(20), 4);
+            group.balancer.batch_interval = group.balancer.tick;
         })
         .start();
     let block = cluster.create_disk_of("web-1", 256 << 30);

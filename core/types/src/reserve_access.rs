@@ -2,7 +2,7 @@ use serde::{Deserialize, Serialize};
 
 /// How much of a store a write may fill. The last of it is a reserve, so that a full cluster stays readable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Allowance {
+pub enum ReserveAccess {
     Ordinary,
     /// For work that could use up any reserve, such as a coalesce.
     HalfReserve,

@@ -6,55 +6,55 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Reads, compares and encodes as the `T` inside, which takes memory only once it is changed.
 #[derive(Clone, Debug, Default)]
-pub struct Rare<T>(Option<Box<T>>);
+pub struct LazyBox<T>(Option<Box<T>>);
 
 /// A type with one value that nearly all its instances have.
-pub trait Usual: Clone + PartialEq + 'static {
-    fn usual() -> &'static Self;
+pub trait StaticDefault: Clone + PartialEq + 'static {
+    fn static_default() -> &'static Self;
 }
 
-impl<T: Usual> Rare<T> {
+impl<T: StaticDefault> LazyBox<T> {
     /// Unlike an assignment, this takes no memory for the usual value.
     pub fn set(&mut self, value: T) {
-        self.0 = (value != *T::usual()).then(|| Box::new(value));
+        self.0 = (value != *T::static_default()).then(|| Box::new(value));
     }
 }
 
-impl<T: Copy + PartialEq + 'static> Usual for Option<T> {
-    fn usual() -> &'static Self {
+impl<T: Copy + PartialEq + 'static> StaticDefault for Option<T> {
+    fn static_default() -> &'static Self {
         const { &None }
     }
 }
 
-impl<T: Usual> Deref for Rare<T> {
+impl<T: StaticDefault> Deref for LazyBox<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        self.0.as_deref().unwrap_or(T::usual())
+        self.0.as_deref().unwrap_or(T::static_default())
     }
 }
 
-impl<T: Usual> DerefMut for Rare<T> {
+impl<T: StaticDefault> DerefMut for LazyBox<T> {
     fn deref_mut(&mut self) -> &mut T {
-        self.0.get_or_insert_with(|| Box::new(T::usual().clone()))
+        self.0.get_or_insert_with(|| Box::new(T::static_default().clone()))
     }
 }
 
-impl<T: Usual> PartialEq for Rare<T> {
+impl<T: StaticDefault> PartialEq for LazyBox<T> {
     fn eq(&self, other: &Self) -> bool {
         **self == **other
     }
 }
 
-impl<T: Usual + Eq> Eq for Rare<T> {}
+impl<T: StaticDefault + Eq> Eq for LazyBox<T> {}
 
-impl<T: Usual + Serialize> Serialize for Rare<T> {
+impl<T: StaticDefault + Serialize> Serialize for LazyBox<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         (**self).serialize(serializer)
     }
 }
 
-impl<'de, T: Usual + Deserialize<'de>> Deserialize<'de> for Rare<T> {
+impl<'de, T: StaticDefault + Deserialize<'de>> Deserialize<'de> for LazyBox<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut rare = Self(None);
         rare.set(T::deserialize(deserializer)?);
