@@ -1,4 +1,4 @@
-"""What an operator does when too much is gone: `vouch`, replacing lost voters and `accept-loss`. And whole devices."""
+"""What an operator does when too much is gone: `force-quorum`, replacing lost voters and `accept-loss`. And whole devices."""
 
 import json
 import os
@@ -18,22 +18,22 @@ def says(t, code):
 
 
 @scenario("--nodes 9 --lease 2s")
-def vouching_for_sound_disks_loses_nothing(t):
+def forcing_a_quorum_of_sound_drives_loses_nothing(t):
     """After a cold start one zone stays off. The others may need the operator, and the zone must still fit in later."""
     t.allowed_errors.add("hangup")
-    vouched = 0
+    forced = 0
     for zone in ZONES * 2:
         t.crash(t.everybody())
         t.dev("start", *t.everybody(but=t.nodes(zone)))
-        until("there is a quorum, or status names the way to one", lambda: says(t, "AWAITING_VOUCH") or says(t, "NODES_AWAY"))
-        if says(t, "AWAITING_VOUCH"):
-            vouched += t.attempt("vouch", "--yes").returncode == 0
+        until("there is a quorum, or status names the way to one", lambda: says(t, "AWAITING_FORCE_QUORUM") or says(t, "NODES_AWAY"))
+        if says(t, "AWAITING_FORCE_QUORUM"):
+            forced += t.attempt("force-quorum", "--yes").returncode == 0
         t.serves(1)
         t.read_everything()
         t.dev("start", *t.nodes(zone))
         t.settle()
-    t.say("vouched", vouched, "times")
-    require(vouched, "no cold start needed the operator")
+    t.say("forced a quorum", forced, "times")
+    require(forced, "no cold start needed the operator")
 
 
 def accept_loss(t, gateway_is_down=False):
@@ -106,7 +106,7 @@ def two_voters_of_three_are_replaced(t):
         t.load("g1")
         time.sleep(3)
         require(not any(guest.acknowledged for guest in t.guests), "two empty nodes helped to acknowledge a write")
-        until("the operator has vouched", lambda: t.attempt("vouch", "--yes").returncode == 0)
+        until("the operator has forced a quorum", lambda: t.attempt("force-quorum", "--yes").returncode == 0)
         accept_loss(t)
 
 

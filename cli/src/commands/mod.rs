@@ -65,8 +65,9 @@ pub(crate) enum Command {
     /// Run a whole cluster on this machine, and break it at will
     #[command(subcommand)]
     Dev(dev::Command),
-    /// Last resort: let restarted voters vote without proof that their disks are current
-    Vouch(rescue::Vouch),
+    /// Last resort: let restarted voters vote without proof that their logs are current
+    #[command(alias = "vouch")]
+    ForceQuorum(rescue::ForceQuorum),
     /// Last resort: give up on data that has too few copies left
     AcceptLoss(rescue::AcceptLoss),
     /// Print shell completions, man pages or the API's description
@@ -96,7 +97,7 @@ impl Command {
             Self::Token(command) => command.run(context),
             Self::Credential(command) => command.run(context),
             Self::Dev(command) => command.run(context),
-            Self::Vouch(command) => command.run(context),
+            Self::ForceQuorum(command) => command.run(context),
             Self::AcceptLoss(command) => command.run(context),
             Self::Prepare(command) => command.run(),
             Self::Generate(command) => command.run(context),

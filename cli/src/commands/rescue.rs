@@ -8,13 +8,13 @@ use crate::words::{count, list};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-After a cold start with too many voters missing, the rest cannot prove that their disks were not put
+After a cold start with too many voters missing, the rest cannot prove that their drives were not put
 back from an older copy, so they wait. Starting the missing nodes is always the better cure.
 
 Example:
   paddock status    Names this command when it is needed
-  paddock vouch")]
-pub(crate) struct Vouch {
+  paddock force-quorum")]
+pub(crate) struct ForceQuorum {
     #[command(flatten)]
     consent: Consent,
 }
@@ -32,7 +32,7 @@ pub(crate) struct AcceptLoss {
     consent: Consent,
 }
 
-impl Vouch {
+impl ForceQuorum {
     pub(crate) fn run(self, context: &Context) -> Outcome {
         let client = context.client()?;
         let status = client.status()?;
@@ -41,17 +41,17 @@ impl Vouch {
         if status.quorum || waiting.is_empty() {
             let cause =
                 if status.quorum { "the cluster has a quorum" } else { "no running voter is waiting" };
-            let problem = Problem::new(Kind::Failed, "nothing_to_vouch_for", "there is nothing to vouch for");
+            let problem = Problem::new(Kind::Failed, "nothing_to_force", "there is no quorum to force");
             return Err(problem.because(cause).next("paddock status"));
         }
         let risk = format!(
-            "You vouch that none of these nodes had its disk put back from an older copy: {}. If one had, the \
+            "This is safe only if none of these nodes had its drive put back from an older copy: {}. If one had, the \
              cluster may forget its latest changes, and acknowledged writes may be lost.",
             waiting.join(", ")
         );
-        self.consent.ask(risk, "vouch")?;
-        client.vouch()?;
-        context.show(&json!({ "nodes": waiting }), format!("vouched for {}", list(&waiting)));
+        self.consent.ask(risk, "force-quorum")?;
+        client.force_quorum()?;
+        context.show(&json!({ "nodes": waiting }), format!("forced a quorum with {}", list(&waiting)));
         Ok(())
     }
 }

@@ -185,10 +185,11 @@ fn a_cold_start_with_a_voter_missing_waits_until_the_operator_forces_a_quorum() 
         |status: &Status| status.voters.iter().filter(|status| status.voter == Voter::Waiting).count();
     until("both voters are waiting", || rig.admin().status().is_ok_and(|status| waiting(&status) == 2));
     let status = rig.status();
-    assert!(!status.quorum && status.exceptions[0].next.contains("paddock vouch"), "{status:?}");
-    assert_eq!(rig.attempt("vouch").status.code(), Some(2), "it needs confirmation");
+    assert!(!status.quorum && status.exceptions[0].next.contains("paddock force-quorum"), "{status:?}");
+    assert_eq!(rig.attempt("force-quorum").status.code(), Some(2), "it needs confirmation");
 
-    rig.run("vouch --yes");
+    assert!(rig.attempt("vouch --help").status.success(), "the former name is still an alias");
+    rig.run("force-quorum --yes");
     rig.until_status("there is a quorum", |status| status.quorum);
     disks.read_back().unwrap().assert_clean();
 }

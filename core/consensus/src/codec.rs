@@ -4,7 +4,7 @@ use paddock_membership::Event;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// No encoded [`Message`](crate::Message) or [`Beat`](crate::Beat) is longer.
+/// No encoded [`Message`](crate::Message) or [`LivenessMessage`](crate::LivenessMessage) is longer.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
 
 const WIRE_VERSION: u8 = 1;

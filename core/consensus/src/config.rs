@@ -61,7 +61,7 @@ pub struct Tuning {
     pub join_gap: Duration,
     /// How soon a voter must see another stop to vouch for it (voter-recovery rule), and so how long ordering waits for a voter
     /// that has fallen silent. It must be the same on every node.
-    pub pledge: Duration,
+    pub attestation_lease: Duration,
     pub balancer: paddock_membership::Tuning,
 }
 
@@ -76,7 +76,7 @@ impl Default for Tuning {
             history_epochs: 4096,
             epoch_gap: Duration::from_millis(50),
             join_gap: Duration::from_millis(100),
-            pledge: Duration::from_millis(900),
+            attestation_lease: Duration::from_millis(900),
             balancer: paddock_membership::Tuning::default(),
         }
     }

@@ -14,8 +14,8 @@
 //! 2. Call `poll` until it returns `None`, and act on the outputs in the order given.
 //! 3. Sleep until the next input or until `deadline`, whichever comes first.
 //!
-//! The two talk through the driver: [`Output::Liveness`] goes to [`Liveness::notice`], and
-//! [`LivenessOutput::Control`] to [`Control::news`], in order and without loss.
+//! The two talk through the driver: [`Output::Liveness`] goes to [`Liveness::control_update`], and
+//! [`LivenessOutput::Control`] to [`Control::liveness_update`], in order and without loss.
 //!
 //! A message to a peer leaves over any open link to it, whichever side dialled. If there is none, dial
 //! `address_of` the peer, and drop the message if that is `None`. Messages may be lost, repeated or reordered.
@@ -49,7 +49,7 @@ pub use codec::{FormatError, MAX_MESSAGE_BYTES, fits_an_entry};
 pub use config::{Config, Role, Tuning};
 pub use control::Control;
 pub use file::{Write, genesis, padding, recorded_view};
-pub use liveness::{Beat, Liveness, LivenessOutput, News, Notice};
+pub use liveness::{ControlUpdate, Liveness, LivenessMessage, LivenessOutput, LivenessUpdate};
 pub use message::Message;
 pub use output::{Exit, Output};
 pub use quorum_status::{Heard, QuorumStatus, VoterState};

@@ -85,7 +85,7 @@ pub(crate) enum Statement {
         last_words: LastWords,
     },
     /// An operator vouches for the disks (voter-recovery rule).
-    Vouch,
+    ForceQuorum,
     QuorumStatus {
         asked: Time,
         count: Count,

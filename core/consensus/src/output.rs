@@ -7,7 +7,7 @@ use paddock_membership::{Outcome, ProposalId, Refusal, View};
 use paddock_types::{Epoch, NodeId, Peer, Position, SlotId};
 
 use crate::order::Tip;
-use crate::{Message, Notice, QuorumStatus, Unencoded, Write};
+use crate::{ControlUpdate, Message, QuorumStatus, Unencoded, Write};
 
 #[derive(Clone, Debug)]
 pub enum Output {
@@ -33,8 +33,8 @@ pub enum Output {
     },
     /// Answers [`Control::request_quorum_status`](crate::Control::request_quorum_status).
     QuorumStatus(Arc<QuorumStatus>),
-    /// Pass this to [`Liveness::notice`](crate::Liveness::notice).
-    Liveness(Notice),
+    /// Pass this to [`Liveness::control_update`](crate::Liveness::control_update).
+    Liveness(ControlUpdate),
     /// The process should exit.
     Exit(Exit),
 }

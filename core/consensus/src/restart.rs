@@ -143,7 +143,7 @@ impl Restart {
         self.refuted = true;
     }
 
-    pub(crate) fn vouch(&mut self, now: Time) {
+    pub(crate) fn force_quorum(&mut self, now: Time) {
         self.vouched_until = now + FRESH_FOR;
     }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use paddock_consensus::{
-    Config, Control, Encoded, Exit, FormatError, Message, News, Output, QuorumStatus, Unencoded, Write,
+    Config, Control, Encoded, Exit, FormatError, LivenessUpdate, Message, Output, QuorumStatus, Unencoded,
+    Write,
 };
 use paddock_membership::{Event, Format, Outcome, ProposalId, StoreReport, View};
 use paddock_types::{Epoch, Peer, Position, SlotId, Time};
@@ -28,7 +29,7 @@ pub enum ToControl {
     Persisted,
     /// Answers [`ControlEffect::Encode`].
     Encoded(Encoded),
-    FromLiveness(News),
+    FromLiveness(LivenessUpdate),
     Request(ControlRequest),
     /// Proposes an event whose outcome the caller needs. [`ControlEffect::Committed`] answers.
     Submit {
@@ -131,11 +132,11 @@ impl ControlTask {
             ToControl::Disconnected(peer) => machine.disconnected(now, peer),
             ToControl::Persisted => machine.persisted(now),
             ToControl::Encoded(snapshot) => machine.encoded(now, snapshot),
-            ToControl::FromLiveness(news) => machine.news(now, news),
+            ToControl::FromLiveness(news) => machine.liveness_update(now, news),
             ToControl::Request(request) => self.handle_request(now, request),
             ToControl::Submit { id, event } => machine.propose_as(now, id, event),
             ToControl::QuorumStatus => machine.request_quorum_status(now),
-            ToControl::ForceQuorum => machine.vouch(now),
+            ToControl::ForceQuorum => machine.force_quorum(now),
             ToControl::Goodbye => machine.goodbye(now, store_report().map(|store| store.watermark)),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use paddock_consensus::{Beat, Config, Liveness, LivenessOutput, Notice};
+use paddock_consensus::{Config, ControlUpdate, Liveness, LivenessMessage, LivenessOutput};
 use paddock_membership::{Format, View};
 use paddock_types::{NodeId, Peer, Time};
 
@@ -23,9 +23,9 @@ pub struct LivenessTask {
 pub enum ToLiveness {
     /// The time given with this input must be read after the message was. A voter that dated a heartbeat earlier than
     /// it was sent could report its sender gone while the sender's lease still runs.
-    Message(Peer, Beat),
+    Message(Peer, LivenessMessage),
     LinkLost(Peer, LinkLoss),
-    FromControl(Notice),
+    FromControl(ControlUpdate),
 }
 
 /// How a link ended.
@@ -43,7 +43,7 @@ pub enum LinkLoss {
 pub enum LivenessEffect {
     Send {
         to: Peer,
-        message: Beat,
+        message: LivenessMessage,
     },
     /// Dial the node, and report a refusal with [`ToLiveness::LinkLost`].
     Probe(NodeId),
@@ -79,7 +79,7 @@ impl LivenessTask {
         match input {
             ToLiveness::Message(from, message) => self.machine.receive(now, from, message),
             ToLiveness::LinkLost(peer, loss) => self.link_lost(now, peer, loss),
-            ToLiveness::FromControl(notice) => self.machine.notice(now, notice),
+            ToLiveness::FromControl(notice) => self.machine.control_update(now, notice),
         }
     }
 

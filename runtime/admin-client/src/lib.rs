@@ -236,10 +236,10 @@ impl Client {
         self.send(&Request::new(Method::POST, "/loss/accept").with(loss))
     }
 
-    /// Gives the operator's word that the disks of the waiting voters are not old. Every listed node is
+    /// Lets the waiting voters vote without proof that their logs are current. Every listed node is
     /// told, since without a quorum there is no knowing which can reach the voters.
-    pub fn vouch(&self) -> Result<()> {
-        let request = Request::new(Method::POST, "/self/vouch");
+    pub fn force_quorum(&self) -> Result<()> {
+        let request = Request::new(Method::POST, "/self/force-quorum");
         let told = self.runtime.block_on(self.transport.ask_all(&self.contacts, &request, NODE_PATIENCE));
         if told.is_empty() { self.ask(&self.contacts, &request, NODE_PATIENCE) } else { Ok(()) }
     }

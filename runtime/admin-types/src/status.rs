@@ -106,7 +106,7 @@ super::json! {
 /// The codes about voters. The membership names all the others.
 impl Exception {
     pub const NO_QUORUM: &str = "NO_QUORUM";
-    pub const AWAITING_VOUCH: &str = "AWAITING_VOUCH";
+    pub const AWAITING_FORCE_QUORUM: &str = "AWAITING_FORCE_QUORUM";
     pub const VOTERS_HEALING: &str = "VOTERS_HEALING";
 }
 

@@ -104,7 +104,7 @@ impl Handle {
     }
 
     /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule).
-    pub fn vouch(&self) {
+    pub fn force_quorum(&self) {
         self.0.control.mailbox.offer(ControlMail::Input(ToControl::ForceQuorum));
     }
 

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use paddock_consensus::Beat;
+use paddock_consensus::LivenessMessage;
 use paddock_event_loop::Turns;
 use paddock_net::{Lane, LinkEvent, Links, Loss};
 use paddock_process::{LinkLoss, LivenessEffect, LivenessTask, ToLiveness};
@@ -87,7 +87,7 @@ impl LivenessThread {
             }
             LinkEvent::Down(_) => return,
         };
-        match Beat::decode(&frame) {
+        match LivenessMessage::decode(&frame) {
             Ok(message) => self.task.handle(now, ToLiveness::Message(from, message)),
             Err(error) => self.links.expel(from, &error),
         }

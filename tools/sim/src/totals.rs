@@ -63,7 +63,7 @@ pub enum Work {
     /// Runs in which a read had to wait for that, as the limits of promise 4 say.
     StallsForRoom,
     /// Runs that stalled as the voter-recovery rule says, until the operator used `force-quorum`.
-    StallsForVouching,
+    StallsForForcedQuorum,
     /// Runs that stalled as the no-silent-loss rule says, until the operator accepted the loss.
     StallsForLoss,
     /// Nodes that rejoined with an old drive and were trusted, because no voter knew a watermark that would have

@@ -55,7 +55,7 @@ fn a_majority_of_voters_that_is_lost_for_good_is_replaced_as_the_runbook_says() 
         site.start("node", lost);
     }
     site.until_voters_wait(2);
-    site.run("vouch --yes");
+    site.run("force-quorum --yes");
     until("all three are back", || site.status().quorum && site.status().nodes.away == 0);
 
     site.run("accept-loss --yes");

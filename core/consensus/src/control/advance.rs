@@ -15,7 +15,7 @@ use crate::message::{Request, Statement};
 use crate::order::{LogWatermark, Tip};
 use crate::proposer::Batch;
 use crate::voters::VoterPlan;
-use crate::{Notice, Output};
+use crate::{ControlUpdate, Output};
 
 impl Control {
     pub(super) fn advance(&mut self, now: Time) {
@@ -179,7 +179,7 @@ impl Control {
         };
         let current = (self.position(), standing);
         if !self.ledger.is_blank() && self.noticed.replace(current) != Some(current) {
-            self.outbox.push(Output::Liveness(Notice {
+            self.outbox.push(Output::Liveness(ControlUpdate {
                 view: self.ledger.view().clone(),
                 installed: self.ledger.tip(),
                 standing,

@@ -27,7 +27,7 @@ use crate::quorum_status::Censuses;
 use crate::recall::Recall;
 use crate::restart::Restart;
 use crate::upload::{Encoded, Upload};
-use crate::{Config, Exit, FormatError, News, Output};
+use crate::{Config, Exit, FormatError, LivenessUpdate, Output};
 
 /// Follows the order and proposes events; on a voter, it takes part in ordering them too.
 ///
@@ -75,7 +75,7 @@ impl Control {
         let order = Order::new(&config, log, last.ballot, ledger.state());
         let voter = config.node().map(|me| Voter {
             restart: Restart::new(me, &config, order.watermark(), last.whole, ledger.state(), now),
-            attester: Attester::new(me, config.session, config.tuning.pledge, now),
+            attester: Attester::new(me, config.session, config.tuning.attestation_lease, now),
             chair: Chair::new(me, config.tuning),
             recall: Recall::new(&config),
             barrier: None,
@@ -121,7 +121,7 @@ impl Control {
         self.upload.encoded(now, snapshot, &mut self.outbox);
     }
 
-    pub fn news(&mut self, now: Time, News(tidings): News) {
+    pub fn liveness_update(&mut self, now: Time, LivenessUpdate(tidings): LivenessUpdate) {
         match tidings {
             Tidings::Grant(grant) => self.grant = grant,
             Tidings::Ahead { voter, position } if now < self.grant.until => {
@@ -189,9 +189,9 @@ impl Control {
         self.tell_voters(now, &Request::QuorumStatus { asked: now }.into());
     }
 
-    /// The operator's word that the disks of the waiting voters are not old (voter-recovery rule). Any node will pass it on.
-    pub fn vouch(&mut self, now: Time) {
-        self.tell_voters(now, &Statement::Vouch.into());
+    /// Lets the waiting voters vote without proof that their logs are current (voter-recovery rule). Any node will pass it on.
+    pub fn force_quorum(&mut self, now: Time) {
+        self.tell_voters(now, &Statement::ForceQuorum.into());
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Output> {

@@ -148,7 +148,7 @@ impl Control {
                 self.hear(now, from, testimony, coming_voters, last_words);
             }
             Statement::Forked => {}
-            Statement::Vouch => self.voter.iter_mut().for_each(|voter| voter.restart.vouch(now)),
+            Statement::ForceQuorum => self.voter.iter_mut().for_each(|voter| voter.restart.force_quorum(now)),
             Statement::QuorumStatus { asked, count } => {
                 self.censuses.add(from, asked, &count);
                 self.behind(now, count.position, Some(from));

@@ -9,9 +9,9 @@ use crate::order::LogWatermark;
 
 /// From one [`Liveness`](crate::Liveness) to another.
 #[derive(Clone, Debug, Deserialize)]
-pub struct Beat(pub(super) Body);
+pub struct LivenessMessage(pub(super) Body);
 
-impl Beat {
+impl LivenessMessage {
     /// The process that sent this heartbeat. `None` for the answer to one.
     pub fn heartbeat_of(&self) -> Option<Session> {
         match &self.0 {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use paddock_membership::{MemberState, Report, Session, State, View};
 use paddock_types::{NodeId, Peer, Position, Time};
 
-pub use self::beat::Beat;
+pub use self::beat::LivenessMessage;
 use self::beat::{Answer, Body, Heartbeat, Progress};
 pub(crate) use self::beat::{Standing, Stay};
 pub(crate) use self::lease::Grant;
@@ -34,7 +34,7 @@ const PROCESSES_PER_SPARED_BEAT: usize = 400;
 const MOST_SPARED_BEATS: u32 = 2;
 /// A process that has just started tries again after this long, then twice as long, until it has a lease.
 const FIRST_GAP: Duration = Duration::from_millis(40);
-/// News for control is gathered for this long, since each costs a copy of the roll.
+/// LivenessUpdate for control is gathered for this long, since each costs a copy of the roll.
 const GATHER: Duration = Duration::from_millis(10);
 
 pub(crate) fn beat_gap(state: &State) -> Duration {
@@ -80,17 +80,17 @@ pub struct Liveness {
 pub enum LivenessOutput {
     Send {
         to: Peer,
-        beat: Beat,
+        beat: LivenessMessage,
     },
     /// The node may serve until then (lease rule).
     Lease(Time),
-    /// Pass this to [`Control::news`](crate::Control::news).
-    Control(News),
+    /// Pass this to [`Control::liveness_update`](crate::Control::liveness_update).
+    Control(LivenessUpdate),
 }
 
 /// From [`Control`](crate::Control) to [`Liveness`].
 #[derive(Clone, Debug)]
-pub struct Notice {
+pub struct ControlUpdate {
     pub(crate) view: Arc<View>,
     /// The last entry of that view.
     pub(crate) installed: Tip,
@@ -99,7 +99,7 @@ pub struct Notice {
 
 /// From [`Liveness`] to [`Control`](crate::Control).
 #[derive(Clone, Debug)]
-pub struct News(pub(crate) Tidings);
+pub struct LivenessUpdate(pub(crate) Tidings);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Tidings {
@@ -134,7 +134,7 @@ impl Liveness {
     }
 
     /// `from` is whom the link has authenticated.
-    pub fn receive(&mut self, now: Time, from: Peer, Beat(body): Beat) {
+    pub fn receive(&mut self, now: Time, from: Peer, LivenessMessage(body): LivenessMessage) {
         let Some(view) = self.wake(now) else { return };
         match (body, from) {
             (Body::Heartbeat(heartbeat), _) => {
@@ -164,7 +164,7 @@ impl Liveness {
         }
     }
 
-    pub fn notice(&mut self, now: Time, Notice { view, installed, standing }: Notice) {
+    pub fn control_update(&mut self, now: Time, ControlUpdate { view, installed, standing }: ControlUpdate) {
         let before = self.wake(now);
         let was = std::mem::replace(&mut self.standing, standing);
         self.view = Some(view.clone());
@@ -351,13 +351,13 @@ impl Liveness {
 
     fn send(&mut self, now: Time, to: Peer, body: Body) {
         if to == self.me {
-            self.receive(now, to, Beat(body));
+            self.receive(now, to, LivenessMessage(body));
         } else {
-            self.outputs.push_back(LivenessOutput::Send { to, beat: Beat(body) });
+            self.outputs.push_back(LivenessOutput::Send { to, beat: LivenessMessage(body) });
         }
     }
 
     fn tell_control(&mut self, tidings: Tidings) {
-        self.outputs.push_back(LivenessOutput::Control(News(tidings)));
+        self.outputs.push_back(LivenessOutput::Control(LivenessUpdate(tidings)));
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use paddock_consensus::{
-    Beat, Config, Encoded, Exit, Message, QuorumStatus, Role, Tuning, VoterState, genesis,
+    Config, Encoded, Exit, LivenessMessage, Message, QuorumStatus, Role, Tuning, VoterState, genesis,
 };
 use paddock_membership::{Command, Entry, Event, Outcome, Session, Settings, State, View};
 use paddock_types::{GatewayId, NodeId, Peer, Position, Time, Watermark};
@@ -345,7 +345,7 @@ impl Cluster {
                 process.control.receive(at, from, Message::decode(&frame).unwrap())
             }
             Happening::Frame(from, Lane::Liveness, frame) => {
-                process.liveness.receive(at, from, Beat::decode(&frame).unwrap())
+                process.liveness.receive(at, from, LivenessMessage::decode(&frame).unwrap())
             }
             Happening::Closed(peer) => {
                 process.control.disconnected(at, peer);

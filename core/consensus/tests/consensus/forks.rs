@@ -37,7 +37,7 @@ fn a_voter_whose_entries_an_operator_has_given_up_stops_when_it_returns() {
         (cluster.hosts[1].file, cluster.may_fork) = (old_disk, true);
         cluster.start([1, 2]);
         cluster.run_for(seconds(1));
-        cluster.tell(1, |process, now| process.control.vouch(now));
+        cluster.tell(1, |process, now| process.control.force_quorum(now));
         (0..30).for_each(|disk| cluster.create_disk(1, &format!("d{disk}")));
 
         cluster.start([0]);

@@ -78,7 +78,7 @@ impl Process {
                         ));
                     }
                     LivenessOutput::Lease(until) => self.lease = until,
-                    LivenessOutput::Control(news) => self.control.news(now, news),
+                    LivenessOutput::Control(news) => self.control.liveness_update(now, news),
                 }
             } else {
                 return effects;
@@ -120,7 +120,7 @@ impl Process {
                 self.return_if_absent(now, &view);
             }
             Output::QuorumStatus(quorum_status) => self.quorum_status = Some(quorum_status),
-            Output::Liveness(notice) => self.liveness.notice(now, notice),
+            Output::Liveness(notice) => self.liveness.control_update(now, notice),
         }
         None
     }

@@ -110,7 +110,7 @@ fn rot_never_takes_the_founder_back_to_being_the_only_voter() {
 }
 
 #[test]
-fn a_voter_that_saw_two_zones_stop_vouches_for_the_one_that_returns() {
+fn a_voter_that_saw_two_zones_stop_attests_to_the_one_that_returns() {
     for (nodes, first) in [(3, 0), (3, 1), (6, 0), (9, 0), (9, 1)] {
         for between in [millis(0), LEASE * 2] {
             let mut cluster = Cluster::of(nodes, 3);
@@ -171,7 +171,7 @@ fn a_paused_leader_cannot_commit_on_an_acknowledgement_that_a_wiped_voter_has_fo
 }
 
 #[test]
-fn nobody_vouches_for_a_disk_that_is_behind_its_watermark() {
+fn nobody_attests_to_a_drive_that_is_behind_its_watermark() {
     let mut cluster = Cluster::of(3, 3);
     let old_disk = cluster.hosts[1].file.clone();
     cluster.create_disk(0, "later");
@@ -183,7 +183,7 @@ fn nobody_vouches_for_a_disk_that_is_behind_its_watermark() {
 }
 
 #[test]
-fn a_voter_that_was_deaf_for_a_moment_vouches_for_no_disk_that_lacks_what_it_missed() {
+fn a_voter_that_was_deaf_for_a_moment_attests_to_no_drive_that_lacks_what_it_missed() {
     for deaf_for in [20, 300, 1000, 1500, 3000].map(millis) {
         let mut cluster = Cluster::of(3, 3);
         cluster.run_for(seconds(3));
@@ -203,7 +203,7 @@ fn a_voter_that_was_deaf_for_a_moment_vouches_for_no_disk_that_lacks_what_it_mis
 }
 
 #[test]
-fn a_voter_that_saw_another_stop_does_not_vouch_if_it_may_have_missed_its_next_life() {
+fn a_voter_that_saw_another_stop_does_not_attest_if_it_may_have_missed_its_next_life() {
     let mut cluster = Cluster::of(3, 3);
     cluster.run_for(seconds(1));
     cluster.kill([1]);
@@ -310,7 +310,7 @@ fn a_disk_from_the_time_of_four_voters_does_not_go_on_without_the_fifth() {
 }
 
 #[test]
-fn wiped_voters_that_are_vouched_for_elect_the_voter_that_has_more() {
+fn wiped_voters_in_a_forced_quorum_elect_the_voter_that_has_more() {
     for seed in 0..8 {
         let mut cluster = Cluster::new(seed, 3, 3, Tuning::default());
         let leader = cluster.leader();
@@ -325,14 +325,14 @@ fn wiped_voters_that_are_vouched_for_elect_the_voter_that_has_more() {
         cluster.start(cluster.all());
         assert_stalls(&mut cluster, sound);
 
-        cluster.tell(sound, |process, now| process.control.vouch(now));
+        cluster.tell(sound, |process, now| process.control.force_quorum(now));
         cluster.settle(seconds(3));
         assert!(cluster.newest.disk_named("perhaps-committed").is_some(), "seed {seed}");
     }
 }
 
 #[test]
-fn vouching_ends_the_wait_for_an_entry_that_only_a_lost_disk_had() {
+fn forcing_a_quorum_ends_the_wait_for_an_entry_that_only_a_lost_drive_had() {
     // At some of these moments the others have heard of the leader's last entry, and do not have it yet.
     for moment in (0..800).step_by(10).map(millis) {
         let mut cluster = Cluster::of(3, 3);
@@ -350,25 +350,25 @@ fn vouching_ends_the_wait_for_an_entry_that_only_a_lost_disk_had() {
         cluster.start([leader]);
         cluster.run_for(seconds(5));
 
-        cluster.tell(leader, |process, now| process.control.vouch(now));
+        cluster.tell(leader, |process, now| process.control.force_quorum(now));
         cluster.settle(seconds(8));
     }
 }
 
 #[test]
-fn a_bare_majority_waits_for_the_operator_to_vouch() {
+fn a_bare_majority_waits_for_the_operator_to_force_a_quorum() {
     let mut cluster = Cluster::of(3, 3);
     cluster.kill(0..3);
     cluster.run_for(seconds(1));
     cluster.start(0..2);
     assert_stalls(&mut cluster, 0);
 
-    cluster.tell(0, |process, now| process.control.vouch(now));
+    cluster.tell(0, |process, now| process.control.force_quorum(now));
     cluster.settle(seconds(2));
 }
 
 #[test]
-fn a_lost_majority_is_replaced_by_empty_nodes_that_the_operator_vouches_for() {
+fn a_lost_majority_is_replaced_by_empty_nodes_when_the_operator_forces_a_quorum() {
     let mut cluster = Cluster::of(9, 3);
     cluster.create_disk(0, "kept");
     cluster.run_for(seconds(1));
@@ -377,7 +377,7 @@ fn a_lost_majority_is_replaced_by_empty_nodes_that_the_operator_vouches_for() {
     cluster.start(0..6);
     assert_stalls(&mut cluster, 8);
 
-    cluster.tell(8, |process, now| process.control.vouch(now));
+    cluster.tell(8, |process, now| process.control.force_quorum(now));
     cluster.settle(seconds(3));
     assert!(cluster.newest.disk_named("kept").is_some());
 }

@@ -1,4 +1,4 @@
-//! The cluster as one node can vouch for it: current views, and commands that take effect once.
+//! The cluster as one node can answer for it: current views, and commands that take effect once.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -23,10 +23,10 @@ pub(super) async fn epochs(State(cluster): State<Cluster>) -> Answer<Vec<EpochRe
     Ok(Json(records.map(describe).collect()))
 }
 
-/// Give the operator's word that the disks of the waiting voters are not old
-#[utoipa::path(post, path = "/self/vouch", responses((status = OK)))]
-pub(super) async fn vouch(State(cluster): State<Cluster>) {
-    cluster.handle.vouch();
+/// Let the waiting voters vote without proof that their logs are current
+#[utoipa::path(post, path = "/self/force-quorum", responses((status = OK)))]
+pub(super) async fn force_quorum(State(cluster): State<Cluster>) {
+    cluster.handle.force_quorum();
 }
 
 /// Show how this node's scrub is getting on

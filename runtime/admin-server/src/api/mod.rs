@@ -111,7 +111,7 @@ fn routes() -> OpenApiRouter<Cluster> {
         .routes(routes!(local::epochs))
         .routes(routes!(local::page))
         .routes(routes!(local::scrub, local::start_scrub))
-        .routes(routes!(local::vouch));
+        .routes(routes!(local::force_quorum));
     OpenApiRouter::with_openapi(Description::openapi()).nest("/v1", version_1)
 }
 

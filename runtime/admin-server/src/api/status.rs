@@ -139,7 +139,7 @@ pub(crate) fn status_in(survey: &Survey, waited: Duration) -> Status {
 
 /// Every exception code that a status can show: those about voters, and those that the membership defines.
 pub fn exception_codes() -> impl Iterator<Item = &'static str> {
-    let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_VOUCH, Exception::VOTERS_HEALING];
+    let of_voters = [Exception::NO_QUORUM, Exception::AWAITING_FORCE_QUORUM, Exception::VOTERS_HEALING];
     of_voters.into_iter().chain(Code::ALL.iter().map(|code| code.name()))
 }
 
@@ -160,7 +160,7 @@ fn voter_exception(voters: &[VoterStatus], survey: &Survey) -> Option<Exception>
     let (silent, waiting) = (names(Voter::Silent), names(Voter::Waiting));
     let absent = [silent.as_slice(), &waiting].concat();
     let tally = format!("{} of {} voters vote", voters.len() - absent.len(), voters.len());
-    let reasons = [("silent", &silent), ("restarted, and waiting to be vouched for", &waiting)];
+    let reasons = [("silent", &silent), ("restarted, and unable to prove that its log is current", &waiting)];
     let reasons = reasons.into_iter().filter(|(_, nodes)| !nodes.is_empty());
     let message = reasons.fold(tally, |text, (reason, nodes)| format!("{text}; {reason}: {}", list(nodes)));
 
@@ -169,7 +169,10 @@ fn voter_exception(voters: &[VoterStatus], survey: &Survey) -> Option<Exception>
     } else if survey.has_quorum {
         (Exception::VOTERS_HEALING, "start the nodes that are down; the cluster moves its voters by itself")
     } else if !waiting.is_empty() && 2 * silent.len() < voters.len() {
-        (Exception::AWAITING_VOUCH, "start the silent voters; if they are gone for good, paddock vouch")
+        (
+            Exception::AWAITING_FORCE_QUORUM,
+            "start the silent voters; if they are gone for good, paddock force-quorum",
+        )
     } else {
         (Exception::NO_QUORUM, "start the silent voters, or mend the network between them")
     };

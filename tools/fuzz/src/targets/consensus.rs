@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use paddock_consensus::{
-    Beat, Config, Control, Liveness, LivenessOutput, MAX_MESSAGE_BYTES, Message, Output, Role, Tuning,
-    genesis,
+    Config, Control, Liveness, LivenessMessage, LivenessOutput, MAX_MESSAGE_BYTES, Message, Output, Role,
+    Tuning, genesis,
 };
 use paddock_membership::{
     Command, Event, Health, ProposalId, ReceivedReport, Reports, Session, Settings, State,
@@ -78,7 +78,7 @@ pub fn run(bytes: &[u8]) -> Reached {
                 }
             }
             144..208 => {
-                if let Some(beat) = dictionary.generate::<Beat>(input) {
+                if let Some(beat) = dictionary.generate::<LivenessMessage>(input) {
                     cluster
                         .nodes
                         .iter_mut()
@@ -215,7 +215,7 @@ impl Cluster {
                     Some(node) => node.liveness.receive(now, from, beat),
                     None => _ = self.reached.insert("a heartbeat is answered"),
                 },
-                LivenessOutput::Control(news) => self.nodes[index].control.news(now, news),
+                LivenessOutput::Control(news) => self.nodes[index].control.liveness_update(now, news),
                 LivenessOutput::Lease(_) => {}
             }
             is_busy = true;
@@ -262,7 +262,7 @@ impl Cluster {
                     Health::of(&self.state, &Reports::from_iter(quorum_status.heard.iter().map(heard)));
                 _ = health.eta();
             }
-            Output::Liveness(notice) => node.liveness.notice(now, notice),
+            Output::Liveness(notice) => node.liveness.control_update(now, notice),
             Output::Exit(exit) => panic!("a node stopped: {exit}"),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use paddock_consensus::{Beat, Message, QuorumStatus, Write};
+use paddock_consensus::{LivenessMessage, Message, QuorumStatus, Write};
 use paddock_gateway::{ClientId, Ending, Export, Io, IoError, OpenError, Outcome};
 use paddock_membership::{ClientIdentity, Event, View};
 use paddock_process::{ControlRequest, Stop, ToControl, ToLiveness, ToReplica};
@@ -125,7 +125,7 @@ pub(crate) enum Effect {
 #[derive(Clone, Debug)]
 pub(crate) enum Packet {
     Message(Message),
-    Beat(Beat),
+    Beat(LivenessMessage),
     Request(Link, Request),
     Reply(Link, Reply),
     /// The sender's process has ended, or there was none to take the call.
@@ -156,7 +156,7 @@ impl Packet {
             Self::Beat(beat) => {
                 beat.encode(&mut head);
                 *control_bytes += head.len();
-                Self::Beat(Beat::decode(&head).expect(SOUND))
+                Self::Beat(LivenessMessage::decode(&head).expect(SOUND))
             }
             Self::Request(link, request) => {
                 let payload = request.encode(&mut head);

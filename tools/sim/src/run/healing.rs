@@ -384,7 +384,7 @@ impl Run {
         let world = &mut self.world;
         if needs_forced_quorum(world) && !self.has_forced_quorum {
             self.has_forced_quorum = true;
-            world.totals.add_work(Work::StallsForVouching, 1);
+            world.totals.add_work(Work::StallsForForcedQuorum, 1);
             world.enqueue(through, Input::Control(ToControl::ForceQuorum));
         } else if world.head().placement().zones() < 3 && is_complete(world) {
             let host = world.add_node(Some(format!("spare{}", world.hosts.len())));

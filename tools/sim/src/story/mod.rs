@@ -291,7 +291,7 @@ impl Cluster {
         self.world.justified_waits().any(|(of, slot, _)| (of, slot) == (self.id(node), self.slot_id(block)))
     }
 
-    pub fn vouch(&mut self, through: HostId) {
+    pub fn force_quorum(&mut self, through: HostId) {
         self.world.enqueue(through, Input::Control(ToControl::ForceQuorum));
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_consensus::Beat;
+use paddock_consensus::LivenessMessage;
 use paddock_membership::{Departure, Event, Member, MemberState, Session, State, View};
 use paddock_types::{Epoch, NodeId, Position, Time};
 
@@ -87,7 +87,7 @@ impl World {
     }
 
     /// Records that the network has delivered a heartbeat, or the answer to one.
-    pub(super) fn note_heartbeat(&mut self, beat: &Beat, from: HostId, to: HostId) {
+    pub(super) fn note_heartbeat(&mut self, beat: &LivenessMessage, from: HostId, to: HostId) {
         let (receiver, now) = (self.session_of(to), self.now());
         if let Some((sender, sent)) = beat.heartbeat_of().zip(beat.heartbeat_sent()) {
             self.absences.heartbeats.entry(sender).or_default().insert(receiver, now);

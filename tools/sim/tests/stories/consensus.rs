@@ -170,7 +170,7 @@ fn voters_that_all_lost_power_wait_for_each_other_or_for_the_operator() {
     assert_eq!(quorum_status.leader, None);
     assert!(quorum_status.voters.contains(&(cluster.id(second), VoterState::Waiting)));
 
-    cluster.vouch(first);
+    cluster.force_quorum(first);
     cluster.command(Command::PauseRecovery(false));
     let guest = cluster.open(cluster.gateway(1), block);
     assert_eq!(cluster.read(guest, block), "monday");

@@ -132,7 +132,7 @@ fn replicas_agree_that_a_block_of_a_closed_disk_is_lost_when_its_last_copy_is_da
 }
 
 #[test]
-fn heartbeats_of_a_process_that_never_returned_do_not_vouch_for_its_drive() {
+fn heartbeats_of_a_process_that_never_returned_do_not_confirm_its_drive() {
     let Scene { mut cluster, block, old, partner, backup, .. } = Scene::during_a_reboot();
     cluster.stop_all(&cluster.everyone(), Ending::PowerLoss);
     cluster.restore(old, backup);
@@ -189,7 +189,7 @@ fn a_node_that_dies_as_soon_as_it_has_caught_up_needs_no_verifier_while_the_vote
 }
 
 #[test]
-fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_vouch_for_its_drive() {
+fn a_voter_that_had_stopped_hearing_a_node_before_its_return_does_not_confirm_its_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     let survivor = cluster.nodes_but(&[old, partner, behind])[0];
     cluster.run_for(cluster.lease() * 2);
@@ -245,7 +245,7 @@ fn cut_off_a_voter_before_the_write(paused: &[Thread]) {
 }
 
 #[test]
-fn a_voter_that_was_cut_off_long_before_a_write_does_not_vouch_for_the_drive_that_lost_it() {
+fn a_voter_that_was_cut_off_long_before_a_write_does_not_confirm_the_drive_that_lost_it() {
     cut_off_a_voter_before_the_write(&[]);
 }
 
@@ -255,7 +255,7 @@ fn a_voter_does_not_take_a_heartbeat_that_was_queued_during_its_pause_for_a_rece
 }
 
 #[test]
-fn heartbeats_that_were_delayed_past_a_blackout_do_not_vouch_for_a_drive() {
+fn heartbeats_that_were_delayed_past_a_blackout_do_not_confirm_a_drive() {
     let Scene { mut cluster, guest, block, old, partner, behind, .. } = Scene::during_a_reboot();
     cluster.run_for(cluster.lease() * 2);
     let voter = cluster.voters().into_iter().find(|voter| ![old, partner, behind].contains(voter)).unwrap();
@@ -316,12 +316,12 @@ fn is_checked_after_one_heartbeat(is_delayed_past_the_restart: bool) -> bool {
 }
 
 #[test]
-fn one_heartbeat_that_follows_a_voters_return_lets_it_vouch_for_a_drive() {
+fn one_heartbeat_that_follows_a_voters_return_lets_it_confirm_a_drive() {
     assert!(is_checked_after_one_heartbeat(false));
 }
 
 #[test]
-fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_vouch_for_a_drive() {
+fn one_heartbeat_that_was_delayed_past_a_voters_restart_does_not_let_it_confirm_a_drive() {
     assert!(!is_checked_after_one_heartbeat(true));
 }
 
