@@ -14,11 +14,11 @@ mod transmission;
 
 pub use handshake::{Handshake, Question, Refusal, Security};
 pub use reply::{Answer, Extent, Failure};
-pub use request::{Command, Demand};
+pub use request::Command;
 pub use transmission::{Step, Tag, Transmission};
 
 /// The most that one request may read or write.
-pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;
+pub const MAX_PAYLOAD_BYTES: u32 = paddock_types::MAX_REQUEST_BYTES;
 
 /// What a client learns of a disk before it sends any request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

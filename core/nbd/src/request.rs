@@ -1,6 +1,7 @@
 //! Requests: their headers, which of them are valid, and what each costs.
 
 use bytes::{Buf, Bytes};
+use paddock_types::RequestCost;
 
 use crate::numbers::{cmd, cmd_flag, magic};
 use crate::{Failure, MAX_PAYLOAD_BYTES, Terms, Violation};
@@ -8,10 +9,6 @@ use crate::{Failure, MAX_PAYLOAD_BYTES, Terms, Violation};
 pub(crate) const HEADER_BYTES: usize = 28;
 /// A zeroing that may leave no hole is written out in pieces of this size, one after another.
 pub(crate) const FILL_BYTES: u32 = 4 << 20;
-/// Charged for every request, so that a flood of empty ones is bounded too.
-const BOOKKEEPING_BYTES: usize = 1024;
-/// Disk bytes for each byte that their stamps take in memory, roughly.
-const BYTES_PER_STAMP_BYTE: usize = 256;
 /// The protocol lets a block status cover less than was asked. A client that wants one extent asks
 /// about the whole disk again and again, so looking far ahead for it would take quadratic time.
 const ONE_EXTENT_HORIZON_BYTES: u32 = 32 << 20;
@@ -26,29 +23,6 @@ pub enum Command {
     Write { offset: u64, data: Bytes },
     Zero { offset: u64, length: u32 },
     Status { offset: u64, length: u32 },
-}
-
-/// What a request would take, were it admitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Demand {
-    /// Held until the reply has been sent.
-    pub memory_bytes: usize,
-    /// Otherwise it is answered on the spot, like a flush or an invalid request.
-    pub needs_disk: bool,
-}
-
-impl Demand {
-    /// Of a request that is answered on the spot.
-    pub const NOTHING: Self = Self { memory_bytes: BOOKKEEPING_BYTES, needs_disk: false };
-
-    pub fn of_data(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize, needs_disk: true }
-    }
-
-    /// Of a request that covers a range, but carries none of its data.
-    pub fn of_stamps(length: u32) -> Self {
-        Self { memory_bytes: BOOKKEEPING_BYTES + length as usize / BYTES_PER_STAMP_BYTE, needs_disk: true }
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -101,13 +75,13 @@ impl Header {
         self.interpret(terms).and_then(|plan| self.check_range(plan, terms)).unwrap_or_else(Plan::Fail)
     }
 
-    pub(crate) fn demand(&self, plan: Plan) -> Demand {
+    pub(crate) fn cost(&self, plan: Plan) -> RequestCost {
         match plan {
-            Plan::Read | Plan::Write => Demand::of_data(self.length),
-            Plan::Fill => Demand::of_data(self.length.min(FILL_BYTES)),
-            Plan::Zero => Demand::of_stamps(self.length),
-            Plan::Status { length, .. } => Demand::of_stamps(length),
-            Plan::Flush | Plan::Fail(_) => Demand::NOTHING,
+            Plan::Read | Plan::Write => RequestCost::of_data(self.length),
+            Plan::Fill => RequestCost::of_data(self.length.min(FILL_BYTES)),
+            Plan::Zero => RequestCost::of_range(self.length),
+            Plan::Status { length, .. } => RequestCost::of_range(length),
+            Plan::Flush | Plan::Fail(_) => RequestCost::NO_IO,
         }
     }
 

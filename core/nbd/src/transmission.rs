@@ -4,11 +4,12 @@ use std::mem;
 use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
+use paddock_types::RequestCost;
 use slab::Slab;
 
 use crate::outbox::Outbox;
 use crate::request::{FILL_BYTES, HEADER_BYTES, Header, Plan};
-use crate::{Answer, Command, Demand, Failure, Terms, Violation, reply};
+use crate::{Answer, Command, Failure, Terms, Violation, reply};
 
 static ZEROES: LazyLock<Bytes> = LazyLock::new(|| vec![0; FILL_BYTES as usize].into());
 
@@ -89,7 +90,7 @@ impl Transmission {
     pub fn decode(
         &mut self,
         input: &mut &[u8],
-        mut admit: impl FnMut(Demand) -> bool,
+        mut admit: impl FnMut(RequestCost) -> bool,
     ) -> Result<Step, Violation> {
         loop {
             let (request, data) = match &mut self.stage {
@@ -105,7 +106,7 @@ impl Transmission {
                     self.stage = Header::decode(bytes)?.map(request).map_or(Stage::Ended, Stage::Admission);
                     continue;
                 }
-                Stage::Admission(request) if admit(request.demand()) => {
+                Stage::Admission(request) if admit(request.cost()) => {
                     self.stage = request.await_payload();
                     continue;
                 }
@@ -137,7 +138,7 @@ impl Transmission {
 
     /// The missing part of the write that is arriving, so that it can be received in place.
     /// Report how much was to [`payload_received`](Self::payload_received).
-    pub fn payload_room(&mut self) -> &mut [u8] {
+    pub fn payload_buffer(&mut self) -> &mut [u8] {
         let Stage::Payload { request, data, missing } = &mut self.stage else { return &mut [] };
         let length = request.header.payload_bytes();
         data.resize(length, 0);
@@ -209,13 +210,13 @@ impl Transmission {
 
     fn reply(&mut self, request: Request, result: Result<Answer, Failure>) {
         reply::encode(&mut self.outbox, &request.header, self.terms, result);
-        self.outbox.hold(request.demand().memory_bytes);
+        self.outbox.hold(request.cost().memory_bytes);
     }
 }
 
 impl Request {
-    fn demand(&self) -> Demand {
-        self.header.demand(self.plan)
+    fn cost(&self) -> RequestCost {
+        self.header.cost(self.plan)
     }
 
     fn await_payload(self) -> Stage {

@@ -1,6 +1,7 @@
 //! The words that every part of Paddock shares. This crate knows no protocol.
 
 mod blocks;
+mod cost;
 mod digest;
 mod geometry;
 mod ids;
@@ -12,6 +13,7 @@ mod time;
 mod utilization;
 
 pub use blocks::{Blocks, BlocksBuilder, Content, Span, Stamp, Version};
+pub use cost::{MAX_REQUEST_BYTES, RequestCost};
 pub use digest::Digest;
 pub use geometry::{
     BLOCK_BYTES, BlockRange, OBJECT_BLOCKS, OBJECT_BYTES, ObjectId, ObjectIndex, whole_layer, whole_slot,

@@ -1,43 +1,41 @@
-//! Back-pressure: which requests a worker takes now, and which wait in their sockets.
+//! Admission control: which requests a worker takes now, and which it leaves waiting in their sockets or rings.
 //!
-//! A request is admitted while its client, its disk and the worker are each under their bound, so a
-//! bound is passed by one request at most and a large request never starves. Every disk also has a
-//! small reserve of its own, so that no number of stalled neighbours can hold it up.
+//! Memory is budgeted at three levels: client, disk and worker. A request is admitted while all three are
+//! under their limit, whatever its own size. So a limit is exceeded by one request at most, and a stream of
+//! small requests never starves a large one. Every disk also has a small reserve that it may use when the
+//! worker's budget is exhausted, so that no number of stalled disks can block a healthy one.
 //!
-//! What a disk gets in one turn of the worker's loop is bounded too, however many clients it has, since
-//! its neighbours wait for that turn to end.
+//! A disk also has a quota of work for each turn of the worker's loop, however many clients it has, because
+//! the worker's other disks wait for that turn to end.
 
-use paddock_nbd::Demand;
+use crate::RequestCost;
 
-const CLIENT_BYTES: usize = 16 << 20;
-/// More than one client can hold, so that one which stalls does not stop its siblings.
-const DISK_BYTES: usize = 64 << 20;
-const WORKER_BYTES: usize = 256 << 20;
+const MAX_CLIENT_BYTES: usize = 16 << 20;
+/// More than one client can hold, so that a stalled client does not block the disk's other clients.
+const MAX_DISK_BYTES: usize = 64 << 20;
+const MAX_WORKER_BYTES: usize = 256 << 20;
 /// Fits the largest request that guests send by default.
-const RESERVE_BYTES: usize = 2 << 20;
-/// A disk's quota for one turn.
-const TURN_REQUESTS: usize = 256;
-const TURN_BYTES: usize = 4 << 20;
+const DISK_RESERVE_BYTES: usize = 2 << 20;
+const MAX_DISK_REQUESTS_PER_TURN: usize = 256;
+const MAX_DISK_BYTES_PER_TURN: usize = 4 << 20;
 
-/// What one worker has lent out.
+/// The memory held by all the requests of one worker.
 #[derive(Debug, Default)]
-pub(super) struct Pool {
+pub(crate) struct WorkerBudget {
     held_bytes: usize,
     turn: u64,
     /// In this turn, a request was deferred only because its disk had used up its quota.
     has_hit_quota: bool,
 }
 
-/// What one disk has borrowed.
+/// The memory held by the requests of one disk, and how much of its quota the disk has used.
 #[derive(Debug, Default)]
-pub(super) struct Share {
+pub(crate) struct DiskBudget {
     held_bytes: usize,
-    /// Finished in the open window.
-    pub(super) operations: u64,
     admitted: Admitted,
 }
 
-/// What one disk was admitted in one turn.
+/// What was admitted for one disk in one turn.
 #[derive(Debug, Default)]
 struct Admitted {
     turn: u64,
@@ -45,69 +43,76 @@ struct Admitted {
     bytes: usize,
 }
 
-/// What one client has borrowed.
+/// The memory held by the requests of one client.
 #[derive(Debug, Default)]
-pub(super) struct Loan {
+pub(crate) struct ClientBudget {
     held_bytes: usize,
 }
 
-/// One client's view of all three.
-pub(super) struct Account<'a> {
-    pub(super) pool: &'a mut Pool,
-    pub(super) share: &'a mut Share,
-    pub(super) loan: &'a mut Loan,
+/// The three budgets to which one client's requests are charged.
+pub(crate) struct Budgets<'a> {
+    pub(crate) worker: &'a mut WorkerBudget,
+    pub(crate) disk: &'a mut DiskBudget,
+    pub(crate) client: &'a mut ClientBudget,
 }
 
-impl Pool {
-    pub(super) fn begin_turn(&mut self) {
-        (self.turn, self.has_hit_quota) = (self.turn + 1, false);
+impl WorkerBudget {
+    pub(crate) fn begin_turn(&mut self) {
+        self.turn += 1;
+        self.has_hit_quota = false;
     }
 
-    /// If so, the next turn must come without waiting for an event.
-    pub(super) fn has_hit_quota(&self) -> bool {
+    /// If so, the next turn must begin without waiting for an event, since only a new turn renews the quota.
+    pub(crate) fn has_hit_quota(&self) -> bool {
         self.has_hit_quota
     }
 
-    pub(super) fn held_bytes(&self) -> usize {
+    pub(crate) fn held_bytes(&self) -> usize {
         self.held_bytes
     }
 
-    pub(super) fn is_exhausted(&self) -> bool {
-        self.held_bytes >= WORKER_BYTES
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.held_bytes >= MAX_WORKER_BYTES
     }
 }
 
-impl Account<'_> {
-    pub(super) fn has_room(&mut self, demand: Demand) -> bool {
-        let in_reserve = self.share.held_bytes + demand.memory_bytes <= RESERVE_BYTES;
-        let has_memory = self.loan.held_bytes < CLIENT_BYTES
-            && self.share.held_bytes < DISK_BYTES
-            && (in_reserve || !self.pool.is_exhausted());
-        let admitted = &mut self.share.admitted;
-        if admitted.turn != self.pool.turn {
-            *admitted = Admitted { turn: self.pool.turn, ..Admitted::default() };
+impl Budgets<'_> {
+    pub(crate) fn can_afford(&mut self, cost: RequestCost) -> bool {
+        let fits_reserve = self.disk.held_bytes + cost.memory_bytes <= DISK_RESERVE_BYTES;
+        let has_memory = self.client.held_bytes < MAX_CLIENT_BYTES
+            && self.disk.held_bytes < MAX_DISK_BYTES
+            && (fits_reserve || !self.worker.is_exhausted());
+        let admitted = &mut self.disk.admitted;
+        if admitted.turn != self.worker.turn {
+            *admitted = Admitted { turn: self.worker.turn, ..Admitted::default() };
         }
-        let has_quota = admitted.requests < TURN_REQUESTS && admitted.bytes < TURN_BYTES;
-        self.pool.has_hit_quota |= has_memory && !has_quota;
+        let has_quota =
+            admitted.requests < MAX_DISK_REQUESTS_PER_TURN && admitted.bytes < MAX_DISK_BYTES_PER_TURN;
+        self.worker.has_hit_quota |= has_memory && !has_quota;
         has_memory && has_quota
     }
 
-    /// Only after [`has_room`](Self::has_room) has said so.
-    pub(super) fn admit(&mut self, demand: Demand) {
-        self.balances().into_iter().for_each(|held| *held += demand.memory_bytes);
-        self.share.admitted.requests += 1;
-        self.share.admitted.bytes += demand.memory_bytes;
+    /// Call this only after [`can_afford`](Self::can_afford) has returned true.
+    pub(crate) fn charge(&mut self, cost: RequestCost) {
+        for held_bytes in self.held_bytes() {
+            *held_bytes += cost.memory_bytes;
+        }
+        self.disk.admitted.requests += 1;
+        self.disk.admitted.bytes += cost.memory_bytes;
     }
 
-    pub(super) fn release(&mut self, memory_bytes: usize) {
-        self.balances().into_iter().for_each(|held| *held -= memory_bytes);
+    pub(crate) fn release(&mut self, memory_bytes: usize) {
+        for held_bytes in self.held_bytes() {
+            *held_bytes -= memory_bytes;
+        }
     }
 
-    pub(super) fn settle(&mut self) {
-        self.release(self.loan.held_bytes);
+    /// Releases all that the client still holds.
+    pub(crate) fn release_all(&mut self) {
+        self.release(self.client.held_bytes);
     }
 
-    fn balances(&mut self) -> [&mut usize; 3] {
-        [&mut self.pool.held_bytes, &mut self.share.held_bytes, &mut self.loan.held_bytes]
+    fn held_bytes(&mut self) -> [&mut usize; 3] {
+        [&mut self.worker.held_bytes, &mut self.disk.held_bytes, &mut self.client.held_bytes]
     }
 }

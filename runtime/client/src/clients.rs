@@ -1,4 +1,9 @@
-//! A worker's clients: who has the next turn, what each may hold, and what becomes of one that is gone.
+//! A worker's clients, from their arrival to their removal: whose turn is next, and what becomes of a client
+//! that has stalled or gone.
+//!
+//! This module also carries out the gateway core's rule that a dead connection's writes must not land. When
+//! a new connection may have replaced an older one, the core withholds the older one's writes and asks for
+//! proof that it is still alive. The front end supplies the proof by probing, or the client is disconnected.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -7,38 +12,44 @@ use std::time::Duration;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{ClientId, Ending, Export, Gateway, IoError, OpenError, Outcome};
+use paddock_gateway::{ClientId, Ending, Gateway};
 use paddock_membership::State;
-use paddock_types::Time;
 use slab::Slab;
 
-use super::desk::{Books, Desk, Work};
-use super::front::{Appetite, Applicant, Front, Gone, Port, owner_of};
-use super::identity;
-use super::line::Line;
-use super::open_disks::OpenDisks;
-use super::stats::WorkerStats;
-use super::window::Activity;
+use crate::context::{ClientUsage, WorkerResources};
+use crate::frontend::primary_token;
+use crate::open_disks::OpenDisks;
+use crate::run_queue::RunQueue;
+use crate::stats::WorkerStats;
+use crate::traffic::DiskActivity;
+use crate::{
+    ClientContext, Disconnect, Export, Frontend, IoError, OpenError, Outcome, PendingClient, ReceiveStatus,
+    Time, identity,
+};
 
-/// Well above the queues of any client, and far below the limit on open files.
+/// Well above the number of connections that any client opens, and far below the limit on open files.
 const MAX_CLIENTS_PER_DISK: usize = 64;
-/// A client may stall for as long as it likes, unless the worker has run out of memory.
-const STALL_LIMIT: Duration = Duration::from_secs(5);
-/// How long a new client waits for a neighbour that is being probed.
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
-const SHORTEST_NAP: Duration = Duration::from_millis(1);
+/// Applies only while the worker is out of memory. Otherwise a client may stall for as long as it likes, since
+/// a paused VM looks just the same.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a new client waits while another client of its disk is being probed.
+const PROBE_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PROBE_RECHECK: Duration = Duration::from_millis(1);
 
-pub(super) struct Clients {
-    /// A client's key is its token.
+pub(crate) struct Clients {
+    /// A client's key is also its primary token.
     clients: Slab<Client>,
     disks: OpenDisks,
+    /// How many clients there have ever been. It makes each [`ClientId`] unique.
     arrivals: u64,
-    work: Work,
-    to_receive: Line,
-    to_send: Line,
-    /// Those that wait for a probe, and when to look again.
-    napping: BTreeMap<usize, Time>,
-    /// Otherwise all in `to_receive` were deferred, and no memory has come back since.
+    resources: WorkerResources,
+    to_receive: RunQueue,
+    to_send: RunQueue,
+    /// The clients that wait for a probe, and when each next gets a turn. No event announces a probe's end.
+    recheck_at: BTreeMap<usize, Time>,
+    /// False if every client in `to_receive` was deferred and no capacity has come back since, so that the
+    /// worker sleeps instead of spinning on them.
     may_receive: bool,
     stopping: bool,
     reconnect_on_growth: bool,
@@ -46,168 +57,186 @@ pub(super) struct Clients {
 
 struct Client {
     stage: Stage,
-    books: Books,
-    /// It has had no turn yet.
+    usage: ClientUsage,
+    /// No request has been received from the client yet.
     is_new: bool,
-    /// What it was last told of its disk.
+    /// The disk's size, as the client was last told it.
     size: u64,
-    /// It is hung up on as soon as all that was taken from it has been answered.
-    dismissed: bool,
-    probing: Option<Probing>,
+    /// No further request is received, and the worker hangs up once those in flight have been answered.
+    is_dismissed: bool,
+    probe: Option<PendingProbe>,
 }
 
-/// The doubt that a client on another host has yet to resolve.
-struct Probing {
+/// The core's request for proof that a client on another host is still connected.
+struct PendingProbe {
+    /// The newer client that may have replaced this one.
     raised_by: ClientId,
+    /// When the core first withheld one of this client's writes.
     withholding_since: Option<Time>,
 }
 
 enum Stage {
-    Opening(Box<dyn Applicant>),
-    Open(Box<dyn Front>),
-    /// Hung up on. It stays on the books until its I/O has finished, because that still takes memory.
-    Gone(Ending),
+    Opening(Box<dyn PendingClient>),
+    Open(Box<dyn Frontend>),
+    /// The client is kept until its I/O has finished, because that I/O still takes memory.
+    Disconnected(Ending),
 }
 
 impl Clients {
-    pub(super) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
+    pub(crate) fn new(registry: Registry, reconnect_on_growth: bool, stats: Arc<WorkerStats>) -> Self {
         Self {
             clients: Slab::new(),
             disks: OpenDisks::default(),
             arrivals: 0,
-            work: Work::new(registry, stats),
-            to_receive: Line::default(),
-            to_send: Line::default(),
-            napping: BTreeMap::new(),
+            resources: WorkerResources::new(registry, stats),
+            to_receive: RunQueue::default(),
+            to_send: RunQueue::default(),
+            recheck_at: BTreeMap::new(),
             may_receive: false,
             stopping: false,
             reconnect_on_growth,
         }
     }
 
-    pub(super) fn have_stopped(&self) -> bool {
+    pub(crate) fn have_stopped(&self) -> bool {
         self.stopping && self.clients.is_empty()
     }
 
-    /// When the loop must next run, unless an event comes first.
-    pub(super) fn deadline(&self, now: Time) -> Time {
+    /// When the next turn must begin, unless an event comes first.
+    pub(crate) fn deadline(&self, now: Time) -> Time {
         if !self.to_send.is_empty() || (self.may_receive && !self.to_receive.is_empty()) {
             return now;
         }
-        let eviction = if self.work.pool.is_exhausted() { now + STALL_LIMIT / 10 } else { Time::NEVER };
-        self.napping.values().copied().fold(eviction, Time::min)
+        let stall_check =
+            if self.resources.budget.is_exhausted() { now + STALL_CHECK_INTERVAL } else { Time::NEVER };
+        self.recheck_at.values().copied().fold(stall_check, Time::min)
     }
 
-    /// Tells clients that their disks have grown.
-    pub(super) fn follow(&mut self, now: Time, core: &mut Gateway, state: &State) {
-        let mut unaware = Vec::new();
+    /// Tells the clients of every disk that has grown.
+    pub(crate) fn announce_growth(&mut self, now: Time, core: &mut Gateway, state: &State) {
+        let mut to_reconnect = Vec::new();
         for (key, client) in &mut self.clients {
-            let export = Export::of(state, &self.disks.by_key[client.books.disk].name);
-            if let (Stage::Open(front), Some(export)) = (&mut client.stage, export)
+            let export = Export::of(state, &self.disks.by_key[client.usage.disk].name);
+            if let (Stage::Open(frontend), Some(export)) = (&mut client.stage, export)
                 && export.size > client.size
             {
                 client.size = export.size;
-                unaware.extend((!front.announce(export) && self.reconnect_on_growth).then_some(key));
+                let was_told = frontend.announce_growth(export);
+                if !was_told && self.reconnect_on_growth {
+                    to_reconnect.push(key);
+                }
             }
         }
-        unaware.into_iter().for_each(|key| self.dismiss(now, core, key));
+        for key in to_reconnect {
+            self.dismiss(now, core, key);
+        }
     }
 
-    pub(super) fn arrive(
+    /// Asks the core to open a disk for a new client. The answer comes to [`opened`](Self::opened).
+    pub(crate) fn open(
         &mut self,
         now: Time,
         core: &mut Gateway,
         name: String,
-        mut applicant: Box<dyn Applicant>,
+        mut pending: Box<dyn PendingClient>,
     ) {
-        self.drop_the_dead(now, core, &name);
+        self.disconnect_dead_clients(now, core, &name);
         let key = self.clients.vacant_key();
         if self.disks.clients_of(&name).len() >= MAX_CLIENTS_PER_DISK {
-            return tracing::warn!(
-                disk = name,
-                "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already"
-            );
+            tracing::warn!(disk = name, "hung up on a client: the disk has {MAX_CLIENTS_PER_DISK} already");
+            return;
         }
-        if self.stopping || applicant.register(&self.work.registry, Token(key)).is_err() {
+        if self.stopping || pending.register(&self.resources.registry, Token(key)).is_err() {
             return;
         }
         self.arrivals += 1;
-        let id = ClientId(self.arrivals << u32::BITS | key as u64);
-        core.open(now, id, &name, applicant.identity());
-        let books = Books::new(id, self.disks.join(name, key));
+        let id = ClientId((self.arrivals << u32::BITS) | key as u64);
+        core.open(now, id, &name, pending.identity());
+        let usage = ClientUsage::new(id, self.disks.add_client(name, key));
         self.clients.insert(Client {
-            stage: Stage::Opening(applicant),
-            books,
+            stage: Stage::Opening(pending),
+            usage,
             is_new: true,
             size: u64::MAX,
-            dismissed: false,
-            probing: None,
+            is_dismissed: false,
+            probe: None,
         });
     }
 
-    /// A connection that has ended must not count towards the disk's limit, nor as its client's presence.
-    fn drop_the_dead(&mut self, now: Time, core: &mut Gateway, name: &str) {
+    /// A connection that has ended must not count towards the disk's limit on clients, nor make the core think
+    /// that its client is still connected.
+    fn disconnect_dead_clients(&mut self, now: Time, core: &mut Gateway, name: &str) {
         for key in self.disks.clients_of(name).to_vec() {
-            if matches!(&self.clients[key].stage, Stage::Open(front) if front.has_hung_up()) {
-                self.hang_up(now, core, key, &Gone::Left);
+            if matches!(&self.clients[key].stage, Stage::Open(frontend) if frontend.has_hung_up()) {
+                self.disconnect(now, core, key, &Disconnect::Left);
             }
         }
     }
 
-    /// A new client's first request puts its neighbours in doubt. A probe that is under way would prove nothing
-    /// afterwards, so it gets a moment to end. Says whether the new client can be served.
-    fn introduce(&mut self, now: Time, key: usize) -> bool {
-        let neighbours = self.disks.clients_of(&self.disks.by_key[self.clients[key].books.disk].name);
-        let waits = neighbours.iter().filter_map(|&other| self.clients[other].withholding_since());
-        if let Some(since) = waits.max().filter(|&since| now - since < PROBE_PATIENCE) {
-            self.nap(now, key, since);
+    /// Whether a new client's requests can be received yet.
+    ///
+    /// A new client's first request makes the core ask for fresh proof from the disk's other clients, which
+    /// voids any probe that is under way. Probes are scarce, so such a probe first gets a moment to finish.
+    fn try_start_new_client(&mut self, now: Time, key: usize) -> bool {
+        let siblings = self.disks.clients_of(&self.disks.by_key[self.clients[key].usage.disk].name);
+        let latest_probe = siblings.iter().filter_map(|&other| self.clients[other].withholding_since()).max();
+        if let Some(since) = latest_probe
+            && now - since < PROBE_WAIT_TIMEOUT
+        {
+            self.schedule_recheck(now, key, since);
             return false;
         }
         self.clients[key].is_new = false;
         true
     }
 
-    /// The core withholds this client's writes until it is shown to be still there.
-    pub(super) fn doubt(&mut self, now: Time, core: &mut Gateway, id: ClientId, raised_by: ClientId) {
+    /// The core withholds the writes of client `id` from now until the client is shown to be still connected.
+    pub(crate) fn start_probing(&mut self, now: Time, core: &mut Gateway, id: ClientId, raised_by: ClientId) {
         let key = key_of(id);
-        let Some(client) = self.clients.get_mut(key).filter(|client| client.books.id == id) else { return };
-        let Stage::Open(front) = &mut client.stage else { return };
-        if front.has_hung_up() {
-            self.hang_up(now, core, key, &Gone::Left);
-        } else if front.start_probing() {
-            client.probing = Some(Probing { raised_by, withholding_since: client.withholding_since() });
-            self.to_send.join(key);
+        let Some(client) = self.clients.get_mut(key).filter(|client| client.usage.id == id) else { return };
+        let Stage::Open(frontend) = &mut client.stage else { return };
+        if frontend.has_hung_up() {
+            self.disconnect(now, core, key, &Disconnect::Left);
+        } else if frontend.start_probing() {
+            client.probe = Some(PendingProbe { raised_by, withholding_since: client.withholding_since() });
+            self.to_send.push(key);
         } else {
             core.confirm_alive(now, id, raised_by);
         }
     }
 
-    /// A client is probed only once one of its writes is withheld, because there are few probes to be had.
-    fn probe(&mut self, now: Time, core: &mut Gateway, key: usize) {
-        let Client { stage: Stage::Open(front), probing: Some(probing), books, .. } = &mut self.clients[key]
+    /// Probes a client only once one of its writes is withheld. A front end may have only a few probes between
+    /// two replies (NBD has three), and a withheld write ensures that a reply follows each answered probe.
+    fn advance_probe(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        let Client { stage: Stage::Open(frontend), probe: Some(probe), usage, .. } = &mut self.clients[key]
         else {
             return;
         };
-        let (withheld, raised_by) = (core.withheld(books.id), probing.raised_by);
+        let (withheld, raised_by) = (core.withheld(usage.id), probe.raised_by);
         if withheld == 0 {
             return;
         }
-        let since = *probing.withholding_since.get_or_insert(now);
-        match if front.has_hung_up() { Err(Gone::Left) } else { front.probe(books.in_flight() > withheld) } {
+        let since = *probe.withholding_since.get_or_insert(now);
+        let expects_reply = usage.in_flight() > withheld;
+        let is_alive =
+            if frontend.has_hung_up() { Err(Disconnect::Left) } else { frontend.probe(expects_reply) };
+        match is_alive {
             Ok(true) => {
-                core.confirm_alive(now, books.id, raised_by);
-                self.clients[key].probing = None;
+                core.confirm_alive(now, usage.id, raised_by);
+                self.clients[key].probe = None;
             }
-            Ok(false) => self.nap(now, key, since),
-            Err(gone) => self.hang_up(now, core, key, &gone),
+            Ok(false) => self.schedule_recheck(now, key, since),
+            Err(reason) => self.disconnect(now, core, key, &reason),
         }
     }
 
-    fn nap(&mut self, now: Time, key: usize, waiting_since: Time) {
-        self.napping.entry(key).or_insert(now + SHORTEST_NAP.max((now - waiting_since) / 8));
+    /// Backs off: each pause is an eighth of the time that the client has waited so far.
+    fn schedule_recheck(&mut self, now: Time, key: usize, waiting_since: Time) {
+        self.recheck_at.entry(key).or_insert(now + MIN_PROBE_RECHECK.max((now - waiting_since) / 8));
     }
 
-    pub(super) fn opened(
+    /// Takes the core's answer to [`open`](Self::open).
+    pub(crate) fn opened(
         &mut self,
         now: Time,
         core: &mut Gateway,
@@ -215,19 +244,21 @@ impl Clients {
         result: Result<Export, OpenError>,
     ) {
         let key = key_of(id);
-        let Some(client) = self.clients.get_mut(key).filter(|client| client.books.id == id) else { return };
-        let Stage::Opening(applicant) = mem::replace(&mut client.stage, Stage::Gone(Ending::Lost)) else {
+        let Some(client) = self.clients.get_mut(key).filter(|client| client.usage.id == id) else { return };
+        let Stage::Opening(pending) = mem::replace(&mut client.stage, Stage::Disconnected(Ending::Lost))
+        else {
             panic!("a client was opened twice")
         };
-        let name = &self.disks.by_key[client.books.disk].name;
+        let name = &self.disks.by_key[client.usage.disk].name;
         match result {
-            Ok(export) => match applicant.accept(name, export) {
-                Ok(front) => {
-                    (client.stage, client.size) = (Stage::Open(front), export.size);
+            Ok(export) => match pending.accept(name, export) {
+                Ok(frontend) => {
+                    client.stage = Stage::Open(frontend);
+                    client.size = export.size;
                     core.forget_exited(now, id, identity::has_exited);
-                    self.want_receive(key);
+                    self.schedule_receive(key);
                 }
-                Err(error) => self.hang_up(now, core, key, &error.into()),
+                Err(error) => self.disconnect(now, core, key, &error.into()),
             },
             Err(error) => {
                 if matches!(error, OpenError::HostBarred { .. } | OpenError::ClientBarred { .. }) {
@@ -235,56 +266,61 @@ impl Clients {
                 } else {
                     tracing::info!(disk = name, "refused a client: {error}");
                 }
-                applicant.refuse(&self.work.registry, &error);
-                self.close_if_drained(now, core, key);
+                pending.refuse(&self.resources.registry, &error);
+                self.remove_if_finished(now, core, key);
             }
         }
     }
 
-    pub(super) fn notice(&mut self, now: Time, core: &mut Gateway, event: &Event) {
-        let key = owner_of(event.token()).0;
+    pub(crate) fn on_event(&mut self, now: Time, core: &mut Gateway, event: &Event) {
+        let key = primary_token(event.token()).0;
         match self.clients.get_mut(key).map(|client| &mut client.stage) {
-            Some(Stage::Open(front)) => {
-                front.notice(event);
-                self.want_receive(key);
+            Some(Stage::Open(frontend)) => {
+                frontend.on_event(event);
+                self.schedule_receive(key);
             }
-            Some(Stage::Opening(applicant)) if applicant.has_hung_up() => {
-                self.hang_up(now, core, key, &Gone::Left)
+            Some(Stage::Opening(pending)) if pending.has_hung_up() => {
+                self.disconnect(now, core, key, &Disconnect::Left)
             }
-            Some(Stage::Opening(applicant)) => applicant.notice(event),
-            Some(Stage::Gone(_)) | None => {}
+            Some(Stage::Opening(pending)) => pending.on_event(event),
+            Some(Stage::Disconnected(_)) | None => {}
         }
     }
 
-    /// Gives each client that has requests one turn.
-    pub(super) fn receive(&mut self, now: Time, core: &mut Gateway) {
+    /// Calls [`Frontend::receive`] once for each client that may have requests.
+    pub(crate) fn receive(&mut self, now: Time, core: &mut Gateway) {
         self.may_receive = false;
-        self.work.pool.begin_turn();
-        self.napping.extract_if(.., |_, until| *until <= now).for_each(|(key, _)| self.to_receive.join(key));
-        // The first in line gets what a shared disk has to spare, so the line must move.
+        self.resources.budget.begin_turn();
+        for (key, _) in self.recheck_at.extract_if(.., |_, at| *at <= now) {
+            self.to_receive.push(key);
+        }
+        // The first client in the queue gets whatever capacity its disk has left. Without rotation it would
+        // starve the disk's other clients.
         self.to_receive.rotate();
         for _ in 0..self.to_receive.len() {
-            let key = self.to_receive.next().expect("a turn takes no other client out of the line");
-            if self.clients[key].is_new && !self.introduce(now, key) {
+            let key = self.to_receive.pop().expect("serving a client takes no other out of the queue");
+            if self.clients[key].is_new && !self.try_start_new_client(now, key) {
                 continue;
             }
-            let dismissed = self.clients[key].dismissed;
-            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
-            match if dismissed { Ok(Appetite::Done) } else { front.receive(&mut desk) } {
-                Ok(Appetite::Done) => {}
-                Ok(Appetite::More) => self.want_receive(key),
-                Ok(Appetite::Deferred) => self.to_receive.join(key),
-                Err(gone) => {
-                    self.hang_up(now, core, key, &gone);
+            let is_dismissed = self.clients[key].is_dismissed;
+            let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
+            let status = if is_dismissed { Ok(ReceiveStatus::Idle) } else { frontend.receive(&mut context) };
+            match status {
+                Ok(ReceiveStatus::Idle) => {}
+                Ok(ReceiveStatus::More) => self.schedule_receive(key),
+                Ok(ReceiveStatus::Deferred) => self.to_receive.push(key),
+                Err(reason) => {
+                    self.disconnect(now, core, key, &reason);
                     continue;
                 }
             }
-            self.to_send.join(key);
+            self.to_send.push(key);
         }
-        self.may_receive |= self.work.pool.has_hit_quota();
+        self.may_receive |= self.resources.budget.has_hit_quota();
     }
 
-    pub(super) fn done(
+    /// Takes the core's answer to one I/O.
+    pub(crate) fn done(
         &mut self,
         now: Time,
         core: &mut Gateway,
@@ -292,46 +328,47 @@ impl Clients {
         result: Result<Outcome, IoError>,
     ) {
         let ticket = ticket.try_into().expect("a ticket is a key");
-        let key = key_of(self.work.client_of(ticket));
+        let key = key_of(self.resources.client_of(ticket));
         self.may_receive = true;
-        let (stage, mut desk) = self.desk(now, core, key);
-        let tag = desk.close(ticket, result.is_ok());
-        let Stage::Open(front) = stage else { return self.close_if_drained(now, core, key) };
-        if let Some(next) = front.complete(tag, result) {
-            desk.submit(tag, next);
+        let (stage, mut context) = self.context(now, core, key);
+        let tag = context.finish(ticket, result.is_ok());
+        let Stage::Open(frontend) = stage else { return self.remove_if_finished(now, core, key) };
+        if let Some(next) = frontend.complete(tag, result) {
+            context.submit(tag, next);
         }
-        self.to_send.join(key);
+        self.to_send.push(key);
     }
 
-    /// Gives each client that has answers one write.
-    pub(super) fn send(&mut self, now: Time, core: &mut Gateway) {
-        let held_before = self.work.pool.held_bytes();
+    /// Calls [`Frontend::send`] once for each client that may have replies.
+    pub(crate) fn send(&mut self, now: Time, core: &mut Gateway) {
+        let held_before = self.resources.budget.held_bytes();
         for _ in 0..self.to_send.len() {
-            let key = self.to_send.next().expect("a turn takes no other client out of the line");
-            let dismissed = self.clients[key].dismissed;
-            let (Stage::Open(front), mut desk) = self.desk(now, core, key) else { continue };
-            match front.send(&mut desk) {
-                Ok(false) if dismissed && desk.books.is_drained() => {
-                    self.hang_up(now, core, key, &Gone::Left)
+            let key = self.to_send.pop().expect("serving a client takes no other out of the queue");
+            let is_dismissed = self.clients[key].is_dismissed;
+            let (Stage::Open(frontend), mut context) = self.context(now, core, key) else { continue };
+            match frontend.send(&mut context) {
+                Ok(false) if is_dismissed && context.usage.is_idle() => {
+                    self.disconnect(now, core, key, &Disconnect::Left)
                 }
                 Ok(has_more) => {
                     if has_more {
-                        self.to_send.join(key);
+                        self.to_send.push(key);
                     }
-                    self.probe(now, core, key);
+                    self.advance_probe(now, core, key);
                 }
-                Err(gone) => self.hang_up(now, core, key, &gone),
+                Err(reason) => self.disconnect(now, core, key, &reason),
             }
         }
-        if self.work.pool.is_exhausted() {
-            self.evict_the_stalled(now, core);
+        if self.resources.budget.is_exhausted() {
+            self.disconnect_stalled_clients(now, core);
         }
-        self.may_receive |= self.work.pool.held_bytes() < held_before;
-        self.work.stats.note(self.clients.len(), self.disks.by_key.len(), self.work.pool.held_bytes());
+        let held_bytes = self.resources.budget.held_bytes();
+        self.may_receive |= held_bytes < held_before;
+        self.resources.stats.set_gauges(self.clients.len(), self.disks.by_key.len(), held_bytes);
     }
 
-    /// Takes no more requests. Each client is hung up on once its I/O has been answered.
-    pub(super) fn stop(&mut self, now: Time, core: &mut Gateway) {
+    /// Takes no more requests, and hangs up on each client once its I/O has been answered.
+    pub(crate) fn stop(&mut self, now: Time, core: &mut Gateway) {
         self.stopping = true;
         core.prepare_to_stop();
         for key in self.clients.iter().map(|(key, _)| key).collect::<Vec<_>>() {
@@ -339,103 +376,108 @@ impl Clients {
         }
     }
 
-    pub(super) fn take_activity(&mut self, now: Time) -> Vec<Activity<'_>> {
+    /// What each open disk has done since the last call.
+    pub(crate) fn take_activity(&mut self, now: Time) -> Vec<DiskActivity<'_>> {
         let mut oldest = vec![now; self.disks.by_key.capacity()];
-        for (client, started) in self.work.requests() {
-            let oldest = &mut oldest[self.clients[key_of(client)].books.disk];
+        for (client, started) in self.resources.requests() {
+            let oldest = &mut oldest[self.clients[key_of(client)].usage.disk];
             *oldest = started.min(*oldest);
         }
         let disks = self.disks.by_key.iter_mut();
         disks
-            .map(|(key, disk)| Activity {
+            .map(|(key, disk)| DiskActivity {
                 disk: &disk.name,
-                operations: mem::take(&mut disk.share.operations),
+                operations: mem::take(&mut disk.operations),
                 longest_wait: now - oldest[key],
             })
             .collect()
     }
 
-    pub(super) fn requests(&self) -> usize {
-        self.work.requests().len()
+    /// How many requests are in flight.
+    pub(crate) fn requests(&self) -> usize {
+        self.resources.requests().len()
     }
 
+    /// Hangs up on a client, but answers its requests in flight first.
     fn dismiss(&mut self, now: Time, core: &mut Gateway, key: usize) {
         let client = &mut self.clients[key];
-        client.dismissed = true;
-        core.hurry(now, client.books.id);
+        client.is_dismissed = true;
+        core.hurry(now, client.usage.id);
         match client.stage {
-            Stage::Opening(_) => self.hang_up(now, core, key, &Gone::Left),
-            Stage::Open(_) => self.to_send.join(key),
-            Stage::Gone(_) => {}
+            Stage::Opening(_) => self.disconnect(now, core, key, &Disconnect::Left),
+            Stage::Open(_) => self.to_send.push(key),
+            Stage::Disconnected(_) => {}
         }
     }
 
-    fn evict_the_stalled(&mut self, now: Time, core: &mut Gateway) {
-        let stalled = |client: &Client| match &client.stage {
-            Stage::Open(front) => front
-                .stalled_since()
-                .into_iter()
-                .chain(client.withholding_since())
-                .any(|since| now - since >= STALL_LIMIT),
-            _ => false,
-        };
-        for key in self.clients.iter().filter(|(_, it)| stalled(it)).map(|(key, _)| key).collect::<Vec<_>>() {
-            self.hang_up(now, core, key, &Gone::Stalled);
+    fn disconnect_stalled_clients(&mut self, now: Time, core: &mut Gateway) {
+        let stalled = self.clients.iter().filter(|(_, client)| client.has_stalled(now));
+        for key in stalled.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.disconnect(now, core, key, &Disconnect::Stalled);
         }
     }
 
-    fn hang_up(&mut self, now: Time, core: &mut Gateway, key: usize, why: &Gone) {
+    /// Hangs up on a client at once. Its withheld writes never start; its other I/O runs to its end.
+    fn disconnect(&mut self, now: Time, core: &mut Gateway, key: usize, reason: &Disconnect) {
         let client = &mut self.clients[key];
-        why.log(&self.disks.by_key[client.books.disk].name);
-        client.stage = Stage::Gone(match &client.stage {
-            Stage::Open(front) if front.has_closed() => Ending::Closed,
+        reason.log(&self.disks.by_key[client.usage.disk].name);
+        client.stage = Stage::Disconnected(match &client.stage {
+            Stage::Open(frontend) if frontend.has_closed() => Ending::Closed,
             Stage::Open(_) | Stage::Opening(_) => Ending::Lost,
-            &Stage::Gone(ending) => ending,
+            &Stage::Disconnected(ending) => ending,
         });
-        client.probing = None;
-        core.abandon_withheld(client.books.id);
-        self.close_if_drained(now, core, key);
+        client.probe = None;
+        core.abandon_withheld(client.usage.id);
+        self.remove_if_finished(now, core, key);
     }
 
-    fn close_if_drained(&mut self, now: Time, core: &mut Gateway, key: usize) {
-        let (&mut Stage::Gone(ending), mut desk) = self.desk(now, core, key) else { return };
-        if desk.books.is_drained() {
-            desk.account().settle();
-            desk.core.forget_exited(now, desk.books.id, identity::has_exited);
-            desk.core.close(now, desk.books.id, ending);
-            self.forget(key);
+    /// Closes and forgets a client that is disconnected and has no I/O in flight.
+    fn remove_if_finished(&mut self, now: Time, core: &mut Gateway, key: usize) {
+        let (&mut Stage::Disconnected(ending), mut context) = self.context(now, core, key) else { return };
+        if !context.usage.is_idle() {
+            return;
         }
-    }
-
-    fn forget(&mut self, key: usize) {
-        self.disks.leave(self.clients.remove(key).books.disk, key);
-        self.to_receive.leave(key);
-        self.to_send.leave(key);
-        self.napping.remove(&key);
+        context.budgets().release_all();
+        context.core.forget_exited(now, context.usage.id, identity::has_exited);
+        context.core.close(now, context.usage.id, ending);
+        self.disks.remove_client(self.clients.remove(key).usage.disk, key);
+        self.to_receive.remove(key);
+        self.to_send.remove(key);
+        self.recheck_at.remove(&key);
         self.may_receive = true;
     }
 
-    fn want_receive(&mut self, key: usize) {
-        self.to_receive.join(key);
+    fn schedule_receive(&mut self, key: usize) {
+        self.to_receive.push(key);
         self.may_receive = true;
     }
 
-    fn desk<'a>(&'a mut self, now: Time, core: &'a mut Gateway, key: usize) -> (&'a mut Stage, Desk<'a>) {
-        let Client { stage, books, .. } = &mut self.clients[key];
-        (
-            stage,
-            Desk { now, core, work: &mut self.work, share: &mut self.disks.by_key[books.disk].share, books },
-        )
+    fn context<'a>(
+        &'a mut self,
+        now: Time,
+        core: &'a mut Gateway,
+        key: usize,
+    ) -> (&'a mut Stage, ClientContext<'a>) {
+        let Client { stage, usage, .. } = &mut self.clients[key];
+        let disk = &mut self.disks.by_key[usage.disk];
+        (stage, ClientContext { now, core, worker: &mut self.resources, disk, usage })
     }
 }
 
 impl Client {
     fn withholding_since(&self) -> Option<Time> {
-        self.probing.as_ref()?.withholding_since
+        self.probe.as_ref()?.withholding_since
+    }
+
+    /// Whether the client has tied up memory for too long, through its own fault or by not answering a probe.
+    fn has_stalled(&self, now: Time) -> bool {
+        let Stage::Open(frontend) = &self.stage else { return false };
+        let is_overdue = |since: Option<Time>| since.is_some_and(|since| now - since >= STALL_TIMEOUT);
+        is_overdue(frontend.stalled_since()) || is_overdue(self.withholding_since())
     }
 }
 
-/// An id is a key, which is reused, below a count of arrivals, which is not.
+/// The lower half of an id is the client's key, which is reused. The upper half counts arrivals, and is not.
 #[expect(clippy::cast_possible_truncation, reason = "that takes the lower half")]
 fn key_of(id: ClientId) -> usize {
     id.0 as u32 as usize

@@ -1,133 +1,147 @@
-//! One client's way to the gateway core: what it is lent, and the requests that it has in flight.
+//! A front end's access to its worker: admitting requests, submitting them to the gateway core, and releasing
+//! their memory.
 
 use std::sync::Arc;
 
 use mio::Registry;
-use paddock_gateway::{ClientId, Gateway, Io};
-use paddock_nbd::Demand;
-use paddock_types::Time;
+use paddock_gateway::{ClientId, Gateway};
 use slab::Slab;
 
-use super::admission::{Account, Loan, Pool, Share};
-use super::front::Port;
-use super::stats::{Kind, WorkerStats};
+use crate::budget::{Budgets, ClientBudget, WorkerBudget};
+use crate::open_disks::OpenDisk;
+use crate::stats::{IoKind, WorkerStats};
+use crate::{Io, RequestCost, Time};
 
-/// More than a socket holds, so it takes several turns to arrive.
-const LARGE_BYTES: usize = 256 << 10;
+/// A request above this size does not fit in a socket's buffer, so it takes several turns to arrive.
+const LARGE_REQUEST_BYTES: usize = 256 << 10;
 
-/// The [`Port`] through which one client is served.
-pub(super) struct Desk<'a> {
-    pub(super) now: Time,
-    pub(super) core: &'a mut Gateway,
-    pub(super) work: &'a mut Work,
-    pub(super) share: &'a mut Share,
-    pub(super) books: &'a mut Books,
+/// The worker, as one client's [`Frontend`](crate::Frontend) sees it during one call.
+pub struct ClientContext<'a> {
+    pub(crate) now: Time,
+    pub(crate) core: &'a mut Gateway,
+    pub(crate) worker: &'a mut WorkerResources,
+    pub(crate) disk: &'a mut OpenDisk,
+    pub(crate) usage: &'a mut ClientUsage,
 }
 
-/// What all the desks of a worker share.
-pub(super) struct Work {
-    pub(super) registry: Registry,
-    pub(super) pool: Pool,
-    pub(super) stats: Arc<WorkerStats>,
-    /// The core knows each by its key, which is called its ticket.
+/// What all the clients of one worker share.
+pub(crate) struct WorkerResources {
+    pub(crate) registry: Registry,
+    pub(crate) budget: WorkerBudget,
+    pub(crate) stats: Arc<WorkerStats>,
+    /// The I/O that the core has not answered yet. Its key here is its tag in the core, and is called a ticket
+    /// to tell it from the front end's own tag.
     in_flight: Slab<InFlight>,
 }
 
-/// What is on record of one client.
-pub(super) struct Books {
-    pub(super) id: ClientId,
-    pub(super) disk: usize,
-    loan: Loan,
+/// What one client has in use. It outlives the client's front end until the last I/O has finished.
+pub(crate) struct ClientUsage {
+    pub(crate) id: ClientId,
+    /// The disk's key in [`OpenDisks`](crate::open_disks::OpenDisks).
+    pub(crate) disk: usize,
+    budget: ClientBudget,
     in_flight: u32,
 }
 
 struct InFlight {
     client: ClientId,
     tag: usize,
-    kind: Kind,
+    kind: IoKind,
     bytes: u32,
     started: Time,
 }
 
-impl Work {
-    pub(super) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
-        Self { registry, pool: Pool::default(), stats, in_flight: Slab::new() }
+impl WorkerResources {
+    pub(crate) fn new(registry: Registry, stats: Arc<WorkerStats>) -> Self {
+        Self { registry, budget: WorkerBudget::default(), stats, in_flight: Slab::new() }
     }
 
-    /// Whose each request in flight is, and when it was taken.
-    pub(super) fn requests(&self) -> impl ExactSizeIterator<Item = (ClientId, Time)> {
+    /// The client of each request in flight, and when the request was submitted.
+    pub(crate) fn requests(&self) -> impl ExactSizeIterator<Item = (ClientId, Time)> {
         self.in_flight.iter().map(|(_, request)| (request.client, request.started))
     }
 
-    pub(super) fn client_of(&self, ticket: usize) -> ClientId {
+    pub(crate) fn client_of(&self, ticket: usize) -> ClientId {
         self.in_flight[ticket].client
     }
 }
 
-impl Books {
-    pub(super) fn new(id: ClientId, disk: usize) -> Self {
-        Self { id, disk, loan: Loan::default(), in_flight: 0 }
+impl ClientUsage {
+    pub(crate) fn new(id: ClientId, disk: usize) -> Self {
+        Self { id, disk, budget: ClientBudget::default(), in_flight: 0 }
     }
 
-    pub(super) fn is_drained(&self) -> bool {
+    pub(crate) fn is_idle(&self) -> bool {
         self.in_flight == 0
     }
 
-    pub(super) fn in_flight(&self) -> usize {
+    pub(crate) fn in_flight(&self) -> usize {
         self.in_flight as usize
     }
 }
 
-impl Desk<'_> {
-    /// Strikes off a request that the core has answered. Returns the front end's tag.
-    pub(super) fn close(&mut self, ticket: usize, succeeded: bool) -> usize {
-        let InFlight { tag, kind, bytes, started, .. } = self.work.in_flight.remove(ticket);
-        self.work.stats.record(kind, bytes, self.now - started, succeeded);
-        self.share.operations += 1;
-        self.books.in_flight -= 1;
-        tag
-    }
-
-    pub(super) fn account(&mut self) -> Account<'_> {
-        Account { pool: &mut self.work.pool, share: self.share, loan: &mut self.books.loan }
-    }
-}
-
-impl Port for Desk<'_> {
-    fn now(&self) -> Time {
+impl ClientContext<'_> {
+    /// When the present turn began.
+    pub fn now(&self) -> Time {
         self.now
     }
 
-    fn registry(&self) -> &Registry {
-        &self.work.registry
+    /// The worker's event loop, for changing the interest of the client's event sources.
+    pub fn registry(&self) -> &Registry {
+        &self.worker.registry
     }
 
-    fn admit(&mut self, demand: Demand) -> bool {
-        if self.core.is_backed_up(self.books.id) || !self.account().has_room(demand) {
+    /// Charges a request to the memory budgets and the disk's limits. Every request must be admitted before it
+    /// takes memory or is submitted. After a refusal, leave the request where it is and return
+    /// [`ReceiveStatus::Deferred`](crate::ReceiveStatus::Deferred).
+    pub fn admit(&mut self, cost: RequestCost) -> bool {
+        if self.core.is_backed_up(self.usage.id) || !self.budgets().can_afford(cost) {
             return false;
         }
-        if !demand.needs_disk && !self.core.admit_no_op(self.now, self.books.id) {
+        if !cost.needs_disk && !self.core.admit_no_op(self.now, self.usage.id) {
             return false;
         }
-        self.account().admit(demand);
-        if demand.needs_disk && demand.memory_bytes > LARGE_BYTES {
-            self.core.begin_receiving(self.now, self.books.id);
+        self.budgets().charge(cost);
+        if cost.needs_disk && cost.memory_bytes > LARGE_REQUEST_BYTES {
+            self.core.begin_receiving(self.now, self.usage.id);
         }
         true
     }
 
-    fn turn_bytes(&self) -> usize {
-        self.core.slice_bytes(self.books.id).unwrap_or(usize::MAX)
+    /// The most that the front end should copy to or from the client in this turn. It is small while the
+    /// client's disk is throttled in favour of a lightly loaded one, and unlimited otherwise.
+    pub fn max_copy_bytes(&self) -> usize {
+        self.core.slice_bytes(self.usage.id).unwrap_or(usize::MAX)
     }
 
-    fn submit(&mut self, tag: usize, io: Io) {
-        let (client, kind, bytes) = (self.books.id, Kind::of(&io), io.data_bytes());
-        let ticket = self.work.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
-        self.books.in_flight += 1;
+    /// Starts admitted I/O, of at most [`MAX_REQUEST_BYTES`](crate::MAX_REQUEST_BYTES) of data. Its result goes
+    /// to [`Frontend::complete`](crate::Frontend::complete), with the same `tag`.
+    pub fn submit(&mut self, tag: usize, io: Io) {
+        let (client, kind, bytes) = (self.usage.id, IoKind::of(&io), io.data_bytes());
+        let ticket = self.worker.in_flight.insert(InFlight { client, tag, kind, bytes, started: self.now });
+        self.usage.in_flight += 1;
         self.core.submit(self.now, client, ticket as u64, io);
     }
 
-    fn release(&mut self, memory_bytes: usize) {
-        self.account().release(memory_bytes);
+    /// Returns admitted memory to the budgets, once the replies that held it have been sent.
+    pub fn release(&mut self, memory_bytes: usize) {
+        self.budgets().release(memory_bytes);
+    }
+
+    /// Records that the core has answered a request. Returns the front end's tag for it.
+    pub(crate) fn finish(&mut self, ticket: usize, succeeded: bool) -> usize {
+        let InFlight { tag, kind, bytes, started, .. } = self.worker.in_flight.remove(ticket);
+        self.worker.stats.record(kind, bytes, self.now - started, succeeded);
+        self.disk.operations += 1;
+        self.usage.in_flight -= 1;
+        tag
+    }
+
+    pub(crate) fn budgets(&mut self) -> Budgets<'_> {
+        Budgets {
+            worker: &mut self.worker.budget,
+            disk: &mut self.disk.budget,
+            client: &mut self.usage.budget,
+        }
     }
 }

@@ -1,47 +1,59 @@
-//! Notices when a client's process ends while it has no connection.
+//! Notices when a client's process ends while the client has no connection.
 //!
-//! QEMU reconnects only at its guest's next request. So a VM can be shut down, long after a gateway's restart,
-//! without ever having reconnected to an idle disk, and no socket then tells of the close.
+//! After a gateway's restart, QEMU reconnects only at its guest's next request. So a VM can be shut down without
+//! ever having reconnected to an idle disk. No socket then reports the close, and the host would keep the disk
+//! for a client that will never come back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use paddock_membership::ClientIdentity;
+use paddock_membership::Attachment;
 use paddock_types::Position;
 
-use super::crew::Crew;
-use super::identity::has_exited;
-use crate::Handle;
+use crate::identity::has_exited;
+use crate::{ClientIdentity, WorkerPool};
 
-/// Shorter than the wait before an open is refused, so that a VM can be stopped here and started elsewhere at once.
-const CHECK_EVERY: Duration = Duration::from_millis(200);
+/// Shorter than another host waits before it refuses an open, so that a VM can be stopped here and started
+/// there at once.
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// An export that this host keeps for a client which may have no connection to it.
+struct KeptExport {
+    name: String,
+    /// Giving the client up would let another host take the disk.
+    protects_disk: bool,
+}
 
 /// Never returns.
-pub(super) async fn watch(crew: &Crew, handle: &Handle) {
-    let me = handle.attachment();
-    let (mut listed, mut listed_at) = (BTreeMap::<ClientIdentity, Vec<(String, bool)>>::new(), Position(0));
+pub(crate) async fn watch(pool: &WorkerPool, me: Attachment) {
+    let mut kept = BTreeMap::<ClientIdentity, Vec<KeptExport>>::new();
+    let mut kept_as_of = Position(0);
     let mut seen_running = BTreeSet::new();
     loop {
-        let view = handle.view();
-        if view.position() != listed_at {
-            (listed, listed_at) = (BTreeMap::new(), view.position());
+        let view = pool.view();
+        if view.position() != kept_as_of {
+            kept.clear();
+            kept_as_of = view.position();
             for absent in view.perhaps_absent_clients(me) {
-                listed.entry(absent.client).or_default().push((absent.export, absent.protects_disk));
+                let export = KeptExport { name: absent.export, protects_disk: absent.protects_disk };
+                kept.entry(absent.client).or_default().push(export);
             }
-            seen_running.retain(|client| listed.contains_key(client));
+            seen_running.retain(|client| kept.contains_key(client));
         }
         drop(view);
-        for (&client, exports) in &listed {
+        for (&client, exports) in &kept {
             if !has_exited(client) {
                 seen_running.insert(client);
                 continue;
             }
-            // A process that ended together with the last gateway may have been a proxy, whose VM lives on.
-            let is_gone = |protects_disk: bool| !protects_disk || seen_running.contains(&client);
-            for (export, _) in exports.iter().filter(|&&(_, protects_disk)| is_gone(protects_disk)) {
-                crew.report_exit(export.clone(), client);
+            for export in exports {
+                // A process that this gateway never saw running ended together with the previous gateway. It may
+                // have been a proxy whose VM lives on, so its exit must not release the disk.
+                if !export.protects_disk || seen_running.contains(&client) {
+                    pool.report_exit(export.name.clone(), client);
+                }
             }
         }
-        tokio::time::sleep(CHECK_EVERY).await;
+        tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }

@@ -1,112 +1,133 @@
-//! What a worker needs from a front end, whichever protocol it speaks.
+//! What a worker needs from a front end, whichever protocol the front end speaks.
+//!
+//! The worker calls every method here on its own thread, between the requests of all its other disks, so no
+//! method may block.
 
+use std::error::Error;
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
-use paddock_membership::ClientIdentity;
-use paddock_nbd::{Demand, Violation};
-use paddock_types::Time;
 use rustix::event::{PollFd, PollFlags, Timespec};
 
-use super::vhost::VhostError;
+use crate::{ClientContext, ClientIdentity, Export, Io, IoError, OpenError, Outcome, Time};
 
-/// Set in the second of each client's two tokens.
-const DOORBELL: usize = 1 << 32;
+/// Distinguishes a client's secondary token from its primary one.
+const SECONDARY_TOKEN_BIT: usize = 1 << 32;
 
-/// A client that has named its disk, and waits for it to be attached.
-pub(super) trait Applicant: Send {
+/// A client that has named its disk, and waits for the disk to be attached. Dropping it hangs up.
+pub trait PendingClient: Send {
+    /// Called first. Registers the client's event source with the worker's loop. The registration stays in
+    /// force after [`accept`](Self::accept).
     fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()>;
-    fn notice(&mut self, event: &Event);
+
+    /// Takes an event that came before the disk was open. Events are edge-triggered, so it will not come again.
+    fn on_event(&mut self, event: &Event);
+
+    /// See [`Frontend::has_hung_up`].
     fn has_hung_up(&self) -> bool;
+
+    /// Must be the same whenever the same client reconnects. See [`identity`](crate::identity).
     fn identity(&self) -> ClientIdentity;
-    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>>;
+
+    /// The disk is open. The worker next calls [`Frontend::receive`], without waiting for an event.
+    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Frontend>>;
+
+    /// The disk cannot be opened. A client that lives on must deregister from `registry`.
     fn refuse(self: Box<Self>, registry: &Registry, error: &OpenError);
 }
 
-/// A client with an open disk. No call may block. Dropping it hangs up.
-pub(super) trait Front: Send {
-    fn notice(&mut self, event: &Event);
+/// One client with an open disk. Dropping it hangs up, and frees all the memory that was admitted for it.
+///
+/// A request is [admitted](ClientContext::admit) and [submitted](ClientContext::submit) in
+/// [`receive`](Self::receive), gets its result in [`complete`](Self::complete), and is answered and
+/// [released](ClientContext::release) in [`send`](Self::send).
+pub trait Frontend: Send {
+    /// Takes an event for the client's token or its [`secondary_token`]. A call to `receive` follows.
+    fn on_event(&mut self, event: &Event);
 
-    /// Submits a fair share of the requests that have arrived.
-    fn receive(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone>;
+    /// Submits some of the requests that have arrived: few enough that the worker's other clients are not
+    /// kept waiting.
+    fn receive(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect>;
 
-    /// May return more I/O for the same request, which is submitted under the same tag.
+    /// Takes the result of the I/O that was submitted under `tag`. A request that is served in several parts
+    /// returns its next part, which is submitted under the same tag and is not admitted again.
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io>;
 
-    /// Sends a fair share of the answers, and gives their memory back. Returns whether it could send more.
-    fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone>;
+    /// Sends some of the replies, and releases their memory. Called after every `receive` and `complete`.
+    /// Returns whether more could be sent at once, without waiting for an event.
+    fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect>;
 
-    /// The disk has grown. Says whether the client could be told.
-    fn announce(&mut self, export: Export) -> bool;
+    /// Tells the client that its disk has grown. Returns false if the protocol has no way to do so.
+    fn announce_growth(&mut self, export: Export) -> bool;
 
+    /// Whether the connection has ended *by now*, even if the event that says so has not been seen.
+    ///
+    /// The answer must not be stale. A write can wait in a dead connection while its client reconnects and
+    /// writes newer data to the same block. If the old write were then served, it would undo the new one.
     fn has_hung_up(&self) -> bool;
 
-    /// Whether the client ended the connection on purpose, and so will not reconnect.
+    /// Whether the client ended the connection on purpose. Otherwise it may reconnect, and its host keeps the disk.
     fn has_closed(&self) -> bool {
         self.has_hung_up()
     }
 
-    /// Begins to find out whether the client is still there. Returns false if [`Self::has_hung_up`] is
-    /// proof enough, as it is for a client on this host.
+    /// Begins to find out whether the client is still connected, because a newer connection to the same disk
+    /// may have replaced this one. Returns false if [`has_hung_up`](Self::has_hung_up) is proof enough, as it
+    /// is for a client on this host. Across a network it is not, since a close can be lost on the way.
     fn start_probing(&mut self) -> bool {
         false
     }
 
-    /// Whether the client's host has taken something that was sent since the probing began. No event announces
-    /// that, so this must be called now and then. `expects_reply` says that a reply is yet to be sent.
-    fn probe(&mut self, _expects_reply: bool) -> Result<bool, Gone> {
+    /// Whether the client's host has acknowledged anything that was sent since
+    /// [`start_probing`](Self::start_probing). No event announces that, so the worker asks repeatedly, and
+    /// withholds the client's writes meanwhile. `expects_reply` says that a reply is still to be sent, which
+    /// can serve as the probe.
+    fn probe(&mut self, _expects_reply: bool) -> Result<bool, Disconnect> {
         Ok(true)
     }
 
-    /// Since when the client has kept memory by not reading an answer, or not finishing a request.
+    /// Since when the client has tied up memory, by not reading a reply or by not finishing a request. A worker
+    /// that runs out of memory disconnects such clients.
     fn stalled_since(&self) -> Option<Time>;
 }
 
-/// The worker, as one client sees it.
-pub(super) trait Port {
-    fn now(&self) -> Time;
-    fn registry(&self) -> &Registry;
-    /// Every request must be admitted before it takes memory or is submitted.
-    fn admit(&mut self, demand: Demand) -> bool;
-    /// The most that one turn may copy to or from the client, because its disk gives way.
-    fn turn_bytes(&self) -> usize;
-    fn submit(&mut self, tag: usize, io: Io);
-    fn release(&mut self, memory_bytes: usize);
-}
-
+/// When [`Frontend::receive`] is to be called again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Appetite {
-    /// Nothing more until the next event.
-    Done,
-    /// More has arrived than one turn takes.
+pub enum ReceiveStatus {
+    /// After the next event: all input has been taken.
+    Idle,
+    /// In the next turn: more has arrived than one turn takes.
     More,
-    /// A request was not admitted.
+    /// When there may be capacity again: a request was not admitted.
     Deferred,
 }
 
 /// Why a client is no longer served.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Gone {
+pub enum Disconnect {
     #[error("it left")]
     Left,
     #[error(transparent)]
     Socket(#[from] io::Error),
+    /// The client broke the rules of its protocol.
     #[error(transparent)]
-    Nbd(#[from] Violation),
-    #[error(transparent)]
-    Vhost(#[from] VhostError),
-    #[error("it could not be shown to be still there")]
-    Doubted,
+    Protocol(Box<dyn Error + Send + Sync>),
+    #[error("it could not be shown to be still connected")]
+    ProbeFailed,
     #[error("it stalled while holding memory that others need")]
     Stalled,
 }
 
-impl Gone {
-    /// Many clients close without a goodbye, so that is not worth a line.
-    pub(super) fn log(&self, of: &str) {
+impl Disconnect {
+    pub fn protocol(violation: impl Error + Send + Sync + 'static) -> Self {
+        Self::Protocol(Box::new(violation))
+    }
+
+    /// Logs a warning, unless the client merely went away: many close their socket without saying so first.
+    /// `of` names what the client was using, usually its disk.
+    pub fn log(&self, of: &str) {
         use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         match self {
             Self::Left => {}
@@ -116,17 +137,17 @@ impl Gone {
     }
 }
 
-/// A second token whose events go to the same client, for a front end with two kinds of source.
-pub(super) fn doorbell_of(token: Token) -> Token {
-    Token(token.0 | DOORBELL)
+/// A second token whose events go to the same client, for a front end with two kinds of event source.
+pub fn secondary_token(primary: Token) -> Token {
+    Token(primary.0 | SECONDARY_TOKEN_BIT)
 }
 
-pub(super) fn owner_of(token: Token) -> Token {
-    Token(token.0 & !DOORBELL)
+pub(crate) fn primary_token(either: Token) -> Token {
+    Token(either.0 & !SECONDARY_TOKEN_BIT)
 }
 
-/// Asks the kernel about a socket, because the event that says so may not have been seen yet.
-pub(super) fn is_now(socket: impl AsFd, state: PollFlags) -> bool {
-    rustix::event::poll(&mut [PollFd::new(&socket, state)], Some(&Timespec::default()))
+/// Asks the kernel for a file's present state, without waiting. The event loop's last events may be out of date.
+pub fn is_ready(file: impl AsFd, state: PollFlags) -> bool {
+    rustix::event::poll(&mut [PollFd::new(&file, state)], Some(&Timespec::default()))
         .is_ok_and(|ready| ready > 0)
 }

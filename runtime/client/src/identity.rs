@@ -1,4 +1,8 @@
-//! Recognises a client when it reconnects, and tells when one never can.
+//! Recognises a client when it reconnects, and tells when a client never can.
+//!
+//! A host keeps a disk for a client whose connection was lost, and bars a client from a disk that has since moved
+//! elsewhere. Both need an identity that outlives a connection: the process for a client on this host, and the
+//! IP address for any other.
 
 use std::fs;
 use std::net::IpAddr;
@@ -6,44 +10,55 @@ use std::os::fd::AsFd;
 use std::sync::LazyLock;
 
 use nix::sys::socket::{getsockopt, sockopt};
-use paddock_membership::ClientIdentity;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::front::is_now;
+use crate::{ClientIdentity, is_ready};
 
-/// Process ids are reused after a reboot. `None` where the kernel's boot id cannot be read.
+/// A hash of the boot id, since process ids are reused after a reboot. `None` where the kernel's boot id cannot be read.
 static BOOT: LazyLock<Option<u32>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| hash(&id)));
 
-/// Stands for all the clients on this host whose process the gateway cannot see, as from a container.
+/// Stands for all the clients on this host whose process the gateway cannot see, such as those in another
+/// PID namespace.
 const UNSEEN_PROCESSES: ClientIdentity = ClientIdentity::Address(0);
 
-pub(super) fn of_unix_peer(socket: &impl AsFd) -> ClientIdentity {
-    let pid =
-        getsockopt(socket, sockopt::PeerCredentials).ok().and_then(|peer| u32::try_from(peer.pid()).ok());
+/// The process at the other end of a unix socket.
+pub fn of_unix_peer(socket: &impl AsFd) -> ClientIdentity {
+    let peer = getsockopt(socket, sockopt::PeerCredentials).ok();
+    of_process(peer.and_then(|peer| u32::try_from(peer.pid()).ok()))
+}
+
+/// The process that the library runs in.
+pub fn of_this_process() -> ClientIdentity {
+    of_process(Some(std::process::id()))
+}
+
+fn of_process(pid: Option<u32>) -> ClientIdentity {
     match (*BOOT, pid) {
         (Some(boot), Some(pid @ 1..)) => ClientIdentity::Process { boot, pid },
         _ => UNSEEN_PROCESSES,
     }
 }
 
-pub(super) fn of_address(address: IpAddr) -> ClientIdentity {
+/// A client that connects over the network.
+pub fn of_address(address: IpAddr) -> ClientIdentity {
     ClientIdentity::Address(hash(address.to_canonical().to_string().as_bytes()))
 }
 
-/// False whenever it is in doubt: a client that is waited for in vain costs a hold, and never data.
-pub(super) fn has_exited(client: ClientIdentity) -> bool {
+/// False in case of doubt. Waiting in vain for a dead client only delays another host's open, whereas giving up
+/// a live one would let two VMs use its disk.
+pub(crate) fn has_exited(client: ClientIdentity) -> bool {
     let (ClientIdentity::Process { boot, pid }, Some(this_boot)) = (client, *BOOT) else { return false };
     if boot != this_boot {
         return true;
     }
     let Some(pid) = i32::try_from(pid).ok().and_then(Pid::from_raw) else { return false };
     match pidfd_open(pid, PidfdFlags::empty()) {
-        // This also recognises a process that has ended and has not been waited for.
-        Ok(process) => is_now(process, PollFlags::IN),
+        // This also recognises a process that has ended but has not been reaped (a zombie).
+        Ok(process) => is_ready(process, PollFlags::IN),
         Err(error) => error == Errno::SRCH,
     }
 }

@@ -1,36 +1,37 @@
-//! When a worker polls instead of sleeping. Waking a thread takes longer than serving a request.
+//! Adaptive polling: when a worker spins instead of sleeping, since waking a thread takes longer than serving
+//! a request.
 //!
-//! A guest that sends each request as soon as the last was answered feels every wake-up. So the worker
-//! polls while that goes on and the answers come quickly, and gives way to any thread that wants the core.
-//! It sleeps when idle, when requests come at random or many at once, and when nodes or disks are slow.
+//! A guest at queue depth 1 sends each request as soon as the last was answered, so every wake-up adds to its
+//! latency. The worker polls while such a guest's requests and replies come quickly, and yields to any thread
+//! that wants the CPU. It sleeps when it is idle, when requests come at random or many at once, and when the
+//! nodes or their drives are slow.
 
 use std::thread;
 use std::time::Duration;
 
 use mio::{Events, Poll};
+use paddock_event_loop::Clock;
 use paddock_types::Time;
-
-use crate::Clock;
 
 /// A worker polls for no longer than this, and only while nearly all of its waits are shorter.
 const SHORT_WAIT: Duration = Duration::from_micros(250);
-/// Polling takes a streak of so many short waits, which requests that come at random do not make.
-const STREAK: u32 = 32;
-/// What one long wait takes from the streak, so that a hiccup does not end it.
-const SETBACK: u32 = 8;
-/// A poll that took this long has lost its core to a thread with real work. None is tried for a while.
-const DISPLACED: Duration = Duration::from_millis(2);
-const CROWDED_FOR: Duration = Duration::from_millis(500);
+/// Polling begins after this many short waits in a row. Requests that come at random do not make such a streak.
+const MIN_STREAK: u32 = 32;
+/// A long wait shortens the streak by this much instead of ending it, so that one outlier does not stop the polling.
+const LONG_WAIT_PENALTY: u32 = 8;
+/// A poll that took this long has lost its CPU to a thread with real work, so polling pauses for [`CONTENTION_PAUSE`].
+const PREEMPTED_AFTER: Duration = Duration::from_millis(2);
+const CONTENTION_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Polling {
+pub(crate) struct Polling {
     streak: u32,
-    crowded_until: Time,
+    paused_until: Time,
 }
 
 impl Polling {
-    /// Waits for events or the timeout, with so many requests in flight. Returns the time.
-    pub(super) fn wait(
+    /// Waits for events or the timeout, and returns the time afterwards. `requests` is how many are in flight.
+    pub(crate) fn wait(
         &mut self,
         clock: Clock,
         poll: &mut Poll,
@@ -42,14 +43,14 @@ impl Polling {
         events.clear();
         if self.is_worthwhile(began, requests) && timeout != Some(Duration::ZERO) {
             while events.is_empty() && clock.now() - began < SHORT_WAIT {
-                // The thread that is waited for may have been woken on this very core.
+                // The thread that is waited for may have been woken on this very CPU.
                 thread::yield_now();
-                super::wait(poll, events, Some(Duration::ZERO));
+                wait_for_events(poll, events, Some(Duration::ZERO));
             }
             self.polled(began, clock.now());
         }
         if events.is_empty() {
-            super::wait(poll, events, timeout);
+            wait_for_events(poll, events, timeout);
         }
         let now = clock.now();
         self.waited(now - began, requests);
@@ -57,22 +58,26 @@ impl Polling {
     }
 
     fn is_worthwhile(&self, now: Time, requests: usize) -> bool {
-        requests <= 1 && self.streak >= STREAK && now >= self.crowded_until
+        requests <= 1 && self.streak >= MIN_STREAK && now >= self.paused_until
     }
 
     fn polled(&mut self, began: Time, now: Time) {
-        if now - began >= DISPLACED {
-            self.crowded_until = now + CROWDED_FOR;
+        if now - began >= PREEMPTED_AFTER {
+            self.paused_until = now + CONTENTION_PAUSE;
         }
     }
 
     fn waited(&mut self, length: Duration, requests: usize) {
         self.streak = if requests <= 1 && length <= SHORT_WAIT {
-            (self.streak + 1).min(2 * STREAK)
+            (self.streak + 1).min(2 * MIN_STREAK)
         } else {
-            self.streak.saturating_sub(SETBACK)
+            self.streak.saturating_sub(LONG_WAIT_PENALTY)
         };
     }
+}
+
+fn wait_for_events(poll: &mut Poll, events: &mut Events, timeout: Option<Duration>) {
+    paddock_event_loop::wait(poll, events, timeout).expect("cannot wait for events");
 }
 
 #[cfg(test)]
@@ -118,6 +123,6 @@ mod tests {
         polls(&mut polling, chain(100, 150));
         polling.polled(Time::ZERO, back);
         assert!(!polling.is_worthwhile(back, 1));
-        assert!(polling.is_worthwhile(back + CROWDED_FOR, 1));
+        assert!(polling.is_worthwhile(back + CONTENTION_PAUSE, 1));
     }
 }

@@ -1,106 +1,168 @@
-//! The pool of workers, and how work reaches the one that [`WorkerAssignment`] names for a disk.
+//! The worker threads, and how work reaches the one that serves a disk.
+//!
+//! A disk keeps its worker for the life of the pool. [`WorkerAssignment`] explains why stamps would otherwise not
+//! be unique.
 
 use std::io;
+use std::num::NonZeroUsize;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use paddock_event_loop::Mailbox;
-use paddock_membership::ClientIdentity;
+use paddock_event_loop::{Mailbox, Stopwatch};
 use paddock_process::{BackgroundJob, WorkerAssignment};
+use paddock_types::NodeId;
+use prometheus_client::collector::Collector;
 
-use super::GatewayConfig;
-use super::front::Applicant;
-use super::neighbours::Neighbours;
-use super::stats::Stats;
-use super::worker::{Mail, Worker};
-use crate::Handle;
+use crate::quiet_times::QuietTimes;
+use crate::stats::Stats;
+use crate::worker::{Command, Worker, latest_view};
+use crate::{ClientIdentity, Environment, PendingClient, ReadBarrier, View, exits};
 
-pub(super) struct Crew {
-    handle: Handle,
-    config: GatewayConfig,
-    neighbours: Vec<Neighbours>,
-    stats: Arc<Stats>,
-    roster: Mutex<Roster>,
+const MAX_DEFAULT_WORKERS: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Settings {
+    /// The most threads that serve disks. By default half of the cores, and at most 8: each worker has its own
+    /// links to the nodes, and fewer workers send fuller batches.
+    pub workers: Option<NonZeroUsize>,
+    /// Hang up on a client that cannot be told that its disk has grown, so that it reconnects and finds out.
+    pub reconnect_on_growth: bool,
 }
 
-struct Roster {
+/// The library's entry point. Make only one for each [`Environment`], or stamps would not be unique.
+///
+/// It has no thread until a disk is opened.
+pub struct WorkerPool {
+    environment: Arc<dyn Environment>,
+    settings: Settings,
+    quiet_times: Vec<QuietTimes>,
+    stats: Arc<Stats>,
+    /// Locked to open a disk, never for I/O.
+    table: Mutex<WorkerTable>,
+}
+
+struct WorkerTable {
     /// A worker is started when it gets its first disk.
-    workers: Vec<Option<Running>>,
+    workers: Vec<Option<RunningWorker>>,
     assignment: WorkerAssignment,
 }
 
-struct Running {
-    mailbox: Arc<Mailbox<Mail>>,
+struct RunningWorker {
+    mailbox: Arc<Mailbox<Command>>,
     /// Disconnects when the thread ends. Unlike a join, that can be awaited with a deadline.
     ended: Receiver<()>,
 }
 
-impl Crew {
-    pub(super) fn new(handle: Handle, config: &GatewayConfig) -> Self {
-        let worker_limit = config.worker_limit();
-        let stats = Arc::new(Stats::new(worker_limit));
-        handle.metrics().register_collector(Box::new(stats.clone()));
-        let roster = Roster {
-            workers: (0..worker_limit).map(|_| None).collect(),
-            assignment: WorkerAssignment::new(worker_limit),
+impl Settings {
+    fn max_workers(self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.workers.map_or((cores / 2).clamp(1, MAX_DEFAULT_WORKERS), usize::from)
+    }
+}
+
+impl WorkerPool {
+    pub fn new(environment: Arc<dyn Environment>, settings: Settings) -> Self {
+        let max_workers = settings.max_workers();
+        let table = WorkerTable {
+            workers: (0..max_workers).map(|_| None).collect(),
+            assignment: WorkerAssignment::new(max_workers),
         };
         Self {
-            handle,
-            config: config.clone(),
-            neighbours: Neighbours::all(worker_limit),
-            stats,
-            roster: Mutex::new(roster),
+            environment,
+            settings,
+            quiet_times: QuietTimes::for_workers(max_workers),
+            stats: Arc::new(Stats::new(max_workers)),
+            table: Mutex::new(table),
         }
     }
 
-    pub(super) fn hand_over(&self, name: String, applicant: Box<dyn Applicant>) {
-        self.post(name, |name| Mail::Arrival { name, applicant });
+    /// Hands a client to the worker of `name`, which is `DISK` or, read-only, `DISK@SNAPSHOT`.
+    ///
+    /// The worker accepts or refuses the client. It drops the client instead if the disk has too many, or the
+    /// pool is stopping. A name that the latest [view](Self::view) lacks may have been created a moment ago;
+    /// a [`ReadBarrier`] settles that.
+    pub fn open(&self, name: String, client: Box<dyn PendingClient>) {
+        self.post(name, |name| Command::Open { name, client });
     }
 
-    pub(super) fn report_exit(&self, name: String, client: ClientIdentity) {
-        self.post(name, |name| Mail::Exited { name, client });
+    /// The cluster's state, as far as this process has followed it.
+    pub fn view(&self) -> Arc<View> {
+        latest_view(&*self.environment)
     }
 
-    pub(super) fn start_job(&self, job: BackgroundJob) {
-        self.post(job.disk_name.clone(), |_| Mail::Job(job));
+    pub fn read_barrier(&self) -> ReadBarrier {
+        ReadBarrier::new(self.environment.clone())
     }
 
-    fn post(&self, name: String, mail: impl FnOnce(String) -> Mail) {
-        let mut roster = self.roster.lock().expect("a panic stops the process");
-        let index = roster.assignment.worker_for(&name, |worker| self.stats.worker(worker).open_disks.get());
-        let running = match &mut roster.workers[index] {
+    /// The workers' metrics, for the caller to register.
+    pub fn metrics(&self) -> Box<dyn Collector> {
+        Box::new(self.stats.clone())
+    }
+
+    /// Releases the disks of clients whose process ends while it has no connection. Never returns, and needs a
+    /// Tokio runtime with a timer.
+    pub async fn watch_client_exits(&self) {
+        exits::watch(self, self.environment.attachment()).await;
+    }
+
+    /// Runs the background work that the cluster assigns to `node`, if this process is that node: the jobs of
+    /// disks that have no guest, and coalescing, flattening and reconciling layers. Never returns.
+    pub async fn run_background_jobs(&self, node: NodeId) {
+        let mut view = self.view();
+        loop {
+            for job in BackgroundJob::due_at(node, &view) {
+                self.post(job.disk_name.clone(), |_| Command::Job(job));
+            }
+            view = self.environment.views().reach(view.position().next()).await;
+        }
+    }
+
+    /// Finishes the I/O in flight, hangs up on every client and detaches every disk. Returns whether all
+    /// workers had finished by the deadline. Stop the front ends first, so that they open no further disk.
+    pub fn stop(&self, deadline: Instant) -> bool {
+        let table = self.table.lock().expect("nothing panics under this lock");
+        let running = || table.workers.iter().flatten();
+        for worker in running() {
+            worker.mailbox.post(Command::Stop);
+        }
+        let left = || deadline.saturating_duration_since(Instant::now());
+        running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
+    }
+
+    pub(crate) fn report_exit(&self, name: String, client: ClientIdentity) {
+        self.post(name, |name| Command::ClientExited { name, client });
+    }
+
+    fn post(&self, name: String, command: impl FnOnce(String) -> Command) {
+        let mut table = self.table.lock().expect("nothing panics under this lock");
+        let index = table.assignment.worker_for(&name, |worker| self.stats.worker(worker).open_disks.get());
+        let running = match &mut table.workers[index] {
             Some(running) => running,
             vacant => match self.start(index) {
                 Ok(running) => vacant.insert(running),
                 Err(error) => return tracing::error!(disk = name, %error, "cannot start a gateway worker"),
             },
         };
-        running.mailbox.post(mail(name));
+        running.mailbox.post(command(name));
     }
 
-    /// Whether every worker had finished by the deadline.
-    pub(super) fn stop(&self, deadline: Instant) -> bool {
-        let roster = self.roster.lock().expect("a panic stops the process");
-        let running = || roster.workers.iter().flatten();
-        running().for_each(|worker| worker.mailbox.post(Mail::Stop));
-        let left = || deadline.saturating_duration_since(Instant::now());
-        running().all(|worker| worker.ended.recv_timeout(left()) == Err(RecvTimeoutError::Disconnected))
-    }
-
-    fn start(&self, index: usize) -> io::Result<Running> {
+    fn start(&self, index: usize) -> io::Result<RunningWorker> {
         let (worker, mailbox) = Worker::new(
             index,
-            self.handle.clone(),
-            &self.config,
-            self.neighbours[index].clone(),
+            self.environment.clone(),
+            self.settings,
+            self.quiet_times[index].clone(),
             self.stats.worker(index).clone(),
         )?;
         let (alive, ended) = mpsc::channel();
-        super::spawn(format!("gateway-{index}"), move || {
-            worker.run();
+        let stopwatch = Arc::new(Stopwatch::default());
+        let watched = stopwatch.clone();
+        let run = move || {
+            worker.run(&stopwatch);
             drop(alive);
-        })?;
-        Ok(Running { mailbox, ended })
+        };
+        self.environment.spawn_worker(format!("gateway-{index}"), watched, Box::new(run))?;
+        Ok(RunningWorker { mailbox, ended })
     }
 }

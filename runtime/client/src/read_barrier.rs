@@ -1,43 +1,45 @@
-//! Finds out whether this gateway has heard of all that the cluster had decided by some moment.
+//! A read barrier: finds out whether this process has applied all that the cluster had decided by some moment.
 //!
-//! A client may call the instant that its disk was created, before the news has come this far. An event
-//! ordered after the client arrived comes back behind everything that the client can know of.
+//! A client may connect the instant after its disk was created, before the log entry has reached this process.
+//! An empty event that is proposed after the client arrived is ordered behind everything that the client can
+//! know of. So once that event has been applied here, "there is no such disk" is a true answer.
 
-use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
-use paddock_membership::{Event, ProposalId};
+use paddock_membership::Event;
 
-use crate::Handle;
+use crate::{Environment, Ordered};
 
-/// At most one event is under way, however many clients wait, so they cannot flood the log.
-pub(super) struct Barrier {
-    handle: Handle,
-    /// Says when it was proposed, once it has come back.
-    under_way: Option<Pin<Box<dyn Future<Output = Option<Instant>> + Send>>>,
-    heard_until: Option<Instant>,
+/// At most one event is in flight, however many clients wait, so clients cannot flood the log.
+pub struct ReadBarrier {
+    environment: Arc<dyn Environment>,
+    /// The event in flight, and a time just before it was proposed.
+    in_flight: Option<(Instant, Ordered)>,
+    /// Everything that was decided before this time is in the latest view.
+    current_as_of: Option<Instant>,
 }
 
-impl Barrier {
-    pub(super) fn new(handle: Handle) -> Self {
-        Self { handle, under_way: None, heard_until: None }
+impl ReadBarrier {
+    pub(crate) fn new(environment: Arc<dyn Environment>) -> Self {
+        Self { environment, in_flight: None, current_as_of: None }
     }
 
-    /// Whether views taken from now on show everything decided before `moment`. If not, ask again soon.
-    pub(super) fn has_passed(&mut self, moment: Instant) -> bool {
-        if self.heard_until >= Some(moment) {
+    /// Whether views taken from now on show everything that was decided before `moment`. It never blocks and
+    /// wakes nobody, so after a false the caller must ask again soon.
+    pub fn has_passed(&mut self, moment: Instant) -> bool {
+        if self.current_as_of >= Some(moment) {
             return true;
         }
-        let under_way = self.under_way.get_or_insert_with(|| {
-            let (handle, proposed) = (self.handle.clone(), Instant::now());
-            Box::pin(async move {
-                handle.order(ProposalId(rand::random()), Event::Barrier).await.ok().map(|_| proposed)
-            })
-        });
-        if let Poll::Ready(proposed) = under_way.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            (self.under_way, self.heard_until) = (None, self.heard_until.max(proposed));
+        let (proposed, ordered) =
+            self.in_flight.get_or_insert_with(|| (Instant::now(), self.environment.order(Event::Barrier)));
+        if let Poll::Ready(was_ordered) = ordered.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            if was_ordered {
+                self.current_as_of = Some(*proposed);
+            }
+            self.in_flight = None;
         }
-        self.heard_until >= Some(moment)
+        self.current_as_of >= Some(moment)
     }
 }

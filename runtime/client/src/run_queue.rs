@@ -1,44 +1,47 @@
-//! Clients that wait for a turn, by their keys. Each stands in a line at most once.
+//! A first-in, first-out queue of the clients that wait for a turn. A client is in a queue at most once.
 
 use std::collections::VecDeque;
 use std::mem;
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(crate) struct RunQueue {
     keys: VecDeque<usize>,
-    /// By key.
-    is_waiting: Vec<bool>,
+    /// Indexed by a client's key.
+    is_queued: Vec<bool>,
 }
 
-impl Line {
-    pub(super) fn len(&self) -> usize {
+impl RunQueue {
+    pub(crate) fn len(&self) -> usize {
         self.keys.len()
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.keys.is_empty()
     }
 
-    /// A client that waits already keeps its place.
-    pub(super) fn join(&mut self, key: usize) {
-        self.is_waiting.resize(self.is_waiting.len().max(key + 1), false);
-        if !mem::replace(&mut self.is_waiting[key], true) {
+    /// A client that is queued already keeps its place.
+    pub(crate) fn push(&mut self, key: usize) {
+        self.is_queued.resize(self.is_queued.len().max(key + 1), false);
+        if !mem::replace(&mut self.is_queued[key], true) {
             self.keys.push_back(key);
         }
     }
 
-    pub(super) fn leave(&mut self, key: usize) {
-        if self.is_waiting.get_mut(key).is_some_and(mem::take) {
+    pub(crate) fn remove(&mut self, key: usize) {
+        if self.is_queued.get(key) == Some(&true) {
+            self.is_queued[key] = false;
             self.keys.retain(|&other| other != key);
         }
     }
 
-    pub(super) fn next(&mut self) -> Option<usize> {
-        self.keys.pop_front().inspect(|&key| self.is_waiting[key] = false)
+    pub(crate) fn pop(&mut self) -> Option<usize> {
+        let key = self.keys.pop_front()?;
+        self.is_queued[key] = false;
+        Some(key)
     }
 
-    /// Sends the first to the back.
-    pub(super) fn rotate(&mut self) {
+    /// Moves the first client to the back.
+    pub(crate) fn rotate(&mut self) {
         self.keys.rotate_left(self.keys.len().min(1));
     }
 }

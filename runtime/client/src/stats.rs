@@ -1,4 +1,6 @@
-//! What the workers count. Each number has one writer, so counting takes no lock and no atomic addition.
+//! What the workers count, for metrics and for `paddock status`.
+//!
+//! Each number is written by one worker only, so counting takes neither a lock nor an atomic read-modify-write.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,16 +16,17 @@ use prometheus_client::encoding::DescriptorEncoder;
 const BUCKETS: usize = Latencies::BUCKETS;
 
 #[derive(Debug)]
-pub(super) struct Stats {
+pub(crate) struct Stats {
     workers: Vec<Arc<WorkerStats>>,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct WorkerStats {
-    kinds: [KindStats; Kind::ALL.len()],
-    pub(super) turns: Count,
-    pub(super) gave_way: Count,
-    pub(super) open_disks: Count,
+pub(crate) struct WorkerStats {
+    kinds: [KindStats; IoKind::ALL.len()],
+    pub(crate) turns: Count,
+    /// Requests of busy disks that were throttled in favour of quiet disks.
+    pub(crate) gave_way: Count,
+    pub(crate) open_disks: Count,
     clients: Count,
     held_bytes: Count,
 }
@@ -38,29 +41,37 @@ struct KindStats {
 
 /// One reading of a worker's counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Totals {
-    /// Operations and bytes. Zeroing counts as writing, and block status as reading.
-    pub(super) reads: (u64, u64),
-    pub(super) writes: (u64, u64),
-    pub(super) latencies: [u64; BUCKETS],
+pub(crate) struct Totals {
+    /// Includes block status.
+    pub(crate) reads: Total,
+    /// Includes zeroing.
+    pub(crate) writes: Total,
+    pub(crate) latencies: [u64; BUCKETS],
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Total {
+    pub(crate) operations: u64,
+    pub(crate) bytes: u64,
+}
+
+/// A number with one writer and any number of readers.
 #[derive(Debug, Default)]
-pub(super) struct Count(AtomicU64);
+pub(crate) struct Count(AtomicU64);
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Kind {
+pub(crate) enum IoKind {
     Read,
     Write,
     Zero,
     Status,
 }
 
-impl Kind {
+impl IoKind {
     const ALL: [(Self, &str); 4] =
         [(Self::Read, "read"), (Self::Write, "write"), (Self::Zero, "zero"), (Self::Status, "status")];
 
-    pub(super) fn of(io: &Io) -> Self {
+    pub(crate) fn of(io: &Io) -> Self {
         match io {
             Io::Read { .. } => Self::Read,
             Io::Write { .. } => Self::Write,
@@ -71,21 +82,21 @@ impl Kind {
 }
 
 impl Count {
-    pub(super) fn get(&self) -> u64 {
+    pub(crate) fn get(&self) -> u64 {
         self.0.load(Relaxed)
     }
 
-    pub(super) fn add(&self, amount: u64) {
+    pub(crate) fn add(&self, amount: u64) {
         self.0.store(self.get() + amount, Relaxed);
     }
 
-    pub(super) fn set(&self, value: u64) {
+    pub(crate) fn set(&self, value: u64) {
         self.0.store(value, Relaxed);
     }
 }
 
 impl WorkerStats {
-    pub(super) fn record(&self, kind: Kind, bytes: u32, latency: Duration, succeeded: bool) {
+    pub(crate) fn record(&self, kind: IoKind, bytes: u32, latency: Duration, succeeded: bool) {
         let stats = &self.kinds[kind as usize];
         let micros = u64::try_from(latency.as_micros()).expect("a clock reading fits");
         stats.buckets[Latencies::bucket_of(micros)].add(1);
@@ -93,21 +104,21 @@ impl WorkerStats {
         if succeeded { stats.bytes.add(bytes.into()) } else { stats.errors.add(1) }
     }
 
-    pub(super) fn note(&self, clients: usize, open_disks: usize, held_bytes: usize) {
+    pub(crate) fn set_gauges(&self, clients: usize, open_disks: usize, held_bytes: usize) {
         self.clients.set(clients as u64);
         self.open_disks.set(open_disks as u64);
         self.held_bytes.set(held_bytes as u64);
     }
 
-    pub(super) fn totals(&self) -> Totals {
-        let sum = |kinds: [Kind; 2]| {
+    pub(crate) fn totals(&self) -> Totals {
+        let sum = |kinds: [IoKind; 2]| {
             let kinds = kinds.map(|kind| &self.kinds[kind as usize]);
             let operations = kinds.iter().flat_map(|kind| &kind.buckets).map(Count::get).sum();
-            (operations, kinds.iter().map(|kind| kind.bytes.get()).sum())
+            Total { operations, bytes: kinds.iter().map(|kind| kind.bytes.get()).sum() }
         };
         Totals {
-            reads: sum([Kind::Read, Kind::Status]),
-            writes: sum([Kind::Write, Kind::Zero]),
+            reads: sum([IoKind::Read, IoKind::Status]),
+            writes: sum([IoKind::Write, IoKind::Zero]),
             latencies: std::array::from_fn(|it| self.kinds.iter().map(|kind| kind.buckets[it].get()).sum()),
         }
     }
@@ -118,15 +129,15 @@ impl WorkerStats {
 }
 
 impl Stats {
-    pub(super) fn new(workers: usize) -> Self {
+    pub(crate) fn new(workers: usize) -> Self {
         Self { workers: (0..workers).map(|_| Arc::default()).collect() }
     }
 
-    pub(super) fn worker(&self, index: usize) -> &Arc<WorkerStats> {
+    pub(crate) fn worker(&self, index: usize) -> &Arc<WorkerStats> {
         &self.workers[index]
     }
 
-    fn sum(&self, kind: Kind, count: impl Fn(&KindStats) -> &Count) -> u64 {
+    fn sum(&self, kind: IoKind, count: impl Fn(&KindStats) -> &Count) -> u64 {
         self.workers.iter().map(|worker| count(&worker.kinds[kind as usize]).get()).sum()
     }
 
@@ -134,7 +145,7 @@ impl Stats {
         let end = |bucket| {
             if bucket + 1 < BUCKETS { Latencies::end_of(bucket).as_secs_f64() } else { f64::INFINITY }
         };
-        let latencies = Kind::ALL.map(|(kind, name)| {
+        let latencies = IoKind::ALL.map(|(kind, name)| {
             let buckets = (0..BUCKETS).map(|it| (end(it), self.sum(kind, |stats| &stats.buckets[it])));
             (name, Duration::from_micros(self.sum(kind, |stats| &stats.micros)), buckets.collect())
         });
@@ -146,8 +157,8 @@ impl Stats {
         )
     }
 
-    fn by_kind(&self, count: fn(&KindStats) -> &Count) -> [(&'static str, u64); Kind::ALL.len()] {
-        Kind::ALL.map(|(kind, name)| (name, self.sum(kind, count)))
+    fn by_kind(&self, count: fn(&KindStats) -> &Count) -> [(&'static str, u64); IoKind::ALL.len()] {
+        IoKind::ALL.map(|(kind, name)| (name, self.sum(kind, count)))
     }
 
     /// Leaves out the workers that never started.
@@ -171,9 +182,9 @@ impl Collector for Stats {
         out.counters("gateway_requests", "Requests answered", "worker", each(WorkerStats::operations))?;
         let help = "Requests of busy disks that gave way to quiet ones";
         out.counters("gateway_gave_way", help, "worker", each(|it| it.gave_way.get()))?;
-        out.counters("gateway_turns", "Rounds of the event loop", "worker", each(|it| it.turns.get()))?;
+        out.counters("gateway_turns", "Turns of the event loop", "worker", each(|it| it.turns.get()))?;
         out.gauges("gateway_disks", "Disks with a client", "worker", each(|it| it.open_disks.get()))?;
         out.gauges("gateway_clients", "Connections to disks", "worker", each(|it| it.clients.get()))?;
-        out.gauges("gateway_held_bytes", "Memory lent to requests", "worker", each(|it| it.held_bytes.get()))
+        out.gauges("gateway_held_bytes", "Memory held by requests", "worker", each(|it| it.held_bytes.get()))
     }
 }

@@ -1,60 +1,63 @@
-//! Turns a worker's running totals into the [`Traffic`] of one short window after another.
+//! Turns a worker's running totals into the [`Traffic`] of successive short windows, which heartbeats carry to
+//! `paddock status` and the web page.
 
 use std::time::Duration;
 
 use paddock_membership::{Latencies, Rate, State, Traffic};
 use paddock_types::Time;
 
-use super::stats::Totals;
+use crate::stats::{Total, Totals};
 
-/// Longer than a heartbeat and than the web page's refresh, so that every window is seen.
-const LENGTH: Duration = Duration::from_secs(2);
-/// A request that is younger than this is merely being served.
-const NOTABLE_WAIT: Duration = Duration::from_secs(1);
+/// Longer than the heartbeat interval and the web page's refresh interval, so that every window is seen.
+const WINDOW_LENGTH: Duration = Duration::from_secs(2);
+/// A disk is reported as waiting only once one of its requests is this old.
+const MIN_REPORTED_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Window {
+pub(crate) struct TrafficWindow {
     /// When the open window began. An idle worker has none, and so needs no timer.
     began: Option<Time>,
+    /// The totals when the last window ended.
     totals: Totals,
     latest: Option<Traffic>,
 }
 
-/// What one disk has done since it was last asked.
-pub(super) struct Activity<'a> {
-    pub(super) disk: &'a str,
-    pub(super) operations: u64,
-    pub(super) longest_wait: Duration,
+/// What one disk has done in one window.
+pub(crate) struct DiskActivity<'a> {
+    pub(crate) disk: &'a str,
+    pub(crate) operations: u64,
+    /// The age of the disk's oldest request in flight.
+    pub(crate) longest_wait: Duration,
 }
 
-impl Window {
+impl TrafficWindow {
     /// `None` while the guests are idle.
-    pub(super) fn latest(&self) -> Option<Traffic> {
+    pub(crate) fn latest(&self) -> Option<Traffic> {
         self.latest
     }
 
-    pub(super) fn deadline(&self) -> Time {
-        self.began.map_or(Time::NEVER, |began| began + LENGTH)
+    pub(crate) fn deadline(&self) -> Time {
+        self.began.map_or(Time::NEVER, |began| began + WINDOW_LENGTH)
     }
 
-    pub(super) fn wake(&mut self, now: Time) {
+    pub(crate) fn ensure_open(&mut self, now: Time) {
         self.began.get_or_insert(now);
     }
 
     /// Ends the window, and begins the next unless nothing at all has happened.
-    pub(super) fn close(&mut self, now: Time, totals: Totals, disks: &[Activity<'_>], state: &State) {
+    pub(crate) fn close(&mut self, now: Time, totals: Totals, disks: &[DiskActivity<'_>], state: &State) {
         let millis = self.began.map_or(1, |began| (now - began).as_millis().max(1));
         let per_second =
             |count: u64| (u128::from(count) * 1000).div_ceil(millis).try_into().unwrap_or(u64::MAX);
-        let rate = |now: (u64, u64), then: (u64, u64)| Rate {
-            operations_per_second: per_second(now.0 - then.0),
-            bytes_per_second: per_second(now.1 - then.1),
+        let rate = |now: Total, then: Total| Rate {
+            operations_per_second: per_second(now.operations - then.operations),
+            bytes_per_second: per_second(now.bytes - then.bytes),
         };
-        let score = |activity: &Activity<'_>, score: u128| {
+        let score = |activity: &DiskActivity<'_>, score: u128| {
             Some((state.disk_named(activity.disk)?.id, score.try_into().unwrap_or(u32::MAX)))
         };
         let answered = |bucket: usize| totals.latencies[bucket] - self.totals.latencies[bucket];
-        let waiting = disks.iter().filter(|it| it.longest_wait >= NOTABLE_WAIT);
+        let waiting = disks.iter().filter(|it| it.longest_wait >= MIN_REPORTED_WAIT);
         let traffic = Traffic {
             reads: rate(totals.reads, self.totals.reads),
             writes: rate(totals.writes, self.totals.writes),

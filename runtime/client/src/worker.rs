@@ -1,59 +1,59 @@
-//! One thread's event loop over its clients, its gateway core and its own links to the nodes.
+//! One worker thread: an event loop over its clients, its gateway core and its own links to the nodes.
 //!
-//! A turn reads all that is ready, runs the core, and then writes once to each socket, so the busier
-//! the worker is, the more each system call carries.
+//! A turn reads all that is ready, runs the core, and then writes once to each socket. So the busier the
+//! worker is, the more requests each system call carries.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use paddock_event_loop::{Mailbox, Stopwatch, Subscription};
+use paddock_event_loop::{Clock, Mailbox, Stopwatch, Subscription};
 use paddock_gateway::{Gateway, Tuning};
-use paddock_membership::{ClientIdentity, GatewayReport};
-use paddock_net::{LinkEvent, Links};
+use paddock_membership::GatewayReport;
+use paddock_net::{Lane, LinkEvent, Links};
 use paddock_process::{BackgroundJob, GatewayEffect};
-use paddock_types::Time;
 use paddock_wire::Reply;
 
-use super::GatewayConfig;
-use super::clients::Clients;
-use super::front::Applicant;
-use super::neighbours::Neighbours;
-use super::polling::Polling;
-use super::stats::WorkerStats;
-use super::window::Window;
-use crate::Handle;
+use crate::clients::Clients;
+use crate::polling::Polling;
+use crate::quiet_times::QuietTimes;
+use crate::stats::WorkerStats;
+use crate::traffic::TrafficWindow;
+use crate::{ClientIdentity, Environment, PendingClient, Settings, Time, View};
 
-/// Clients have the tokens below this, and links those above.
-const MAIL: Token = Token(Links::FIRST_TOKEN.0 - 1);
-const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// Clients have the tokens below this one, and links those above it.
+const MAILBOX: Token = Token(Links::FIRST_TOKEN.0 - 1);
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+/// Long, so that a guest that wakes after a pause does not have to wait for TLS handshakes.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-pub(super) struct Worker {
+pub(crate) struct Worker {
     index: usize,
     poll: Poll,
+    clock: Clock,
     core: Gateway,
     clients: Clients,
     links: Links,
-    neighbours: Neighbours,
-    mailbox: Arc<Mailbox<Mail>>,
-    handle: Handle,
+    quiet_times: QuietTimes,
+    mailbox: Arc<Mailbox<Command>>,
+    environment: Arc<dyn Environment>,
     stats: Arc<WorkerStats>,
-    /// When the heartbeat is next told what has happened. Never, while nothing has.
+    /// When statistics are next reported for the heartbeat. Never while the worker is idle, so that it can sleep.
     report_at: Time,
-    window: Window,
+    traffic: TrafficWindow,
     views: Subscription,
-    stopwatch: Arc<Stopwatch>,
 }
 
-pub(super) enum Mail {
-    Arrival {
+/// What other threads ask of a worker.
+pub(crate) enum Command {
+    Open {
         name: String,
-        applicant: Box<dyn Applicant>,
+        client: Box<dyn PendingClient>,
     },
     Job(BackgroundJob),
-    /// A client of this export has ended without a connection to close.
-    Exited {
+    /// The process of one of this export's clients has ended, and had no connection whose close would say so.
+    ClientExited {
         name: String,
         client: ClientIdentity,
     },
@@ -61,103 +61,103 @@ pub(super) enum Mail {
 }
 
 impl Worker {
-    pub(super) fn new(
+    pub(crate) fn new(
         index: usize,
-        handle: Handle,
-        config: &GatewayConfig,
-        neighbours: Neighbours,
+        environment: Arc<dyn Environment>,
+        settings: Settings,
+        quiet_times: QuietTimes,
         stats: Arc<WorkerStats>,
-    ) -> io::Result<(Self, Arc<Mailbox<Mail>>)> {
+    ) -> io::Result<(Self, Arc<Mailbox<Command>>)> {
         let poll = Poll::new()?;
-        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAIL)?);
-        let bell = mailbox.clone();
+        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAILBOX)?);
+        let waker = mailbox.clone();
+        let links = Links::new(environment.endpoint().clone(), Lane::Data, poll.registry())?;
         let worker = Self {
             index,
-            views: handle.subscribe(move || bell.wake()),
-            core: Gateway::new(handle.attachment(), handle.view(), Tuning::default()),
-            clients: Clients::new(poll.registry().try_clone()?, config.reconnect_on_growth, stats.clone()),
-            links: handle.data_links(poll.registry())?,
+            clock: environment.clock(),
+            views: environment.views().subscribe(move || waker.wake()),
+            core: Gateway::new(environment.attachment(), latest_view(&*environment), Tuning::default()),
+            clients: Clients::new(poll.registry().try_clone()?, settings.reconnect_on_growth, stats.clone()),
+            links: links.closing_idle_after(LINK_IDLE_TIMEOUT),
             report_at: Time::NEVER,
-            window: Window::default(),
-            stopwatch: handle.0.watch_worker(),
+            traffic: TrafficWindow::default(),
             poll,
-            neighbours,
+            quiet_times,
             mailbox: mailbox.clone(),
-            handle,
+            environment,
             stats,
         };
         Ok((worker, mailbox))
     }
 
-    /// Returns once it was asked to stop and every disk is detached.
-    pub(super) fn run(mut self) {
+    /// Returns once the worker has been asked to stop and every disk is detached.
+    pub(crate) fn run(mut self, stopwatch: &Stopwatch) {
         let mut events = Events::with_capacity(1024);
         let mut polling = Polling::default();
         while !(self.clients.have_stopped() && self.core.is_idle()) {
             let (timeout, requests) = (self.timeout(), self.clients.requests());
-            let now = polling.wait(self.handle.clock(), &mut self.poll, &mut events, timeout, requests);
-            self.stopwatch.start(now);
+            let now = polling.wait(self.clock, &mut self.poll, &mut events, timeout, requests);
+            stopwatch.start(now);
             self.turn(now, &events);
-            self.stopwatch.stop();
+            stopwatch.stop();
         }
     }
 
     fn timeout(&self) -> Option<Duration> {
-        let now = self.handle.now();
         let deadline = self
             .core
             .deadline()
-            .min(self.clients.deadline(now))
+            .min(self.clients.deadline(self.clock.now()))
             .min(self.report_at)
-            .min(self.window.deadline());
-        self.handle.clock().timeout(deadline, self.links.timeout())
+            .min(self.traffic.deadline());
+        self.clock.timeout(deadline, self.links.timeout())
     }
 
     fn turn(&mut self, now: Time, events: &Events) {
         self.stats.turns.add(1);
-        self.neighbours.exchange(&mut self.core);
-        let mut has_mail = false;
+        self.quiet_times.exchange(&mut self.core);
+        let mut has_commands = false;
         for event in events {
-            if event.token() == MAIL {
-                has_mail = true;
+            if event.token() == MAILBOX {
+                has_commands = true;
             } else if !self.links.ready(event) {
-                self.clients.notice(now, &mut self.core, event);
+                self.clients.on_event(now, &mut self.core, event);
             }
         }
-        if has_mail {
-            self.read_mail(now);
+        if has_commands {
+            self.read_mailbox(now);
         }
-        // Replies come before the core's timers, so that a worker that was held up does not blame the nodes.
+        // Replies are read before the core's timers run. Otherwise a worker that was descheduled for a while
+        // would time out nodes whose replies are waiting in its sockets.
         self.read_links(now);
         self.run_core(now);
         if self.core.is_giving_way() {
-            // A quiet disk's answer must not wait until its neighbour's next requests have gone to every node.
+            // A quiet disk's reply must not wait until a busy disk's next requests have gone to every node.
             self.clients.send(now, &mut self.core);
         }
         self.clients.receive(now, &mut self.core);
         self.run_core(now);
         self.links.flush();
         self.clients.send(now, &mut self.core);
-        // A client may have left, which starts a detach.
+        // Sending may have found that a client has left, which starts a detach.
         self.run_core(now);
         self.report(now);
     }
 
-    fn read_mail(&mut self, now: Time) {
-        let mail = self.mailbox.take();
-        // Looked for after the mail was taken, the view knows every disk that a client was let in for.
+    fn read_mailbox(&mut self, now: Time) {
+        let commands = self.mailbox.take();
+        // The view is read after the commands, so it is at least as new as the view in which a front end
+        // found the disk that it asks to open.
         if let Some(view) = self.views.changed() {
             self.core.install(now, view.clone());
-            self.clients.follow(now, &mut self.core, &view);
+            self.clients.announce_growth(now, &mut self.core, &view);
         }
-        for mail in mail {
-            match mail {
-                Mail::Arrival { name, applicant } => {
-                    self.clients.arrive(now, &mut self.core, name, applicant)
-                }
-                Mail::Job(job) => job.start(now, &mut self.core),
-                Mail::Exited { name, client } => self.core.client_exited(now, &name, client),
-                Mail::Stop => self.clients.stop(now, &mut self.core),
+        for command in commands {
+            match command {
+                Command::Open { name, client } => self.clients.open(now, &mut self.core, name, client),
+                Command::Job(job) => job.start(now, &mut self.core),
+                Command::ClientExited { name, client } => self.core.client_exited(now, &name, client),
+                Command::Stop => self.clients.stop(now, &mut self.core),
             }
         }
     }
@@ -187,33 +187,31 @@ impl Worker {
                     self.clients.opened(now, &mut self.core, client, result)
                 }
                 GatewayEffect::Doubt { client, raised_by } => {
-                    self.clients.doubt(now, &mut self.core, client, raised_by)
+                    self.clients.start_probing(now, &mut self.core, client, raised_by)
                 }
-                GatewayEffect::ToControl(request) => self.handle.ask_control(request),
+                GatewayEffect::ToControl(request) => self.environment.request(request),
             }
         }
     }
 
     fn report(&mut self, now: Time) {
-        if now >= self.window.deadline() {
-            self.window.close(
-                now,
-                self.stats.totals(),
-                &self.clients.take_activity(now),
-                &self.handle.view(),
-            );
+        if now >= self.traffic.deadline() {
+            let view = latest_view(&*self.environment);
+            self.traffic.close(now, self.stats.totals(), &self.clients.take_activity(now), &view);
         } else if self.clients.requests() > 0 {
-            self.window.wake(now);
+            self.traffic.ensure_open(now);
         }
         if now >= self.report_at {
             self.stats.gave_way.set(self.core.gave_way());
-            self.handle.report_gateway(
-                self.index,
-                GatewayReport { traffic: self.window.latest(), ..self.core.report() },
-            );
+            let report = GatewayReport { traffic: self.traffic.latest(), ..self.core.report() };
+            self.environment.report(self.index, report);
             self.report_at = Time::NEVER;
         } else {
-            self.report_at = self.report_at.min(now + REPORT_EVERY);
+            self.report_at = self.report_at.min(now + REPORT_INTERVAL);
         }
     }
+}
+
+pub(crate) fn latest_view(environment: &dyn Environment) -> Arc<View> {
+    environment.views().latest().expect("a pool is made after the first view")
 }

@@ -1,17 +1,15 @@
 //! What the gateways and the admin API may ask of the process that they run in.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use hyper::http::request::Parts;
-use mio::Registry;
 use paddock_consensus::QuorumStatus;
 use paddock_credentials::{Authority, Identity, Usher};
 use paddock_event_loop::Subscription;
 use paddock_membership::{Attachment, EpochRecord, Event, GatewayReport, Outcome, ProposalId, View};
-use paddock_net::{Directory, Lane, Links};
+use paddock_net::Directory;
 use paddock_process::{ControlRequest, ToControl};
 use paddock_replica::ScrubProgress;
 use paddock_types::{Epoch, GatewayId, Position, Time};
@@ -20,9 +18,6 @@ use tokio::sync::oneshot;
 use crate::Clock;
 use crate::pages::{Origin, PageFuture};
 use crate::shared::{ControlMail, DataMail, Shared};
-
-/// A guest that wakes after a pause should not have to wait for handshakes.
-const GATEWAY_IDLE_LIMIT: Duration = Duration::from_secs(600);
 
 /// One exists only once the process has a view. No method blocks.
 #[derive(Clone)]
@@ -74,12 +69,6 @@ impl Handle {
     /// `wake` is called whenever [`Subscription::changed`] has something new, and once at the start.
     pub(crate) fn subscribe(&self, wake: impl Fn() + Send + Sync + 'static) -> Subscription {
         self.0.views.subscribe(wake)
-    }
-
-    /// A gateway worker's own links to the nodes.
-    pub(crate) fn data_links(&self, registry: &Registry) -> io::Result<Links> {
-        let links = Links::new(Arc::clone(&self.0.endpoint), Lane::Data, registry)?;
-        Ok(links.closing_idle_after(GATEWAY_IDLE_LIMIT))
     }
 
     /// Passes on what a gateway's machine asks of the control thread.

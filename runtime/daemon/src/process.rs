@@ -239,7 +239,7 @@ impl<'a> Process<'a> {
                 admin,
                 announce(handle),
                 gateways.start_background_jobs(handle),
-                gateways.watch_exits(handle),
+                gateways.watch_exits(),
                 systemd::feed_watchdog(|| handle.0.longest_turn())
             );
             std::future::pending().await

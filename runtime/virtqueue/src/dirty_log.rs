@@ -11,13 +11,13 @@ const PAGE_BYTES: u64 = 4096;
 #[derive(Default)]
 pub struct DirtyLog {
     pub bits: Option<Arc<MmapRegion>>,
-    pub is_wanted: bool,
+    pub is_enabled: bool,
 }
 
 impl DirtyLog {
     /// Call this after writing. Each range is a start and a length in bytes.
     pub(crate) fn watermark(&self, ranges: impl IntoIterator<Item = (GuestAddress, u32)>) {
-        let Some(bits) = self.bits.as_ref().filter(|_| self.is_wanted) else { return };
+        let Some(bits) = self.bits.as_ref().filter(|_| self.is_enabled) else { return };
         for (GuestAddress(start), bytes) in ranges {
             for page in start / PAGE_BYTES..start.saturating_add(bytes.into()).div_ceil(PAGE_BYTES) {
                 // The hypervisor makes the log long enough for all memory that it has shared.

@@ -3,7 +3,7 @@
 //! The guest can change that memory at any time, so each byte is read once and nothing is trusted twice.
 
 use paddock_gateway::{Export, Io, IoError, Outcome};
-use paddock_nbd::{Demand, MAX_PAYLOAD_BYTES};
+use paddock_types::{MAX_REQUEST_BYTES, RequestCost};
 use virtio_bindings::virtio_blk::*;
 
 use crate::QueueError;
@@ -67,14 +67,16 @@ impl Request {
         self.chain.head
     }
 
-    pub fn demand(&self) -> Demand {
-        let mut demand = match self.wish {
-            Wish::Read { length, .. } | Wish::Write { length, .. } => Demand::of_data(length.min(PART_BYTES)),
-            Wish::Zero { length, .. } => Demand::of_stamps(length),
-            Wish::Serial | Wish::Settled(_) => Demand::NOTHING,
+    pub fn cost(&self) -> RequestCost {
+        let mut cost = match self.wish {
+            Wish::Read { length, .. } | Wish::Write { length, .. } => {
+                RequestCost::of_data(length.min(PART_BYTES))
+            }
+            Wish::Zero { length, .. } => RequestCost::of_range(length),
+            Wish::Serial | Wish::Settled(_) => RequestCost::NO_IO,
         };
-        demand.memory_bytes += self.chain.descriptors() * DESCRIPTOR_BYTES;
-        demand
+        cost.memory_bytes += self.chain.descriptors() * DESCRIPTOR_BYTES;
+        cost
     }
 
     /// `name` is the disk's, which the guest sees as its serial number.
@@ -149,7 +151,7 @@ impl Wish {
             let fits = (1..=limit).contains(&bytes) && offset.checked_add(bytes)? <= export.size;
             Some((offset, u32::try_from(bytes).ok().filter(|_| fits)?))
         };
-        let data = |bytes: u64| place(sector, bytes, MAX_PAYLOAD_BYTES.into());
+        let data = |bytes: u64| place(sector, bytes, MAX_REQUEST_BYTES.into());
         let wish = match u32::from_le_bytes(kind) {
             VIRTIO_BLK_T_IN => data(room_bytes).map(|(offset, length)| Self::Read { offset, length }),
             // The core would refuse these too, but only after the data had been copied.

@@ -58,9 +58,9 @@ fn serve(terms: Terms, mut stream: &[u8], longest_piece: usize, rng: &mut StdRng
     let mut transmission = Transmission::new(terms);
     let (mut commands, mut sent, mut held, mut last_demand) = (Vec::new(), Vec::new(), 0, 0);
     loop {
-        let in_place = transmission.payload_room().len().min(stream.len()).min(rng.random_range(0..8));
+        let in_place = transmission.payload_buffer().len().min(stream.len()).min(rng.random_range(0..8));
         if in_place > 0 {
-            transmission.payload_room()[..in_place].copy_from_slice(stream.split_off(..in_place).unwrap());
+            transmission.payload_buffer()[..in_place].copy_from_slice(stream.split_off(..in_place).unwrap());
             transmission.payload_received(in_place);
         }
         let mut piece = &stream[..stream.len().min(rng.random_range(1..=longest_piece))];

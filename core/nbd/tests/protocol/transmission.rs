@@ -87,7 +87,7 @@ fn a_write_takes_nothing_until_it_is_admitted() {
     let bytes = [request(WRITE, 0, 1, 0, 4), b"data".to_vec()].concat();
     let mut input = &bytes[..];
     assert_eq!(transmission.decode(&mut input, |_| false), Ok(Step::Deferred));
-    assert_eq!((input, transmission.payload_room().len()), (&b"data"[..], 0));
+    assert_eq!((input, transmission.payload_buffer().len()), (&b"data"[..], 0));
     assert!(matches!(transmission.decode(&mut input, |_| true), Ok(Step::Command(..))));
 }
 

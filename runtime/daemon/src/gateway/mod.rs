@@ -1,112 +1,94 @@
-//! The gateway's threads, alone or inside a node.
+//! Assembles a gateway, alone or inside a node, from the client library and the configured front ends.
 //!
-//! A lobby thread runs handshakes. Each disk then belongs to one worker, which does everything for it in
-//! one event loop: its clients' sockets, the gateway core and the links to the nodes. No operation
-//! crosses a thread.
+//! The libraries leave process-wide decisions to this module: the limit on open files, and what a panic leads to.
 
-mod admission;
-mod clients;
 mod config;
-mod crew;
-mod desk;
-mod exits;
-mod front;
-mod identity;
-mod line;
-mod listener;
-mod nbd;
-mod neighbours;
-mod open_disks;
-mod polling;
-mod stats;
-mod vhost;
-mod window;
-mod worker;
+mod environment;
 
 use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::process;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use mio::{Events, Poll};
-use paddock_process::BackgroundJob;
+use paddock_client::WorkerPool;
+pub use paddock_frontend_nbd::Tls as NbdTls;
 use paddock_types::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use self::config::{GatewayConfig, GatewayError, NbdTls};
-use self::crew::Crew;
-use self::nbd::{Listeners, Lobby};
-use self::vhost::Folder;
+pub use self::config::GatewayConfig;
+use self::environment::DaemonEnvironment;
 use crate::Handle;
 
 /// The running gateway. It has no thread unless it listens, and no worker until a disk is opened.
 pub(crate) struct Gateways {
-    crew: Arc<Crew>,
-    entrances: Vec<Entrance>,
+    pool: Arc<WorkerPool>,
+    servers: Vec<ServerThread>,
 }
 
-/// A thread that lets clients in.
-struct Entrance {
-    close: Box<dyn FnOnce() + Send>,
+/// The thread on which a front end accepts its clients.
+struct ServerThread {
+    stop: Box<dyn FnOnce() + Send>,
     thread: JoinHandle<()>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(transparent)]
+    Nbd(#[from] paddock_frontend_nbd::StartError),
+    #[error(transparent)]
+    Vhost(#[from] paddock_frontend_vhost::StartError),
+    #[error("cannot start the gateway's threads: {0}")]
+    Start(#[from] io::Error),
 }
 
 impl Gateways {
     pub(crate) fn start(config: &GatewayConfig, handle: &Handle) -> Result<Self, GatewayError> {
         raise_file_limit();
-        let crew = Arc::new(Crew::new(handle.clone(), config));
-        let mut entrances = Vec::new();
-        if let Some(listeners) = Listeners::bind(config)? {
-            let lobby = Lobby::new(listeners, handle.clone(), crew.clone())?;
-            entrances
-                .push(Entrance { close: lobby.closer(), thread: spawn("nbd-lobby".into(), || lobby.run())? });
+        let pool = Arc::new(WorkerPool::new(Arc::new(DaemonEnvironment(handle.clone())), config.pool()));
+        handle.metrics().register_collector(pool.metrics());
+        let mut servers = Vec::new();
+        if let Some(server) = paddock_frontend_nbd::Server::bind(&config.nbd(), pool.clone())? {
+            let stopper = server.stopper();
+            let thread = spawn("nbd-server".into(), || server.run())?;
+            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
         }
-        if let Some(path) = &config.vhost_folder {
-            let folder = Folder::open(path, crew.clone())?;
-            entrances.push(Entrance {
-                close: folder.closer(),
-                thread: spawn("vhost-folder".into(), || folder.run())?,
-            });
+        if let Some(folder) = &config.vhost_folder {
+            let server = paddock_frontend_vhost::Server::bind(folder, pool.clone())?;
+            let stopper = server.stopper();
+            let thread = spawn("vhost-server".into(), || server.run())?;
+            servers.push(ServerThread { stop: Box::new(|| stopper.stop()), thread });
         }
-        Ok(Self { crew, entrances })
+        Ok(Self { pool, servers })
     }
 
-    /// Hands the workers each disk that needs background jobs, has no guest, and falls to this node, and each
-    /// coalesce, flattening or reconciliation that falls to it. Never returns.
+    /// Runs the background jobs that fall to this process, if it is a node. Never returns.
     pub(crate) async fn start_background_jobs(&self, handle: &Handle) {
-        let node = NodeId::of(&handle.0.name);
-        let mut view = handle.view();
-        loop {
-            for job in BackgroundJob::due_at(node, &view) {
-                self.crew.start_job(job);
-            }
-            view = handle.0.views.reach(view.position().next()).await;
-        }
+        self.pool.run_background_jobs(NodeId::of(handle.name())).await;
     }
 
-    /// Never returns.
-    pub(crate) async fn watch_exits(&self, handle: &Handle) {
-        exits::watch(&self.crew, handle).await;
+    /// Releases the disks of clients that exit without a connection. Never returns.
+    pub(crate) async fn watch_exits(&self) {
+        self.pool.watch_client_exits().await;
     }
 
-    /// Finishes the I/O in flight, hangs up and detaches every disk. What is not done by the deadline
+    /// Finishes the I/O in flight, hangs up and detaches every disk. A disk that is still attached at the deadline
     /// is left as a crash would leave it, which costs a consistency check (unclean-disk rule) and nothing else.
     pub(crate) fn stop(self, deadline: Instant) {
-        for Entrance { close, thread } in self.entrances {
-            close();
+        for ServerThread { stop, thread } in self.servers {
+            stop();
             thread.join().expect("a panic stops the process");
         }
-        if !self.crew.stop(deadline) {
+        if !self.pool.stop(deadline) {
             tracing::warn!(
-                "stopping with disks still attached: they will be clean when they are next opened"
+                "stopping with disks still attached: each gets a consistency check when it is next attached"
             );
         }
     }
 }
 
-/// Each client takes a file, and the usual soft limit is 1,024.
+/// Each client takes a file descriptor, and the usual soft limit is only 1,024.
 fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
@@ -114,12 +96,9 @@ fn raise_file_limit() {
     }
 }
 
-/// A thread whose panic ends the process: its clients are better off reconnecting than waiting for good.
+/// Starts a thread whose panic ends the process. The thread's clients are better off reconnecting to a restarted
+/// gateway than waiting for ever.
 fn spawn(name: String, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     let run = || panic::catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| process::abort());
     thread::Builder::new().name(name).spawn(run)
-}
-
-fn wait(poll: &mut Poll, events: &mut Events, timeout: Option<Duration>) {
-    paddock_event_loop::wait(poll, events, timeout).expect("cannot wait for events");
 }

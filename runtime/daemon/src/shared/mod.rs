@@ -57,10 +57,8 @@ impl Shared {
         workers.iter().map(|worker| worker.busy_for(now)).fold(others, Duration::max)
     }
 
-    pub(crate) fn watch_worker(&self) -> Arc<Stopwatch> {
-        let stopwatch = Arc::new(Stopwatch::default());
-        self.workers.lock().expect("no replica panics").push(stopwatch.clone());
-        stopwatch
+    pub(crate) fn watch_worker(&self, stopwatch: Arc<Stopwatch>) {
+        self.workers.lock().expect("no replica panics").push(stopwatch);
     }
 
     pub(crate) fn readings(&self) -> MutexGuard<'_, Readings> {

@@ -1,4 +1,6 @@
-//! An NBD client with an open disk. While it is idle it holds no buffer.
+//! An NBD client with an open disk, in the protocol's transmission phase. It runs on the disk's worker.
+//!
+//! An idle connection holds no buffer, so a host can keep thousands open.
 
 use std::cell::RefCell;
 use std::io::{ErrorKind, IoSlice};
@@ -6,43 +8,54 @@ use std::mem;
 
 use bytes::Bytes;
 use mio::event::Event;
-use paddock_gateway::{Export, Io, IoError, Outcome};
+use paddock_client::{
+    ClientContext, Disconnect, Export, Frontend, Generation, Io, IoError, Outcome, ReceiveStatus, Time,
+};
 use paddock_nbd::{Answer, Command, Extent, Failure, Step, Tag, Transmission};
-use paddock_types::{Generation, Time};
 use smallvec::SmallVec;
 
-use super::probing::Probe;
-use super::socket::Socket;
-use crate::gateway::front::{Appetite, Front, Gone, Port};
+use crate::probe::Probe;
+use crate::socket::Socket;
 
-/// A connection's share of one turn: one read of this size, or of a large write's remainder.
+/// In one turn a connection gets one read of this size, or one of [`MAX_PAYLOAD_READ_BYTES`] for the rest of a
+/// large write.
 const READ_BYTES: usize = 64 << 10;
-const PAYLOAD_READ_BYTES: usize = 512 << 10;
-/// With less than this missing, it is cheaper to copy it and get the next requests in the same call.
-const IN_PLACE_BYTES: usize = 16 << 10;
-const PIECES_PER_WRITE: usize = 256;
+const MAX_PAYLOAD_READ_BYTES: usize = 512 << 10;
+/// The rest of a write is read straight into its own allocation if at least this much is missing. For less, it is
+/// cheaper to copy from the shared buffer, and get the next requests in the same system call.
+const MIN_IN_PLACE_BYTES: usize = 16 << 10;
+const MAX_PIECES_PER_WRITE: usize = 256;
 
 thread_local! {
     /// Shared by all the connections of a worker.
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
-pub(super) struct Connection {
+pub(crate) struct Connection {
     socket: Socket,
     transmission: Transmission,
-    /// What was read, but not admitted yet.
+    /// Bytes that were read from the socket, but follow a request that has not been admitted yet.
     backlog: Bytes,
-    deferred: bool,
-    /// Block status shows the changes since this generation, and not what is allocated.
+    input: Input,
+    /// If set, block status shows the changes since this generation instead of what is allocated.
     since: Option<Generation>,
-    /// The client will send no more, but may be waiting for its answers.
-    leaving: bool,
     payload_awaited_since: Option<Time>,
     reply_unread_since: Option<Time>,
 }
 
+/// Where the next request comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Input {
+    Socket,
+    /// The decoder or the backlog holds a request that has not been admitted. The socket is not read meanwhile,
+    /// which is what slows the client down.
+    Deferred,
+    /// The client will send no more, but may be waiting for its replies.
+    Ended,
+}
+
 impl Connection {
-    pub(super) fn new(
+    pub(crate) fn new(
         socket: Socket,
         transmission: Transmission,
         backlog: Vec<u8>,
@@ -52,50 +65,53 @@ impl Connection {
             since,
             socket,
             transmission,
-            deferred: !backlog.is_empty(),
+            input: if backlog.is_empty() { Input::Socket } else { Input::Deferred },
             backlog: backlog.into(),
-            leaving: false,
             payload_awaited_since: None,
             reply_unread_since: None,
         }
     }
 
-    fn read(&mut self, port: &mut dyn Port) -> Result<(), Gone> {
-        if self.transmission.missing_payload_bytes() >= IN_PLACE_BYTES {
-            let room = self.transmission.payload_room();
-            let share = room.len().min(PAYLOAD_READ_BYTES).min(port.turn_bytes());
-            let bytes = self.socket.read(&mut room[..share])?;
+    fn read(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
+        if self.transmission.missing_payload_bytes() >= MIN_IN_PLACE_BYTES {
+            let buffer = self.transmission.payload_buffer();
+            let length = buffer.len().min(MAX_PAYLOAD_READ_BYTES).min(context.max_copy_bytes());
+            let bytes = self.socket.read(&mut buffer[..length])?;
             self.transmission.payload_received(bytes);
-            return self.decode(&mut &[][..], port);
+            return self.decode(&mut &[][..], context);
         }
         BUFFER.with_borrow_mut(|buffer| {
             let bytes = self.socket.read(buffer)?;
             let mut input = &buffer[..bytes];
-            self.decode(&mut input, port)?;
+            self.decode(&mut input, context)?;
             self.backlog = Bytes::copy_from_slice(input);
             Ok(())
         })
     }
 
-    fn resume(&mut self, port: &mut dyn Port) -> Result<(), Gone> {
+    fn resume(&mut self, context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
         let backlog = mem::take(&mut self.backlog);
         let mut input = &backlog[..];
-        self.decode(&mut input, port)?;
+        self.decode(&mut input, context)?;
         self.backlog = backlog.slice_ref(input);
         Ok(())
     }
 
-    fn decode(&mut self, input: &mut &[u8], port: &mut dyn Port) -> Result<(), Gone> {
+    fn decode(&mut self, input: &mut &[u8], context: &mut ClientContext<'_>) -> Result<(), Disconnect> {
         loop {
-            match self.transmission.decode(input, |demand| port.admit(demand))? {
+            match self.transmission.decode(input, |cost| context.admit(cost)).map_err(Disconnect::protocol)? {
                 Step::Command(tag, command) => {
                     self.payload_awaited_since = None;
-                    port.submit(tag.0, as_io(command, self.since));
+                    context.submit(tag.0, as_io(command, self.since));
                 }
                 step => {
-                    (self.deferred, self.leaving) = (step == Step::Deferred, step == Step::Goodbye);
+                    self.input = match step {
+                        Step::Deferred => Input::Deferred,
+                        Step::Goodbye => Input::Ended,
+                        _ => Input::Socket,
+                    };
                     if self.transmission.missing_payload_bytes() > 0 {
-                        self.payload_awaited_since.get_or_insert(port.now());
+                        self.payload_awaited_since.get_or_insert(context.now());
                     }
                     return Ok(());
                 }
@@ -104,26 +120,26 @@ impl Connection {
     }
 }
 
-impl Front for Connection {
-    fn notice(&mut self, event: &Event) {
-        self.socket.notice(event);
+impl Frontend for Connection {
+    fn on_event(&mut self, event: &Event) {
+        self.socket.on_event(event);
     }
 
-    fn receive(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone> {
-        if self.deferred {
-            self.resume(port)?;
-        } else if self.socket.is_readable() && !self.leaving {
-            match self.read(port) {
-                Err(Gone::Socket(error)) if error.kind() == ErrorKind::UnexpectedEof => self.leaving = true,
+    fn receive(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect> {
+        if self.input == Input::Deferred {
+            self.resume(context)?;
+        } else if self.input == Input::Socket && self.socket.is_readable() {
+            match self.read(context) {
+                Err(Disconnect::Socket(error)) if error.kind() == ErrorKind::UnexpectedEof => {
+                    self.input = Input::Ended
+                }
                 other => other?,
             }
         }
-        Ok(if self.deferred {
-            Appetite::Deferred
-        } else if self.socket.is_readable() && !self.leaving {
-            Appetite::More
-        } else {
-            Appetite::Done
+        Ok(match self.input {
+            Input::Deferred => ReceiveStatus::Deferred,
+            Input::Socket if self.socket.is_readable() => ReceiveStatus::More,
+            Input::Socket | Input::Ended => ReceiveStatus::Idle,
         })
     }
 
@@ -133,31 +149,38 @@ impl Front for Connection {
             .map(|command| as_io(command, self.since))
     }
 
-    fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
-        let mut room = port.turn_bytes();
-        let unsent = self.transmission.unsent().take(PIECES_PER_WRITE).map_while(|piece| {
-            let part = (room > 0).then(|| &piece[..piece.len().min(room)])?;
-            room -= part.len();
-            Some(IoSlice::new(part))
-        });
-        let pieces: SmallVec<[IoSlice; 32]> = unsent.collect();
+    fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect> {
+        let mut allowed_bytes = context.max_copy_bytes();
+        let mut pieces = SmallVec::<[IoSlice; 32]>::new();
+        for piece in self.transmission.unsent().take(MAX_PIECES_PER_WRITE) {
+            if allowed_bytes == 0 {
+                break;
+            }
+            let part = &piece[..piece.len().min(allowed_bytes)];
+            allowed_bytes -= part.len();
+            pieces.push(IoSlice::new(part));
+        }
         let bytes = self.socket.write(&pieces)?;
         drop(pieces);
         let freed_bytes = self.transmission.sent(bytes);
-        port.release(freed_bytes);
-        self.socket.watch(port.registry())?;
+        context.release(freed_bytes);
+        self.socket.update_interest(context.registry())?;
 
         let (unsent, congested) = (self.transmission.unsent().next().is_some(), self.socket.is_congested());
-        let waited = self.reply_unread_since.filter(|_| freed_bytes == 0);
-        self.reply_unread_since = unsent.then(|| waited.unwrap_or(port.now()));
-        if self.leaving && self.transmission.is_idle() && !congested {
-            return Err(Gone::Left);
+        if !unsent {
+            self.reply_unread_since = None;
+        } else if freed_bytes > 0 || self.reply_unread_since.is_none() {
+            // Only a whole reply counts as progress, so a client cannot hold memory by reading a byte now and then.
+            self.reply_unread_since = Some(context.now());
+        }
+        if self.input == Input::Ended && self.transmission.is_idle() && !congested {
+            return Err(Disconnect::Left);
         }
         Ok(unsent && !congested)
     }
 
-    /// NBD names the size once, in the handshake.
-    fn announce(&mut self, _: Export) -> bool {
+    /// NBD states a disk's size only once, in the handshake.
+    fn announce_growth(&mut self, _: Export) -> bool {
         false
     }
 
@@ -166,19 +189,19 @@ impl Front for Connection {
     }
 
     fn has_closed(&self) -> bool {
-        self.leaving || (self.socket.has_hung_up() && !self.socket.is_broken())
+        self.input == Input::Ended || (self.socket.has_hung_up() && !self.socket.is_broken())
     }
 
     fn start_probing(&mut self) -> bool {
         self.socket.start_probing()
     }
 
-    fn probe(&mut self, expects_reply: bool) -> Result<bool, Gone> {
+    fn probe(&mut self, expects_reply: bool) -> Result<bool, Disconnect> {
         match self.socket.probe()? {
             Probe::Answered => Ok(true),
-            // A reply does as well, if one is to come.
-            Probe::UsedUp if !expects_reply => Err(Gone::Doubted),
-            Probe::UsedUp | Probe::UnderWay => Ok(false),
+            // A reply that is still to come will serve as the probe. Without one, no proof can ever arrive.
+            Probe::Exhausted if !expects_reply => Err(Disconnect::ProbeFailed),
+            Probe::Exhausted | Probe::UnderWay => Ok(false),
         }
     }
 

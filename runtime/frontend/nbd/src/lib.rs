@@ -1,11 +1,17 @@
-//! The NBD front end: handshakes in the lobby, then a connection on the disk's worker.
+//! The NBD front end: serves disks over a unix socket, loopback TCP, or TCP with mutual TLS.
+//!
+//! One thread, the [`Server`], accepts connections and runs their handshakes. Once a client has named its disk,
+//! the connection moves to that disk's worker in `paddock-client`, where it stays. The protocol itself is in
+//! `paddock-nbd`; this crate adds the sockets.
 
-mod barrier;
+mod config;
 mod connection;
-mod far_end;
-mod lobby;
-mod probing;
+mod listener;
+mod negotiation;
+mod probe;
+mod server;
+mod sock_diag;
 mod socket;
-mod visitor;
 
-pub(super) use lobby::{Listeners, Lobby};
+pub use config::{Config, StartError, Tls};
+pub use server::{Server, Stopper};

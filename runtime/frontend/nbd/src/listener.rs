@@ -1,4 +1,4 @@
-//! Listening sockets. The socket of a dead gateway is replaced; that of a live one never is.
+//! Listening sockets. A socket file that a dead gateway left behind is replaced; that of a live gateway never is.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
@@ -9,26 +9,29 @@ use std::path::{Path, PathBuf};
 use mio::net::{TcpListener, UnixListener, UnixStream};
 use mio::{Interest, Registry, Token};
 
-use super::GatewayError;
+use crate::StartError;
 
+/// A listening unix socket, whose file is removed when it is dropped.
 #[derive(Debug)]
-pub(super) struct PathListener {
+pub(crate) struct PathListener {
     listener: UnixListener,
     path: PathBuf,
 }
 
 impl PathListener {
-    pub(super) fn bind(path: &Path) -> Result<Self, GatewayError> {
-        let cannot = |source| GatewayError::Listen { address: path.display().to_string(), source };
+    pub(crate) fn bind(path: &Path) -> Result<Self, StartError> {
+        let cannot = |source| StartError::Listen { address: path.display().to_string(), source };
         // The usual folder is under /run, which is empty after a boot.
-        path.parent().map_or(Ok(()), fs::create_dir_all).map_err(cannot)?;
+        if let Some(folder) = path.parent() {
+            fs::create_dir_all(folder).map_err(cannot)?;
+        }
         if fs::symlink_metadata(path).is_ok_and(|found| found.file_type().is_socket()) {
             match UnixStream::connect(path) {
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => {
                     fs::remove_file(path).map_err(cannot)?
                 }
                 Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(cannot(error)),
-                _ => return Err(GatewayError::SocketInUse(path.to_owned())),
+                _ => return Err(StartError::SocketInUse(path.to_owned())),
             }
         }
         let listener = Self { listener: UnixListener::bind(path).map_err(cannot)?, path: path.to_owned() };
@@ -37,27 +40,27 @@ impl PathListener {
         Ok(listener)
     }
 
-    pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.listener, token, Interest::READABLE)
     }
 
-    pub(super) fn accept(&self) -> io::Result<UnixStream> {
+    pub(crate) fn accept(&self) -> io::Result<UnixStream> {
         Ok(self.listener.accept()?.0)
     }
 }
 
 impl Drop for PathListener {
-    /// Runs while the socket still listens, so the path cannot be a successor's yet.
+    /// Runs while the socket still listens, so no newer gateway can have put its own socket at the path.
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.path);
     }
 }
 
-pub(super) fn bind_tcp(address: SocketAddr, has_tls: bool) -> Result<TcpListener, GatewayError> {
+pub(crate) fn bind_tcp(address: SocketAddr, has_tls: bool) -> Result<TcpListener, StartError> {
     if !has_tls && !address.ip().is_loopback() {
-        return Err(GatewayError::Exposed(address));
+        return Err(StartError::Exposed(address));
     }
-    TcpListener::bind(address).map_err(|source| GatewayError::Listen { address: address.to_string(), source })
+    TcpListener::bind(address).map_err(|source| StartError::Listen { address: address.to_string(), source })
 }
 
 #[cfg(test)]
@@ -71,7 +74,7 @@ mod tests {
         PathListener::bind(&folder.path().join("not/yet/made.sock")).unwrap();
         drop(UnixListener::bind(&socket).unwrap());
         let _live = PathListener::bind(&socket).unwrap();
-        assert!(matches!(PathListener::bind(&socket), Err(GatewayError::SocketInUse(_))));
+        assert!(matches!(PathListener::bind(&socket), Err(StartError::SocketInUse(_))));
 
         fs::write(&file, "precious").unwrap();
         assert!(PathListener::bind(&file).is_err());
@@ -80,6 +83,6 @@ mod tests {
 
     #[test]
     fn disks_are_never_offered_to_the_network_without_tls() {
-        assert!(matches!(bind_tcp("0.0.0.0:0".parse().unwrap(), false), Err(GatewayError::Exposed(_))));
+        assert!(matches!(bind_tcp("0.0.0.0:0".parse().unwrap(), false), Err(StartError::Exposed(_))));
     }
 }

@@ -1,4 +1,7 @@
-//! A connection that has not opened a disk yet.
+//! A connection in NBD's handshake phase, which has not opened a disk yet.
+//!
+//! It lives on the [server's](crate::Server) thread until the client names a disk, and then waits on that disk's
+//! worker for the disk to be attached.
 
 use std::io::{self, IoSlice};
 use std::sync::Arc;
@@ -6,98 +9,99 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
+use paddock_client::{
+    ClientIdentity, Disconnect, Export, Frontend, Generation, OpenError, PendingClient, ReadBarrier, View,
+    WorkerPool,
+};
 use paddock_event_loop::Mailbox;
-use paddock_gateway::{Export, OpenError};
-use paddock_membership::{ClientIdentity, State};
 use paddock_nbd::{Handshake, Question, Refusal, Security};
-use paddock_types::Generation;
 use rustls::ServerConfig;
 
-use super::barrier::Barrier;
-use super::connection::Connection;
-use super::socket::Socket;
-use crate::Handle;
-use crate::gateway::front::{Applicant, Front, Gone};
+use crate::connection::Connection;
+use crate::server::ToServer;
+use crate::socket::Socket;
 
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-/// While the cluster orders no events, a client is told what is known after this long.
-const PATIENCE: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A read barrier never passes while the voters have no quorum. After this long, the client is answered from
+/// the view at hand.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_BYTES: usize = 4096;
 
-pub(in crate::gateway) struct Visitor {
-    pub(super) socket: Socket,
+pub(crate) struct Negotiation {
+    pub(crate) socket: Socket,
     handshake: Handshake,
     tls: Option<Arc<ServerConfig>>,
-    /// Waits for what is unsent to leave, or for the latest news of the disks.
+    /// The option to answer next. It waits until earlier answers have been sent, and perhaps for the read barrier.
     question: Option<Question>,
-    pub(super) arrived: Instant,
-    /// What block status is to show the changes since, if the client asked for that.
+    arrived: Instant,
+    /// If the client chose a dirty bitmap, the generation of the snapshot since which it wants the changes.
     since: Option<Generation>,
-    /// Where it goes back to if its disk is refused.
-    lobby: Arc<Mailbox<ToLobby>>,
+    /// Where the connection goes back to if its disk is refused.
+    server: Arc<Mailbox<ToServer>>,
 }
 
-pub(super) enum Progress {
-    /// It has had its turn, and wants another.
-    Busy,
-    Waiting,
-    /// Its answer waits for the latest news of the disks.
-    Hopeful,
+/// What a negotiation needs after a step.
+pub(crate) enum Progress {
+    /// Another step can be taken at once.
+    Runnable,
+    AwaitsSocket,
+    AwaitsBarrier,
+    /// The client has named this export, and must be handed to its worker.
     Opens(String),
 }
 
-pub(super) enum ToLobby {
-    Refused(Box<Visitor>),
-    Stop,
-}
-
-impl Visitor {
-    pub(super) fn new(socket: Socket, tls: Option<Arc<ServerConfig>>, lobby: Arc<Mailbox<ToLobby>>) -> Self {
+impl Negotiation {
+    pub(crate) fn new(
+        socket: Socket,
+        tls: Option<Arc<ServerConfig>>,
+        server: Arc<Mailbox<ToServer>>,
+    ) -> Self {
         let handshake = Handshake::new(if tls.is_some() { Security::TlsRequired } else { Security::Plain });
-        Self { socket, handshake, tls, question: None, arrived: Instant::now(), since: None, lobby }
+        Self { socket, handshake, tls, question: None, arrived: Instant::now(), since: None, server }
     }
 
-    pub(super) fn is_overdue(&self, now: Instant) -> bool {
-        now >= self.arrived + HANDSHAKE_LIMIT
+    pub(crate) fn is_overdue(&self, now: Instant) -> bool {
+        now >= self.arrived + HANDSHAKE_TIMEOUT
     }
 
-    pub(super) fn unsent_bytes(&self) -> usize {
+    pub(crate) fn unsent_bytes(&self) -> usize {
         self.handshake.unsent().len()
     }
 
-    /// Does one small thing. Nothing is read or answered while an answer is unsent, which bounds memory.
-    pub(super) fn step(
+    /// Sends, answers or reads once. Nothing is read or answered while an answer is unsent, so a client that does
+    /// not read cannot make answers pile up.
+    pub(crate) fn step(
         &mut self,
-        handle: &Handle,
-        barrier: &mut Barrier,
+        pool: &WorkerPool,
+        barrier: &mut ReadBarrier,
         now: Instant,
-    ) -> Result<Progress, Gone> {
+    ) -> Result<Progress, Disconnect> {
         if !self.send()? {
-            return Ok(if self.socket.is_congested() { Progress::Waiting } else { Progress::Busy });
+            return Ok(if self.socket.is_congested() { Progress::AwaitsSocket } else { Progress::Runnable });
         }
         if let Some(question) = self.question.take() {
-            if needs_news(&question, &handle.view())
+            if needs_current_view(&question, &pool.view())
                 && !barrier.has_passed(self.arrived)
-                && now < self.arrived + PATIENCE
+                && now < self.arrived + BARRIER_TIMEOUT
             {
                 self.question = Some(question);
-                return Ok(Progress::Hopeful);
+                return Ok(Progress::AwaitsBarrier);
             }
-            return self.answer(&question, &handle.view());
+            return self.answer(&question, &pool.view());
         }
-        self.question = self.handshake.poll()?;
+        self.question = self.handshake.poll().map_err(Disconnect::protocol)?;
         if self.question.is_none() && self.unsent_bytes() == 0 {
             if !self.socket.is_readable() {
-                return Ok(Progress::Waiting);
+                return Ok(Progress::AwaitsSocket);
             }
             let mut buffer = [0; READ_BYTES];
             let bytes = self.socket.read(&mut buffer)?;
             self.handshake.receive(&buffer[..bytes]);
         }
-        Ok(Progress::Busy)
+        Ok(Progress::Runnable)
     }
 
-    /// Whether everything has left.
+    /// Returns whether everything has been sent.
     fn send(&mut self) -> io::Result<bool> {
         let unsent = [IoSlice::new(self.handshake.unsent())];
         let bytes = self.socket.write(if unsent[0].is_empty() { &[] } else { &unsent })?;
@@ -105,41 +109,44 @@ impl Visitor {
         Ok(self.unsent_bytes() == 0 && !self.socket.is_congested())
     }
 
-    fn open(&mut self, name: &str, state: &State) -> Result<Progress, Gone> {
+    fn open(&mut self, name: &str, view: &View) -> Result<Progress, Disconnect> {
         let asked = self.handshake.changes_since(name);
-        self.since = asked.and_then(|since| state.changes_since(name, since));
+        self.since = asked.and_then(|since| view.changes_since(name, since));
         if let (Some(since), None) = (asked, self.since) {
             let message = format!("{name} does not descend from a snapshot named {since}");
-            self.handshake.refuse(Refusal::Denied(message))?;
-            return Ok(Progress::Busy);
+            self.handshake.refuse(Refusal::Denied(message)).map_err(Disconnect::protocol)?;
+            return Ok(Progress::Runnable);
         }
         Ok(Progress::Opens(name.to_owned()))
     }
 
-    fn answer(&mut self, question: &Question, state: &State) -> Result<Progress, Gone> {
+    fn answer(&mut self, question: &Question, view: &View) -> Result<Progress, Disconnect> {
         match question {
-            Question::Abort => return Err(Gone::Left),
+            Question::Abort => return Err(Disconnect::Left),
             Question::StartTls => {
                 self.socket.start_tls(self.tls.clone().expect("TLS is offered only if set up"))?
             }
-            Question::List => self.handshake.list(state.disks().map(|disk| disk.name.as_str())),
-            Question::Describe(name) | Question::Open(name) => match Export::of(state, name) {
-                Some(_) if matches!(question, Question::Open(_)) => return self.open(name, state),
+            Question::List => self.handshake.list(view.disks().map(|disk| disk.name.as_str())),
+            Question::Describe(name) | Question::Open(name) => match Export::of(view, name) {
+                Some(_) if matches!(question, Question::Open(_)) => return self.open(name, view),
                 Some(export) => self.handshake.describe(as_nbd(export)),
-                None => self.handshake.refuse(as_refusal(&OpenError::NotFound { name: name.clone() }))?,
+                None => self
+                    .handshake
+                    .refuse(as_refusal(&OpenError::NotFound { name: name.clone() }))
+                    .map_err(Disconnect::protocol)?,
             },
         }
-        Ok(Progress::Busy)
+        Ok(Progress::Runnable)
     }
 }
 
-impl Applicant for Visitor {
+impl PendingClient for Negotiation {
     fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         self.socket.register(registry, token)
     }
 
-    fn notice(&mut self, event: &Event) {
-        self.socket.notice(event);
+    fn on_event(&mut self, event: &Event) {
+        self.socket.on_event(event);
     }
 
     fn has_hung_up(&self) -> bool {
@@ -150,7 +157,7 @@ impl Applicant for Visitor {
         self.socket.identity
     }
 
-    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {
+    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Frontend>> {
         let (transmission, sent_ahead) = self.handshake.open(name, as_nbd(export));
         Ok(Box::new(Connection::new(self.socket, transmission, sent_ahead, self.since)))
     }
@@ -158,16 +165,17 @@ impl Applicant for Visitor {
     fn refuse(mut self: Box<Self>, registry: &Registry, error: &OpenError) {
         if self.handshake.refuse(as_refusal(error)).is_ok() && self.socket.deregister(registry).is_ok() {
             self.arrived = Instant::now();
-            self.lobby.clone().post(ToLobby::Refused(self));
+            self.server.clone().post(ToServer::Refused(self));
         }
     }
 }
 
-/// Opening a disk that is known needs none: its worker follows the events from there.
-fn needs_news(question: &Question, state: &State) -> bool {
+/// Whether a stale view could give a wrong answer. For opening a disk that the view knows it cannot, because the
+/// attachment itself goes through the log.
+fn needs_current_view(question: &Question, view: &View) -> bool {
     match question {
         Question::List | Question::Describe(_) => true,
-        Question::Open(name) => Export::of(state, name).is_none(),
+        Question::Open(name) => Export::of(view, name).is_none(),
         Question::StartTls | Question::Abort => false,
     }
 }

@@ -1,7 +1,7 @@
-//! The thread that accepts connections and runs their handshakes, so that no worker ever waits for one.
+//! The thread that accepts connections and runs their handshakes, so that no worker ever waits for a handshake.
 //!
-//! Visitors take turns in small steps. When there are too many, the one that has been here longest
-//! is dropped: clients that stall cannot lock out the ones that do not.
+//! The handshakes advance in turn, one small step each. When there are too many, the oldest is dropped. So
+//! clients that connect and then stall cannot lock out the clients that do not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -11,210 +11,228 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
+use paddock_client::{ReadBarrier, WorkerPool};
 use paddock_event_loop::Mailbox;
 use rustls::ServerConfig;
 
-use super::barrier::Barrier;
-use super::socket::Socket;
-use super::visitor::{Progress, ToLobby, Visitor};
-use crate::Handle;
-use crate::gateway::crew::Crew;
-use crate::gateway::listener::{self, PathListener};
-use crate::gateway::{GatewayConfig, GatewayError, NbdTls};
+use crate::listener::{self, PathListener};
+use crate::negotiation::{Negotiation, Progress};
+use crate::socket::Socket;
+use crate::{Config, StartError, Tls};
 
 const LISTENERS: Token = Token(0);
-const MAIL: Token = Token(1);
-const MAX_VISITORS: usize = 4096;
-const ACCEPTS_PER_TURN: usize = 64;
-/// A list of 40,000 disks is a megabyte, so only a few visitors may leave so much unread.
+const MAILBOX: Token = Token(1);
+const MAX_NEGOTIATIONS: usize = 4096;
+const MAX_ACCEPTS_PER_TURN: usize = 64;
+/// A list of 40,000 disks takes a megabyte. To bound memory, only [`MAX_LONG_ANSWERS`] clients at a time may
+/// leave more than this unread.
 const LONG_ANSWER_BYTES: usize = 32 << 10;
 const MAX_LONG_ANSWERS: usize = 16;
-/// How often to look again, while a visitor waits for news or accepting fails.
-const RETRY: Duration = Duration::from_millis(10);
-const TIDY: Duration = Duration::from_secs(1);
+/// How often to try again while a handshake waits for the read barrier, or while accepting fails.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How often to look for handshakes that have timed out.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The sockets on which NBD is served.
-pub(in crate::gateway) struct Listeners {
+/// Listens for NBD clients. The caller gives it a thread, on which to [`run`](Self::run).
+pub struct Server {
+    poll: Poll,
     unix: Option<PathListener>,
     tcp: Option<TcpListener>,
+    /// Applies to `tcp` only.
     tls: Option<Arc<ServerConfig>>,
-}
-
-pub(in crate::gateway) struct Lobby {
-    poll: Poll,
-    listeners: Listeners,
-    handle: Handle,
-    barrier: Barrier,
-    crew: Arc<Crew>,
-    mailbox: Arc<Mailbox<ToLobby>>,
-    /// In order of arrival.
-    visitors: BTreeMap<Token, Visitor>,
+    pool: Arc<WorkerPool>,
+    barrier: ReadBarrier,
+    mailbox: Arc<Mailbox<ToServer>>,
+    /// Tokens only grow, so the first is the oldest.
+    negotiations: BTreeMap<Token, Negotiation>,
     last_token: Token,
-    /// Who gets a step in this turn, and who gets one after [`RETRY`]. The listeners may be among them.
-    busy: BTreeSet<Token>,
-    hopeful: BTreeSet<Token>,
+    /// What gets a step in the next turn. The listeners and the mailbox may be among them.
+    runnable: BTreeSet<Token>,
+    /// What gets a step after [`RETRY_INTERVAL`].
+    to_retry: BTreeSet<Token>,
     long_answers: BTreeSet<Token>,
 }
 
-impl Listeners {
-    /// `None` if NBD is not to be served.
-    pub(in crate::gateway) fn bind(config: &GatewayConfig) -> Result<Option<Self>, GatewayError> {
-        let tls = config.tls.as_ref().map(NbdTls::load).transpose()?;
-        let tcp = config.listen.map(|address| listener::bind_tcp(address, tls.is_some())).transpose()?;
-        let unix = config.socket.as_deref().map(PathListener::bind).transpose()?;
-        Ok((unix.is_some() || tcp.is_some()).then_some(Self { unix, tcp, tls }))
+/// Stops a [`Server`] from another thread.
+pub struct Stopper(Arc<Mailbox<ToServer>>);
+
+pub(crate) enum ToServer {
+    /// A worker has refused this client's disk. The handshake goes on, since the client may name another.
+    Refused(Box<Negotiation>),
+    Stop,
+}
+
+impl Stopper {
+    /// Makes [`Server::run`] return. Clients with an open disk are not affected.
+    pub fn stop(self) {
+        self.0.post(ToServer::Stop);
     }
 }
 
-impl Lobby {
-    pub(in crate::gateway) fn new(
-        mut listeners: Listeners,
-        handle: Handle,
-        crew: Arc<Crew>,
-    ) -> io::Result<Self> {
+impl Server {
+    /// `None` if the configuration names nowhere to listen.
+    pub fn bind(config: &Config, pool: Arc<WorkerPool>) -> Result<Option<Self>, StartError> {
+        let tls = config.tls.as_ref().map(Tls::load).transpose()?;
+        let mut tcp = config.listen.map(|address| listener::bind_tcp(address, tls.is_some())).transpose()?;
+        let mut unix = config.socket.as_deref().map(PathListener::bind).transpose()?;
+        if unix.is_none() && tcp.is_none() {
+            return Ok(None);
+        }
         let poll = Poll::new()?;
-        if let Some(unix) = &mut listeners.unix {
+        if let Some(unix) = &mut unix {
             unix.register(poll.registry(), LISTENERS)?;
         }
-        if let Some(tcp) = &mut listeners.tcp {
+        if let Some(tcp) = &mut tcp {
             poll.registry().register(tcp, LISTENERS, Interest::READABLE)?;
         }
-        let mailbox = Arc::new(Mailbox::new(poll.registry(), MAIL)?);
-        let (visitors, busy, hopeful, long_answers) = Default::default();
-        Ok(Self {
+        Ok(Some(Self {
+            mailbox: Arc::new(Mailbox::new(poll.registry(), MAILBOX)?),
             poll,
-            listeners,
-            barrier: Barrier::new(handle.clone()),
-            handle,
-            crew,
-            mailbox,
-            visitors,
-            last_token: MAIL,
-            busy,
-            hopeful,
-            long_answers,
-        })
+            unix,
+            tcp,
+            tls,
+            barrier: pool.read_barrier(),
+            pool,
+            negotiations: BTreeMap::new(),
+            last_token: MAILBOX,
+            runnable: BTreeSet::new(),
+            to_retry: BTreeSet::new(),
+            long_answers: BTreeSet::new(),
+        }))
     }
 
-    pub(in crate::gateway) fn closer(&self) -> Box<dyn FnOnce() + Send> {
-        let mailbox = self.mailbox.clone();
-        Box::new(move || mailbox.post(ToLobby::Stop))
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.mailbox.clone())
     }
 
-    pub(in crate::gateway) fn run(mut self) {
+    /// Returns once it has been [stopped](Stopper::stop).
+    pub fn run(mut self) {
         let mut events = Events::with_capacity(256);
         let mut retried = Instant::now();
         loop {
             let timeout = self.timeout();
-            crate::gateway::wait(&mut self.poll, &mut events, timeout);
+            paddock_event_loop::wait(&mut self.poll, &mut events, timeout).expect("cannot wait for events");
             for event in &events {
-                self.busy.insert(event.token());
-                if let Some(visitor) = self.visitors.get_mut(&event.token()) {
-                    visitor.socket.notice(event);
+                self.runnable.insert(event.token());
+                if let Some(negotiation) = self.negotiations.get_mut(&event.token()) {
+                    negotiation.socket.on_event(event);
                 }
             }
             let now = Instant::now();
-            if now >= retried + RETRY {
+            if now >= retried + RETRY_INTERVAL {
                 retried = now;
-                self.busy.append(&mut self.hopeful);
+                self.runnable.append(&mut self.to_retry);
             }
-            for token in mem::take(&mut self.busy) {
+            for token in mem::take(&mut self.runnable) {
                 match token {
                     LISTENERS => self.accept(),
-                    MAIL => {
-                        for mail in self.mailbox.take() {
-                            let ToLobby::Refused(visitor) = mail else { return };
-                            self.admit(*visitor);
+                    MAILBOX => {
+                        for message in self.mailbox.take() {
+                            match message {
+                                ToServer::Refused(negotiation) => self.add(*negotiation),
+                                ToServer::Stop => return,
+                            }
                         }
                     }
-                    _ => self.serve(token, now),
+                    _ => self.step(token, now),
                 }
             }
-            self.turn_out(now);
+            self.drop_overdue_and_excess(now);
         }
     }
 
     fn timeout(&self) -> Option<Duration> {
-        let waits =
-            [(self.busy.len(), Duration::ZERO), (self.hopeful.len(), RETRY), (self.visitors.len(), TIDY)];
-        waits.into_iter().find(|&(count, _)| count > 0).map(|(_, wait)| wait)
+        if !self.runnable.is_empty() {
+            Some(Duration::ZERO)
+        } else if !self.to_retry.is_empty() {
+            Some(RETRY_INTERVAL)
+        } else if !self.negotiations.is_empty() {
+            Some(EXPIRY_INTERVAL)
+        } else {
+            None
+        }
     }
 
     fn accept(&mut self) {
-        for _ in 0..ACCEPTS_PER_TURN {
-            let Listeners { unix, tcp, tls } = &self.listeners;
+        for _ in 0..MAX_ACCEPTS_PER_TURN {
+            let Self { unix, tcp, tls, .. } = &*self;
             let by_path = unix.as_ref().map(|listener| Ok((Socket::unix(listener.accept()?)?, None)));
             let by_tcp = tcp.as_ref().map(|listener| Ok((Socket::tcp(listener.accept()?.0)?, tls.clone())));
-            let mut any = false;
+            let mut has_accepted = false;
             for accepted in [by_path, by_tcp].into_iter().flatten() {
                 match accepted {
                     Ok((socket, tls)) => {
-                        any = true;
-                        self.admit(Visitor::new(socket, tls, self.mailbox.clone()));
+                        has_accepted = true;
+                        self.add(Negotiation::new(socket, tls, self.mailbox.clone()));
                     }
                     Err::<_, io::Error>(error) if error.kind() == ErrorKind::WouldBlock => {}
-                    // Most likely out of files. No further event will come for those who are queued.
+                    // The process is most likely out of file descriptors. Events are edge-triggered, so none
+                    // will come for the connections that are queued already.
                     Err(error) => {
                         tracing::debug!(%error, "cannot accept an NBD client");
-                        self.hopeful.insert(LISTENERS);
+                        self.to_retry.insert(LISTENERS);
                     }
                 }
             }
-            if !any {
+            if !has_accepted {
                 return;
             }
         }
-        self.busy.insert(LISTENERS);
+        self.runnable.insert(LISTENERS);
     }
 
-    fn admit(&mut self, mut visitor: Visitor) {
+    fn add(&mut self, mut negotiation: Negotiation) {
         self.last_token.0 += 1;
-        if visitor.socket.register(self.poll.registry(), self.last_token).is_ok() {
-            self.visitors.insert(self.last_token, visitor);
-            self.busy.insert(self.last_token);
+        if negotiation.socket.register(self.poll.registry(), self.last_token).is_ok() {
+            self.negotiations.insert(self.last_token, negotiation);
+            self.runnable.insert(self.last_token);
         }
     }
 
-    fn serve(&mut self, token: Token, now: Instant) {
-        let Some(visitor) = self.visitors.get_mut(&token) else { return };
-        let progress = visitor.step(&self.handle, &mut self.barrier, now).and_then(|progress| {
-            visitor.socket.watch(self.poll.registry())?;
+    fn step(&mut self, token: Token, now: Instant) {
+        let Some(negotiation) = self.negotiations.get_mut(&token) else { return };
+        let progress = negotiation.step(&self.pool, &mut self.barrier, now).and_then(|progress| {
+            negotiation.socket.update_interest(self.poll.registry())?;
             Ok(progress)
         });
-        if visitor.unsent_bytes() < LONG_ANSWER_BYTES {
+        if negotiation.unsent_bytes() < LONG_ANSWER_BYTES {
             self.long_answers.remove(&token);
         } else if self.long_answers.insert(token) && self.long_answers.len() > MAX_LONG_ANSWERS {
             let oldest = *self.long_answers.first().expect("there are too many");
             self.remove(oldest);
         }
         match progress {
-            Ok(Progress::Waiting) => {}
-            Ok(Progress::Busy) => drop(self.busy.insert(token)),
-            Ok(Progress::Hopeful) => drop(self.hopeful.insert(token)),
+            Ok(Progress::AwaitsSocket) => {}
+            Ok(Progress::Runnable) => {
+                self.runnable.insert(token);
+            }
+            Ok(Progress::AwaitsBarrier) => {
+                self.to_retry.insert(token);
+            }
             Ok(Progress::Opens(name)) => {
-                if let Some(mut visitor) = self.remove(token)
-                    && visitor.socket.deregister(self.poll.registry()).is_ok()
+                if let Some(mut negotiation) = self.remove(token)
+                    && negotiation.socket.deregister(self.poll.registry()).is_ok()
                 {
-                    self.crew.hand_over(name, Box::new(visitor));
+                    self.pool.open(name, Box::new(negotiation));
                 }
             }
-            Err(gone) => {
-                gone.log("a handshake");
+            Err(reason) => {
+                reason.log("a handshake");
                 self.remove(token);
             }
         }
     }
 
-    fn turn_out(&mut self, now: Instant) {
-        while let Some((&token, oldest)) = self.visitors.first_key_value()
-            && (oldest.is_overdue(now) || self.visitors.len() > MAX_VISITORS)
+    fn drop_overdue_and_excess(&mut self, now: Instant) {
+        while let Some((&token, oldest)) = self.negotiations.first_key_value()
+            && (oldest.is_overdue(now) || self.negotiations.len() > MAX_NEGOTIATIONS)
         {
             self.remove(token);
         }
     }
 
-    fn remove(&mut self, token: Token) -> Option<Visitor> {
+    fn remove(&mut self, token: Token) -> Option<Negotiation> {
         self.long_answers.remove(&token);
-        self.visitors.remove(&token)
+        self.negotiations.remove(&token)
     }
 }

@@ -1,4 +1,6 @@
-//! A client's socket: unix, TCP, or TLS over TCP. It never blocks, and remembers what is left to read.
+//! A client's socket: unix, TCP, or TLS over TCP.
+//!
+//! No call blocks. Events are edge-triggered, so the socket remembers whether it is readable and writable.
 
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsFd;
@@ -8,33 +10,32 @@ use std::time::Duration;
 use mio::event::{Event, Source};
 use mio::net::{TcpStream, UnixStream};
 use mio::{Interest, Registry, Token};
-use paddock_membership::ClientIdentity;
+use paddock_client::{ClientIdentity, identity, is_ready};
 use rustix::event::PollFlags;
 use rustix::net::sockopt;
 use rustls::{ServerConfig, ServerConnection};
 
-use super::far_end;
-use super::probing::{Probe, Prober};
-use crate::gateway::front::is_now;
-use crate::gateway::identity;
+use crate::probe::{Probe, Prober};
+use crate::sock_diag;
 
-/// The kernel caps this. Its default would cut a large read's reply into many wake-ups.
+/// With the default size, the reply to a large read would take many wake-ups to send. The kernel may cap this.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
-/// A host that vanished must not keep its disks attached for good.
-const PROBE_AFTER: Duration = Duration::from_secs(30);
-const PROBE_EVERY: Duration = Duration::from_secs(10);
+/// TCP keepalive finds a client's host that has vanished, which would otherwise keep its disks attached for good.
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 trait Stream: Read + Write + Source + AsFd + Send {
-    /// Whether the client has closed, though this end has not been told yet.
+    /// Whether the client has closed, although the close has not reached this end yet.
     fn is_closing_unseen(&self) -> bool {
         false
     }
 
+    /// Whether the connection ended by a reset or a timeout, and not by an orderly close.
     fn is_broken(&self) -> bool {
         false
     }
 
-    /// How much of what was written the client's host has yet to take, if that can be told.
+    /// How much of what was written the client's host has yet to acknowledge, if that can be found out.
     fn unacknowledged_bytes(&self) -> Option<usize> {
         None
     }
@@ -44,44 +45,46 @@ impl Stream for UnixStream {}
 
 impl Stream for TcpStream {
     fn is_closing_unseen(&self) -> bool {
-        matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if far_end::is_closing(client, us))
+        matches!((self.peer_addr(), self.local_addr()), (Ok(client), Ok(us)) if sock_diag::is_closing(client, us))
     }
 
     /// A close shuts one direction. Only a reset or a timeout shuts both.
     fn is_broken(&self) -> bool {
-        is_now(self, PollFlags::HUP)
+        is_ready(self, PollFlags::HUP)
     }
 
     fn unacknowledged_bytes(&self) -> Option<usize> {
-        far_end::unacknowledged_bytes(self.peer_addr().ok()?, self.local_addr().ok()?)
+        sock_diag::unacknowledged_bytes(self.peer_addr().ok()?, self.local_addr().ok()?)
     }
 }
 
-pub(super) struct Socket {
+pub(crate) struct Socket {
     stream: Box<dyn Stream>,
-    pub(super) identity: ClientIdentity,
+    pub(crate) identity: ClientIdentity,
     tls: Option<Box<ServerConnection>>,
     prober: Prober,
     token: Token,
-    /// Events report edges, so this stays set until a read has found the end of the input.
+    /// Stays set until a read has emptied the socket, since no further event comes before that.
     readable: bool,
+    /// An event has reported a close or an error, so reading must go on until it returns that.
     closing: bool,
-    /// A write found no room, and no event has reported any since.
+    /// A write found the send buffer full, and no event has reported it writable since.
     congested: bool,
-    watches_room: bool,
+    /// The socket is registered for writable events too.
+    awaits_writable: bool,
 }
 
 impl Socket {
-    pub(super) fn unix(stream: UnixStream) -> io::Result<Self> {
+    pub(crate) fn unix(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
         Ok(Self::new(identity::of_unix_peer(&stream), Box::new(stream)))
     }
 
-    pub(super) fn tcp(stream: TcpStream) -> io::Result<Self> {
+    pub(crate) fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
-        sockopt::set_tcp_keepidle(&stream, PROBE_AFTER)?;
-        sockopt::set_tcp_keepintvl(&stream, PROBE_EVERY)?;
+        sockopt::set_tcp_keepidle(&stream, KEEPALIVE_IDLE)?;
+        sockopt::set_tcp_keepintvl(&stream, KEEPALIVE_INTERVAL)?;
         Ok(Self::new(identity::of_address(stream.peer_addr()?.ip()), Box::new(stream)))
     }
 
@@ -96,69 +99,70 @@ impl Socket {
             readable: true,
             closing: false,
             congested: false,
-            watches_room: false,
+            awaits_writable: false,
         }
     }
 
-    pub(super) fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
+    pub(crate) fn start_tls(&mut self, config: Arc<ServerConfig>) -> io::Result<()> {
         self.tls = Some(Box::new(ServerConnection::new(config).map_err(io::Error::other)?));
         Ok(())
     }
 
-    pub(super) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        (self.token, self.congested, self.watches_room) = (token, false, false);
+    pub(crate) fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        (self.token, self.congested, self.awaits_writable) = (token, false, false);
         self.stream.register(registry, token, Interest::READABLE)
     }
 
-    pub(super) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+    pub(crate) fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
         self.stream.deregister(registry)
     }
 
-    /// Asks for an event when there is room to write, but only while there is none: a unix socket
-    /// would otherwise report room each time that the client reads a reply.
-    pub(super) fn watch(&mut self, registry: &Registry) -> io::Result<()> {
-        if self.watches_room == self.congested {
+    /// Asks for writable events, but only while the socket is congested. A unix socket would otherwise wake the
+    /// worker each time that the client reads a reply.
+    pub(crate) fn update_interest(&mut self, registry: &Registry) -> io::Result<()> {
+        if self.awaits_writable == self.congested {
             return Ok(());
         }
-        self.watches_room = self.congested;
+        self.awaits_writable = self.congested;
         let interest =
             if self.congested { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
         self.stream.reregister(registry, self.token, interest)
     }
 
-    pub(super) fn notice(&mut self, event: &Event) {
+    pub(crate) fn on_event(&mut self, event: &Event) {
         self.closing |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.closing;
         self.congested &= !(event.is_writable() || event.is_error());
     }
 
-    pub(super) fn is_readable(&self) -> bool {
+    pub(crate) fn is_readable(&self) -> bool {
         self.readable
     }
 
-    pub(super) fn is_congested(&self) -> bool {
+    pub(crate) fn is_congested(&self) -> bool {
         self.congested
     }
 
-    /// The far end is asked first, so that a close which arrives meanwhile is not missed at both.
-    pub(super) fn has_hung_up(&self) -> bool {
-        self.stream.is_closing_unseen() || is_now(&self.stream, PollFlags::RDHUP)
+    /// The client's end is checked first. In the other order, a close that moved from there to this end between the
+    /// two checks would be missed by both.
+    pub(crate) fn has_hung_up(&self) -> bool {
+        self.stream.is_closing_unseen() || is_ready(&self.stream, PollFlags::RDHUP)
     }
 
-    /// Without TLS a client is on this host, where `has_hung_up` leaves no doubt.
-    pub(super) fn start_probing(&mut self) -> bool {
+    /// Returns whether probing is needed. A client without TLS is on this host, where `has_hung_up` is exact.
+    pub(crate) fn start_probing(&mut self) -> bool {
         if self.tls.is_some() {
-            self.prober.doubt();
+            self.prober.start();
         }
         self.tls.is_some()
     }
 
     /// Whether the network ended the connection, or may have. Then the client may be about to reconnect.
-    pub(super) fn is_broken(&self) -> bool {
+    pub(crate) fn is_broken(&self) -> bool {
         self.stream.is_broken()
     }
 
-    pub(super) fn probe(&mut self) -> io::Result<Probe> {
+    pub(crate) fn probe(&mut self) -> io::Result<Probe> {
         if self.stream.unacknowledged_bytes().is_some_and(|bytes| self.prober.is_answered(bytes)) {
             return Ok(Probe::Answered);
         }
@@ -171,18 +175,21 @@ impl Socket {
         }
     }
 
-    /// Zero if nothing has arrived. The end of the input is an error.
-    pub(super) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    /// Returns zero if nothing has arrived. The end of the input is an error.
+    pub(crate) fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if !self.readable {
             return Ok(0);
         }
         let result = match &mut self.tls {
             Some(tls) => read_tls(tls, &mut *self.stream, buffer),
-            // A short read has emptied the socket, which saves the call that would say so.
-            None => self
-                .stream
-                .read(buffer)
-                .inspect(|&bytes| self.readable = bytes == buffer.len() || self.closing),
+            None => {
+                let result = self.stream.read(buffer);
+                if let Ok(bytes) = result {
+                    // A short read has emptied the socket, which saves the system call that would say so.
+                    self.readable = bytes == buffer.len() || self.closing;
+                }
+                result
+            }
         };
         match result {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
@@ -194,8 +201,8 @@ impl Socket {
         }
     }
 
-    /// Takes as much as there is room for. With no pieces, it only sends what TLS has pending.
-    pub(super) fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
+    /// Returns how many bytes the socket or TLS has taken. With no pieces, it only sends what TLS has pending.
+    pub(crate) fn write(&mut self, pieces: &[IoSlice]) -> io::Result<usize> {
         if self.congested {
             return Ok(0);
         }

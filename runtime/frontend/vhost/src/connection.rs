@@ -9,78 +9,84 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use mio::event::Event;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use paddock_gateway::{Export, Io, IoError, OpenError, Outcome};
-use paddock_membership::ClientIdentity;
-use paddock_nbd::Demand;
-use paddock_types::Time;
+use paddock_client::{
+    ClientContext, ClientIdentity, Disconnect, Export, Frontend, Io, IoError, OpenError, Outcome,
+    PendingClient, ReceiveStatus, Time, identity, is_ready, secondary_token,
+};
 use rustix::event::PollFlags;
 use slab::Slab;
 
-use super::device::Device;
-use super::messages::Messages;
-use super::{VhostError, mapping};
-use crate::gateway::front::{Appetite, Applicant, Front, Gone, Port, doorbell_of, is_now};
-use crate::gateway::identity;
+use crate::device::Device;
+use crate::messages::Messages;
+use crate::{VhostError, mapping};
 
-/// A device's share of one turn.
-const REQUESTS_PER_TURN: usize = 64;
-const BYTES_PER_TURN: usize = 512 << 10;
-/// A guest can have every one of its queues full of answers that wait behind one slow request each.
-const ANSWERS_PER_TURN: usize = 1024;
+/// How much one device may submit in one turn, before the worker serves its other clients.
+const MAX_REQUESTS_PER_TURN: usize = 64;
+const MAX_BYTES_PER_TURN: usize = 512 << 10;
+/// Answers go back in order, so each of a guest's 256 queues can be full of answers that wait behind one slow
+/// request. Publishing them all at once would hold up the worker.
+const MAX_ANSWERS_PER_TURN: usize = 1024;
 
 /// A hypervisor that has connected. Its first message waits in the socket until the disk is attached.
-pub(super) struct Caller {
+pub(crate) struct PendingConnection {
     stream: UnixStream,
-    place: Option<(Registry, Token)>,
+    /// The worker's event loop, in which the device will register its queues' kicks.
+    registration: Option<(Registry, Token)>,
 }
 
 struct Connection {
     name: String,
+    /// The socket's token. The kicks of all queues share the secondary token.
     token: Token,
+    /// The socket may hold a vhost-user message.
     has_message: bool,
     messages: Messages,
-    /// Only this thread locks it. The mutex is how the library wants it shared.
+    /// The `vhost` crate requires the mutex. It is never contended, since only this worker locks it.
     device: Arc<Mutex<Device>>,
     in_flight: Slab<InFlight>,
-    /// The ring that is first in the next turn.
+    /// The ring that is read first in the next turn, so that no queue starves the others.
     next_ring: usize,
+    /// The memory of requests that have finished since the last `send`.
     freed_bytes: usize,
     /// A guest can break a queue and reset it without end, so only the first time is logged.
     has_broken_a_queue: bool,
+    /// Found in `complete`, which cannot fail, and reported by the next `receive` or `send`.
     fault: Option<VhostError>,
 }
 
 struct InFlight {
     ring: usize,
+    /// The ring's own number for the request.
     number: u64,
     memory_bytes: usize,
 }
 
-impl Caller {
-    pub(super) fn new(stream: UnixStream) -> Self {
-        Self { stream, place: None }
+impl PendingConnection {
+    pub(crate) fn new(stream: UnixStream) -> Self {
+        Self { stream, registration: None }
     }
 }
 
-impl Applicant for Caller {
+impl PendingClient for PendingConnection {
     fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        self.place = Some((registry.try_clone()?, token));
+        self.registration = Some((registry.try_clone()?, token));
         registry.register(&mut SourceFd(&self.stream.as_raw_fd()), token, Interest::READABLE)
     }
 
-    fn notice(&mut self, _: &Event) {}
+    fn on_event(&mut self, _: &Event) {}
 
     fn has_hung_up(&self) -> bool {
-        is_now(&self.stream, PollFlags::RDHUP)
+        is_ready(&self.stream, PollFlags::RDHUP)
     }
 
     fn identity(&self) -> ClientIdentity {
         identity::of_unix_peer(&self.stream)
     }
 
-    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Front>> {
-        let (registry, token) = self.place.expect("an applicant is registered before it is answered");
-        let device = Arc::new(Mutex::new(Device::new(export, Arc::new(registry), doorbell_of(token))));
+    fn accept(self: Box<Self>, name: &str, export: Export) -> io::Result<Box<dyn Frontend>> {
+        let (registry, token) =
+            self.registration.expect("a pending client is registered before it is answered");
+        let device = Arc::new(Mutex::new(Device::new(export, Arc::new(registry), secondary_token(token))));
         Ok(Box::new(Connection {
             name: name.to_owned(),
             messages: Messages::new(self.stream, device.clone())?,
@@ -95,18 +101,20 @@ impl Applicant for Caller {
         }))
     }
 
-    /// The protocol has no way to say why. The worker has logged it.
+    /// vhost-user has no way to give a reason, so this only hangs up. The worker has logged the reason.
     fn refuse(self: Box<Self>, _: &Registry, _: &OpenError) {}
 }
 
 impl Connection {
-    fn take_turn(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone> {
-        self.has_message = self.has_message && self.messages.handle_one()?;
-        let appetite = self.take_requests(port)?;
-        Ok(if self.has_message { Appetite::More } else { appetite })
+    fn take_turn(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect> {
+        if self.has_message {
+            self.has_message = self.messages.handle_one()?;
+        }
+        let status = self.take_requests(context)?;
+        Ok(if self.has_message { ReceiveStatus::More } else { status })
     }
 
-    fn take_requests(&mut self, port: &mut dyn Port) -> Result<Appetite, VhostError> {
+    fn take_requests(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, VhostError> {
         let Device { queues, memory, export, log, .. } = &mut *lock(&self.device);
         let (mut requests, mut bytes) = (0, 0);
         for _ in 0..queues.len() {
@@ -117,7 +125,8 @@ impl Connection {
                 let request = match ring.next(memory, *export) {
                     Ok(Some(request)) => request,
                     Ok(None) => break,
-                    // Hanging up would not do: the hypervisor would reconnect, and offer the same queue again.
+                    // The ring has stopped itself. Hanging up would not help: the hypervisor would reconnect,
+                    // and offer the same broken queue again.
                     Err(error) => {
                         mapping::check()?;
                         if !mem::replace(&mut self.has_broken_a_queue, true) {
@@ -126,45 +135,51 @@ impl Connection {
                                 "stopped a queue until the guest resets it: {error}"
                             );
                         }
-                        // Finding that out may have taken as long as a whole turn.
-                        return Ok(Appetite::More);
+                        // Following a broken chain may have taken as long as a whole turn's requests.
+                        return Ok(ReceiveStatus::More);
                     }
                 };
-                let demand @ Demand { memory_bytes, .. } = request.demand();
-                if !port.admit(demand) {
+                let cost = request.cost();
+                let memory_bytes = cost.memory_bytes;
+                if !context.admit(cost) {
                     ring.put_back(request);
-                    // A queue that got nothing keeps its place in line.
-                    self.next_ring = if requests == 0 { index } else { self.next_ring };
-                    return Ok(Appetite::Deferred);
+                    if requests == 0 {
+                        // Nothing was admitted in this turn, so this queue is first again in the next.
+                        self.next_ring = index;
+                    }
+                    return Ok(ReceiveStatus::Deferred);
                 }
                 let begun = ring.begin(request, &self.name, log)?;
                 mapping::check()?;
                 match begun {
-                    Some((number, io)) => {
-                        port.submit(self.in_flight.insert(InFlight { ring: index, number, memory_bytes }), io)
-                    }
-                    None => port.release(memory_bytes),
+                    Some((number, io)) => context
+                        .submit(self.in_flight.insert(InFlight { ring: index, number, memory_bytes }), io),
+                    None => context.release(memory_bytes),
                 }
                 (requests, bytes) = (requests + 1, bytes + memory_bytes);
-                if requests >= REQUESTS_PER_TURN || bytes >= BYTES_PER_TURN.min(port.turn_bytes()) {
-                    return Ok(Appetite::More);
+                if requests >= MAX_REQUESTS_PER_TURN
+                    || bytes >= MAX_BYTES_PER_TURN.min(context.max_copy_bytes())
+                {
+                    return Ok(ReceiveStatus::More);
                 }
             }
         }
-        Ok(Appetite::Done)
+        Ok(ReceiveStatus::Idle)
     }
 }
 
-impl Front for Connection {
-    fn notice(&mut self, event: &Event) {
+impl Frontend for Connection {
+    fn on_event(&mut self, event: &Event) {
         self.has_message |= event.token() == self.token;
     }
 
-    fn receive(&mut self, port: &mut dyn Port) -> Result<Appetite, Gone> {
-        self.fault.take().map_or(Ok(()), Err)?;
-        let appetite = self.take_turn(port);
+    fn receive(&mut self, context: &mut ClientContext<'_>) -> Result<ReceiveStatus, Disconnect> {
+        if let Some(fault) = self.fault.take() {
+            return Err(fault.into());
+        }
+        let status = self.take_turn(context);
         mapping::check()?;
-        appetite
+        status
     }
 
     fn complete(&mut self, tag: usize, result: Result<Outcome, IoError>) -> Option<Io> {
@@ -174,23 +189,31 @@ impl Front for Connection {
         match mapping::check().and(next) {
             Ok(Some(io)) => return Some(io),
             Ok(None) => {}
-            Err(fault) => _ = self.fault.get_or_insert(fault),
+            Err(fault) => {
+                self.fault.get_or_insert(fault);
+            }
         }
         self.freed_bytes += self.in_flight.remove(tag).memory_bytes;
         None
     }
 
-    fn send(&mut self, port: &mut dyn Port) -> Result<bool, Gone> {
-        port.release(mem::take(&mut self.freed_bytes));
+    fn send(&mut self, context: &mut ClientContext<'_>) -> Result<bool, Disconnect> {
+        context.release(mem::take(&mut self.freed_bytes));
         let Device { queues, memory, log, .. } = &mut *lock(&self.device);
-        let left = queues
-            .iter_mut()
-            .try_fold(ANSWERS_PER_TURN, |left, queue| Ok(left - queue.publish(memory, log, left)?));
-        let left = mapping::check().and(left)?;
-        self.fault.take().map_or(Ok(left == 0), |fault| Err(fault.into()))
+        let mut left = MAX_ANSWERS_PER_TURN;
+        for queue in queues {
+            let published = queue.publish(memory, log, left);
+            // Lost memory is reported first, since it explains any other error.
+            mapping::check()?;
+            left -= published?;
+        }
+        match self.fault.take() {
+            Some(fault) => Err(fault.into()),
+            None => Ok(left == 0),
+        }
     }
 
-    fn announce(&mut self, export: Export) -> bool {
+    fn announce_growth(&mut self, export: Export) -> bool {
         lock(&self.device).export = export;
         self.messages.announce_change()
     }
@@ -199,12 +222,12 @@ impl Front for Connection {
         self.messages.has_hung_up()
     }
 
-    /// Answers go straight into the guest's memory, so it cannot keep any waiting.
+    /// Answers go straight into the guest's memory, so a guest cannot tie up the worker's memory by not reading.
     fn stalled_since(&self) -> Option<Time> {
         None
     }
 }
 
 fn lock(device: &Mutex<Device>) -> MutexGuard<'_, Device> {
-    device.lock().expect("a panic stops the process")
+    device.lock().expect("only the worker locks it, and a panic ends the worker")
 }

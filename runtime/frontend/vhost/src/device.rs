@@ -1,4 +1,4 @@
-//! The block device as the hypervisor sets it up: features, memory and queues.
+//! The block device as the hypervisor sets it up through vhost-user messages: its features, memory and queues.
 
 use std::fs::File;
 use std::io;
@@ -6,8 +6,7 @@ use std::mem::offset_of;
 use std::sync::Arc;
 
 use mio::{Registry, Token};
-use paddock_gateway::Export;
-use paddock_nbd::MAX_PAYLOAD_BYTES;
+use paddock_client::{Export, MAX_REQUEST_BYTES};
 use paddock_types::BLOCK_BYTES;
 use paddock_virtqueue::{DirtyLog, MAX_SEGMENTS, MAX_ZERO_SECTORS, Memory, SECTOR_BYTES};
 use vhost::VhostUserMemoryRegionBase;
@@ -19,27 +18,28 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use virtio_queue::QueueT;
 use vm_memory::{GuestAddress, GuestRegionMmap};
 
-use super::mapping;
-use super::queue::{Kick, Queue};
+use crate::mapping;
+use crate::queue::{Kick, Queue};
 
-/// QEMU asks for one for each of the guest's processors. Only those in use cost anything.
+/// QEMU asks for one queue for each of the guest's processors. Only the queues in use cost anything.
 const MAX_QUEUES: u16 = 256;
 const MAX_REGIONS: usize = 256;
 
-pub(super) struct Device {
-    pub(super) export: Export,
-    pub(super) memory: Memory,
-    pub(super) queues: Vec<Queue>,
-    pub(super) log: DirtyLog,
-    /// The hypervisor names the rings by its own addresses.
+pub(crate) struct Device {
+    pub(crate) export: Export,
+    pub(crate) memory: Memory,
+    pub(crate) queues: Vec<Queue>,
+    pub(crate) log: DirtyLog,
+    /// Kept to translate addresses: the hypervisor gives a ring's place in its own address space, not the guest's.
     regions: Vec<VhostUserMemoryRegion>,
+    /// The virtio features that the guest has accepted.
     features: u64,
     registry: Arc<Registry>,
-    kicked: Token,
+    kick_token: Token,
 }
 
 impl Device {
-    pub(super) fn new(export: Export, registry: Arc<Registry>, kicked: Token) -> Self {
+    pub(crate) fn new(export: Export, registry: Arc<Registry>, kick_token: Token) -> Self {
         Self {
             export,
             memory: Memory::default(),
@@ -48,7 +48,7 @@ impl Device {
             regions: Vec::new(),
             features: 0,
             registry,
-            kicked,
+            kick_token,
         }
     }
 
@@ -73,15 +73,17 @@ impl Device {
         Ok(())
     }
 
-    fn guest_address(&self, theirs: u64) -> Result<GuestAddress> {
+    fn guest_address(&self, hypervisor_address: u64) -> Result<GuestAddress> {
         let within = |region: &VhostUserMemoryRegion| {
-            let offset =
-                theirs.checked_sub(region.user_addr).filter(|&offset| offset < region.memory_size)?;
+            let offset = hypervisor_address
+                .checked_sub(region.user_addr)
+                .filter(|&offset| offset < region.memory_size)?;
             Some(GuestAddress(region.guest_phys_addr + offset))
         };
         self.regions.iter().find_map(within).ok_or(Error::InvalidParam)
     }
 
+    /// The device's configuration space, `virtio_blk_config`.
     fn config(&self) -> Vec<u8> {
         let block_sectors = BLOCK_BYTES as u64 / SECTOR_BYTES;
         let mut config = vec![0; size_of::<virtio_blk_config>()];
@@ -92,7 +94,7 @@ impl Device {
         set(
             offset_of!(virtio_blk_config, size_max),
             4,
-            (MAX_PAYLOAD_BYTES / u32::from(MAX_SEGMENTS.next_power_of_two())).into(),
+            (MAX_REQUEST_BYTES / u32::from(MAX_SEGMENTS.next_power_of_two())).into(),
         );
         set(offset_of!(virtio_blk_config, seg_max), 4, MAX_SEGMENTS.into());
         set(offset_of!(virtio_blk_config, blk_size), 4, SECTOR_BYTES);
@@ -109,7 +111,7 @@ impl Device {
     }
 }
 
-/// Writes the handlers of requests that need a feature which is not offered.
+/// Generates handlers that refuse the messages of features which the device does not offer.
 macro_rules! refuse {
     ($($name:ident($($argument:ty),*) -> $answer:ty;)*) => {$(
         fn $name(&mut self, $(_: $argument),*) -> Result<$answer> {
@@ -124,7 +126,9 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn reset_owner(&mut self) -> Result<()> {
-        self.queues.iter_mut().for_each(|queue| _ = queue.stop());
+        for queue in &mut self.queues {
+            queue.stop();
+        }
         Ok(())
     }
 
@@ -138,12 +142,12 @@ impl VhostUserBackendReqHandlerMut for Device {
         let access = if self.export.read_only { &[VIRTIO_BLK_F_RO][..] } else { &writing };
         let bits = transport.iter().chain(&sizes).chain(access);
         let vhost = VhostUserVirtioFeatures::PROTOCOL_FEATURES | VhostUserVirtioFeatures::LOG_ALL;
-        Ok(bits.fold(vhost.bits(), |features, bit| features | 1 << bit))
+        Ok(bits.fold(vhost.bits(), |features, bit| features | (1 << bit)))
     }
 
     fn set_features(&mut self, features: u64) -> Result<()> {
         self.features = features;
-        self.log.is_wanted = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+        self.log.is_enabled = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
         Ok(())
     }
 
@@ -165,7 +169,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
-        // A hypervisor may know of fields that are newer than these.
+        // A newer hypervisor may ask for fields beyond these, which read as zeroes.
         Ok(self
             .config()
             .into_iter()
@@ -182,7 +186,9 @@ impl VhostUserBackendReqHandlerMut for Device {
         _: Option<bool>,
     ) -> Result<Option<Vec<VhostUserMemoryRegionBase>>> {
         (self.memory, self.regions) = Default::default();
-        regions.iter().zip(files).try_for_each(|(region, file)| self.map(region, file))?;
+        for (region, file) in regions.iter().zip(files) {
+            self.map(region, file)?;
+        }
         Ok(None)
     }
 
@@ -222,14 +228,15 @@ impl VhostUserBackendReqHandlerMut for Device {
         _: u64,
     ) -> Result<()> {
         let [descriptors, used, available] =
-            [descriptors, used, available].map(|theirs| self.guest_address(theirs));
+            [descriptors, used, available].map(|hypervisor_address| self.guest_address(hypervisor_address));
         let queue = &mut self.queue(index)?.ring.queue;
         queue.try_set_desc_table_address(descriptors?).map_err(unusable)?;
         queue.try_set_used_ring_address(used?).map_err(unusable)?;
         queue.try_set_avail_ring_address(available?).map_err(unusable)
     }
 
-    /// A ring starts from its used index, which is right even when a crash left the hypervisor guessing.
+    /// Ignored: a ring starts from the used index in the guest's memory. That is right even after a gateway's crash,
+    /// when the hypervisor can only guess the base.
     fn set_vring_base(&mut self, _: u32, _: u32) -> Result<()> {
         Ok(())
     }
@@ -240,17 +247,21 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn set_vring_kick(&mut self, index: u8, file: Option<File>) -> Result<()> {
         let file = file.ok_or(Error::InvalidOperation("a ring without a kick would have to be polled"))?;
-        let kick = Kick::watch(file, self.registry.clone(), self.kicked).map_err(Error::ReqHandlerError)?;
+        let kick =
+            Kick::watch(file, self.registry.clone(), self.kick_token).map_err(Error::ReqHandlerError)?;
         let (memory, features) = (self.memory.clone(), self.features);
         let queue = self.queue(index.into())?;
-        queue.ring.queue.set_event_idx(features & 1 << VIRTIO_RING_F_EVENT_IDX != 0);
+        queue.ring.queue.set_event_idx(features & (1 << VIRTIO_RING_F_EVENT_IDX) != 0);
+        // Without this feature there is no message that enables a ring, so a ring is enabled from the start.
         queue.ring.enabled |= features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() == 0;
         queue.start(&memory, kick).map_err(unusable)
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
-        // It should be an eventfd, but nothing that it could be may block the worker.
-        file.iter().try_for_each(|file| rustix::io::ioctl_fionbio(file, true)).map_err(unusable)?;
+        if let Some(file) = &file {
+            // The file should be an eventfd, but a hostile hypervisor could pass a full pipe to block the worker.
+            rustix::io::ioctl_fionbio(file, true).map_err(unusable)?;
+        }
         self.queue(index.into())?.call = file;
         Ok(())
     }

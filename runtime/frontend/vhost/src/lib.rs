@@ -1,21 +1,28 @@
-//! The vhost-user-blk front end: a worker takes requests straight from a guest's queues, in the
-//! guest's own memory, so QEMU is not on the path of any I/O.
+//! The vhost-user-blk front end: a worker takes requests straight from a guest's virtqueues, in the guest's own
+//! memory, so QEMU is not on the path of any I/O.
+//!
+//! One thread, the [`Server`], accepts the hypervisors' connections and hands each to its disk's worker in
+//! `paddock-client`. The virtqueues are read by `paddock-virtqueue`; this crate adds the sockets, the event files and
+//! the shared memory.
+//!
+//! This front end has one process-wide effect: it installs a SIGBUS handler when it first maps a guest's memory.
 
 mod connection;
 mod device;
-mod folder;
 mod mapping;
 mod messages;
 mod queue;
+mod server;
 
 use std::io;
 
-pub(super) use folder::Folder;
+use paddock_client::Disconnect;
 use paddock_virtqueue::QueueError;
+pub use server::{Server, StartError, Stopper};
 
-/// A mistake after which the device cannot go on.
+/// A fault of the hypervisor or the guest, after which the device cannot go on.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum VhostError {
+pub(crate) enum VhostError {
     #[error("vhost-user: {0}")]
     Protocol(#[from] vhost::vhost_user::Error),
     #[error(transparent)]
@@ -23,7 +30,13 @@ pub(super) enum VhostError {
     #[error("the guest cannot be interrupted: {0}")]
     Interrupt(io::Error),
     #[error("the hypervisor does not read its replies")]
-    Deaf,
+    RepliesUnread,
     #[error("the hypervisor has taken away memory that it had shared")]
     MemoryLost,
+}
+
+impl From<VhostError> for Disconnect {
+    fn from(error: VhostError) -> Self {
+        Self::protocol(error)
+    }
 }

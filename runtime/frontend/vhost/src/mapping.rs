@@ -1,10 +1,12 @@
-//! Memory that a hypervisor shares, mapped so that losing it costs that one device and not the process.
+//! Memory that a hypervisor shares, mapped so that losing it ends that one device and not the process.
 //!
-//! The hypervisor can shrink the file at any time, and the next touch raises SIGBUS. The handler then
-//! puts private zeroes in the mapping's place, so that the touch can finish, and leaves a note. The
-//! device must look for that note, with [`check`], before it acts on anything that it has read.
+//! The hypervisor can truncate the memory's file at any time, and the next access then raises SIGBUS. The signal
+//! handler maps private zeroes in the lost mapping's place, so that the access can finish, and sets a flag. The
+//! device must test that flag, with [`check`], before it acts on anything that it has read. Otherwise it could
+//! write those zeroes to the disk as if they were the guest's data.
 //!
-//! Only the worker that made a mapping touches it, so all of this is the thread's own.
+//! Only the worker that made a mapping accesses it, and SIGBUS goes to the faulting thread, so all state here is
+//! thread-local.
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{c_int, c_void};
@@ -14,17 +16,17 @@ use std::{io, mem, ptr};
 
 use vm_memory::{FileOffset, MmapRegion};
 
-use super::VhostError;
+use crate::VhostError;
 
 thread_local! {
     static MAPPINGS: RefCell<Vec<Weak<MmapRegion>>> = const { RefCell::new(Vec::new()) };
     static WAS_LOST: Cell<bool> = const { Cell::new(false) };
 }
 
-pub(super) fn map(file: File, offset: u64, bytes: u64) -> io::Result<Arc<MmapRegion>> {
+pub(crate) fn map(file: File, offset: u64, bytes: u64) -> io::Result<Arc<MmapRegion>> {
     static HANDLER: Once = Once::new();
     HANDLER.call_once(install_handler);
-    // Part of a huge page could not be replaced.
+    // The signal handler could not replace a mapping that ends in the middle of a huge page.
     let system = rustix::fs::fstatfs(&file)?;
     if system.f_type == libc::HUGETLBFS_MAGIC && !bytes.is_multiple_of(system.f_bsize.unsigned_abs()) {
         return Err(io::Error::other("the memory ends within a huge page"));
@@ -39,8 +41,8 @@ pub(super) fn map(file: File, offset: u64, bytes: u64) -> io::Result<Arc<MmapReg
     Ok(mapping)
 }
 
-/// Fails if this thread has touched memory that was gone, since it last asked.
-pub(super) fn check() -> Result<(), VhostError> {
+/// Fails if this thread has accessed lost memory since the last call.
+pub(crate) fn check() -> Result<(), VhostError> {
     if WAS_LOST.take() { Err(VhostError::MemoryLost) } else { Ok(()) }
 }
 
@@ -61,11 +63,14 @@ fn install_handler() {
 extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`.
     let address = unsafe { (*info).si_addr() }.addr();
-    let has_it = |mapping: &Arc<MmapRegion>| address.wrapping_sub(mapping.as_ptr().addr()) < mapping.size();
-    let lost = MAPPINGS.with_borrow(|mappings| mappings.iter().filter_map(Weak::upgrade).find(has_it));
+    let contains_address =
+        |mapping: &Arc<MmapRegion>| address.wrapping_sub(mapping.as_ptr().addr()) < mapping.size();
+    let lost =
+        MAPPINGS.with_borrow(|mappings| mappings.iter().filter_map(Weak::upgrade).find(contains_address));
     let replace = |mapping: Arc<MmapRegion>| {
         let flags = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-        // SAFETY: the range is exactly a live mapping. All that touch it expect it to change under them.
+        // SAFETY: the range is exactly a live mapping. It is guest memory, so all code that accesses
+        // it already expects its contents to change at any time.
         unsafe {
             libc::mmap(mapping.as_ptr().cast(), mapping.size(), mapping.prot(), flags, -1, 0)
                 != libc::MAP_FAILED

@@ -1,4 +1,7 @@
-//! The sockets between a hypervisor and its device. The library that reads the messages expects to block.
+//! The sockets that carry vhost-user messages between a hypervisor and its device.
+//!
+//! The `vhost` crate, which parses the messages, expects a blocking socket, but a worker must never block. So this
+//! module looks at the socket first, and calls the crate only when the call can finish at once.
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -6,72 +9,76 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 
+use paddock_client::{Disconnect, is_ready};
 use rustix::event::PollFlags;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use vhost::vhost_user::BackendReqHandler;
 use vhost::vhost_user::message::{BackendReq, FrontendReq, MAX_MSG_SIZE};
 
-use super::VhostError;
-use super::device::Device;
-use crate::gateway::front::{Gone, is_now};
+use crate::VhostError;
+use crate::device::Device;
 
-/// A request, some flags and the length of the rest.
+/// The request's code, its flags and the length of its body.
 type Header = [[u8; 4]; 3];
-/// The only flag of a message that wants no reply.
+/// The flags of a message that wants no reply hold only the protocol's version.
 const VERSION: u32 = 1;
 
-pub(super) struct Messages {
-    /// A second handle on the socket that `handler` reads, to look before it does.
+pub(crate) struct Messages {
+    /// A second handle on the socket that `handler` reads, to peek at a message before `handler` takes it.
     stream: UnixStream,
     handler: BackendReqHandler<Mutex<Device>>,
-    /// Where the device may speak first.
+    /// The socket on which the device sends requests of its own to the hypervisor.
     back_channel: Option<OwnedFd>,
-    is_running: bool,
+    /// The hypervisor has been told to read the configuration since the device was last started.
+    has_announced: bool,
 }
 
 impl Messages {
-    pub(super) fn new(stream: UnixStream, device: Arc<Mutex<Device>>) -> io::Result<Self> {
+    pub(crate) fn new(stream: UnixStream, device: Arc<Mutex<Device>>) -> io::Result<Self> {
         Ok(Self {
             handler: BackendReqHandler::from_stream(stream.try_clone()?, device),
             stream,
             back_channel: None,
-            is_running: false,
+            has_announced: false,
         })
     }
 
-    pub(super) fn has_hung_up(&self) -> bool {
-        is_now(&self.stream, PollFlags::RDHUP)
+    pub(crate) fn has_hung_up(&self) -> bool {
+        is_ready(&self.stream, PollFlags::RDHUP)
     }
 
-    /// Says whether there was a message. The library would spin on half of one or on a full socket, so it
-    /// is called only without either.
-    pub(super) fn handle_one(&mut self) -> Result<bool, Gone> {
+    /// Returns whether there was a message. The `vhost` crate would spin on an incomplete message, or on a socket
+    /// too full for the reply, so both are ruled out first.
+    pub(crate) fn handle_one(&mut self) -> Result<bool, Disconnect> {
         if self.has_hung_up() {
-            return Err(Gone::Left);
+            return Err(Disconnect::Left);
         }
         let Some(([request, _, length], file)) = self.peek() else { return Ok(false) };
-        // A longer message is refused for its header alone.
+        // The crate refuses a longer message by its header alone, so there is no need to wait for its body.
         let length = size_of::<Header>() + (length as usize).min(MAX_MSG_SIZE);
         if rustix::io::ioctl_fionread(&self.stream).map_err(io::Error::from)? < length as u64 {
             return Ok(false);
         }
-        if !is_now(&self.stream, PollFlags::OUT) {
-            return Err(VhostError::Deaf.into());
+        if !is_ready(&self.stream, PollFlags::OUT) {
+            return Err(VhostError::RepliesUnread.into());
         }
         self.handler.handle_request().map_err(VhostError::from)?;
         match FrontendReq::try_from(request) {
-            // The library keeps its own copy to itself, and cannot announce a change through it.
+            // The crate keeps its copy of this socket private, and has no call that announces a change.
             Ok(FrontendReq::SET_BACKEND_REQ_FD) => self.back_channel = file,
-            // The disk may have grown while the device was stopped or the gateway away, and QEMU does not look.
-            Ok(FrontendReq::SET_VRING_KICK) if !self.is_running => self.is_running = self.announce_change(),
-            Ok(FrontendReq::GET_VRING_BASE) => self.is_running = false,
+            // The disk may have grown while the device was stopped or the gateway was down, and QEMU
+            // does not read the size again by itself.
+            Ok(FrontendReq::SET_VRING_KICK) if !self.has_announced => {
+                self.has_announced = self.announce_change()
+            }
+            Ok(FrontendReq::GET_VRING_BASE) => self.has_announced = false,
             _ => {}
         }
         Ok(true)
     }
 
-    /// Has the hypervisor read the device's configuration again. Says whether it could be told.
-    pub(super) fn announce_change(&self) -> bool {
+    /// Has the hypervisor read the device's configuration again. Returns whether the request could be sent.
+    pub(crate) fn announce_change(&self) -> bool {
         let header: Header = [BackendReq::CONFIG_CHANGE_MSG.into(), VERSION, 0].map(u32::to_ne_bytes);
         let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
         self.back_channel

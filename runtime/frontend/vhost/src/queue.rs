@@ -9,43 +9,45 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use paddock_virtqueue::{DirtyLog, Memory, QueueError, Ring};
 
-use super::VhostError;
+use crate::VhostError;
 
 #[derive(Default)]
-pub(super) struct Queue {
-    pub(super) ring: Ring,
-    /// Interrupts the guest.
-    pub(super) call: Option<File>,
+pub(crate) struct Queue {
+    pub(crate) ring: Ring,
+    /// The eventfd that interrupts the guest.
+    pub(crate) call: Option<File>,
     /// Set while the ring runs.
     kick: Option<Kick>,
 }
 
-/// What the guest signals when it has queued requests. Each signal is an edge, so it is never read.
-pub(super) struct Kick {
+/// The eventfd that the guest signals when it has queued requests. It is never read: every signal raises a new
+/// edge-triggered event anyway.
+pub(crate) struct Kick {
     file: File,
     registry: Arc<Registry>,
 }
 
 impl Queue {
-    pub(super) fn start(&mut self, memory: &Memory, kick: Kick) -> Result<(), QueueError> {
-        // A running ring may be given another file to watch.
-        if self.kick.replace(kick).is_some() { Ok(()) } else { self.ring.start(memory) }
+    pub(crate) fn start(&mut self, memory: &Memory, kick: Kick) -> Result<(), QueueError> {
+        // A running ring may be given a new kick, and must then keep its requests in flight.
+        let was_running = self.kick.replace(kick).is_some();
+        if was_running { Ok(()) } else { self.ring.start(memory) }
     }
 
-    /// Returns where to start again.
-    pub(super) fn stop(&mut self) -> u16 {
+    /// Returns the ring's index from which to start again.
+    pub(crate) fn stop(&mut self) -> u16 {
         self.kick = None;
         self.ring.stop()
     }
 
-    /// Hands back up to `most` requests, with one interrupt at most. Returns how many.
-    pub(super) fn publish(
+    /// Hands up to `limit` answered requests back to the guest, with one interrupt at most. Returns how many.
+    pub(crate) fn publish(
         &mut self,
         memory: &Memory,
         log: &DirtyLog,
-        most: usize,
+        limit: usize,
     ) -> Result<usize, VhostError> {
-        let published = self.ring.publish(memory, log, most)?;
+        let published = self.ring.publish(memory, log, limit)?;
         if let Some(call) = &mut self.call
             && self.ring.take_interrupt()
         {
@@ -56,14 +58,14 @@ impl Queue {
 }
 
 impl Kick {
-    pub(super) fn watch(file: File, registry: Arc<Registry>, token: Token) -> io::Result<Self> {
+    pub(crate) fn watch(file: File, registry: Arc<Registry>, token: Token) -> io::Result<Self> {
         registry.register(&mut SourceFd(&file.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self { file, registry })
     }
 }
 
 impl Drop for Kick {
-    /// Closing would not do it: the hypervisor has the same file open.
+    /// Closing the file would not remove it from epoll, because the hypervisor still has it open.
     fn drop(&mut self) {
         let _ = self.registry.deregister(&mut SourceFd(&self.file.as_raw_fd()));
     }

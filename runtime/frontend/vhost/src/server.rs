@@ -1,12 +1,13 @@
-//! The folder of vhost-user sockets, one for each disk that a guest is to have.
+//! The thread that listens on a folder of vhost-user sockets, one for each disk that a guest is to use.
 //!
-//! The protocol cannot name a disk, so the socket's name does. The folder is its own configuration: an
-//! empty file put there becomes a socket, and the sockets outlast the process, so that a restarted
-//! gateway finds out from them where its guests will call.
+//! vhost-user has no way to name a disk, so the socket's file name does. The folder is its own configuration: an
+//! empty file that is put there becomes a socket. The socket files outlast the process, so that a restarted
+//! gateway learns from them where its guests will reconnect.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::mem;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -16,78 +17,108 @@ use std::time::Duration;
 use mio::net::UnixListener;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
+use paddock_client::WorkerPool;
 use paddock_event_loop::Mailbox;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 
-use super::connection::Caller;
-use crate::gateway::GatewayError;
-use crate::gateway::crew::Crew;
+use crate::connection::PendingConnection;
 
 const STOP: Token = Token(0);
 const CHANGES: Token = Token(1);
-/// No disk's name starts with a dot.
+/// Where a new socket is made before it is renamed into place. No disk's name starts with a dot.
 const SCRATCH_NAME: &str = ".next";
-/// After a failure to accept, most likely for want of files.
-const RETRY: Duration = Duration::from_millis(100);
+/// How soon to try again after accepting has failed, most likely for lack of file descriptors.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(in crate::gateway) struct Folder {
+/// Listens for hypervisors. The caller gives it a thread, on which to [`run`](Self::run).
+pub struct Server {
     path: PathBuf,
     poll: Poll,
     stop: Arc<Mailbox<()>>,
+    /// An inotify watch on the folder.
     changes: OwnedFd,
-    doors: BTreeMap<Token, Door>,
+    sockets: BTreeMap<Token, DiskSocket>,
     last_token: Token,
-    crew: Arc<Crew>,
+    pool: Arc<WorkerPool>,
+    /// Keeps a second gateway from replacing this one's sockets.
     _lock: File,
 }
 
-struct Door {
+/// Stops a [`Server`] from another thread.
+pub struct Stopper(Arc<Mailbox<()>>);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("cannot listen on {}: another process does\n  next:  stop it, or choose another path", .0.display())]
+    FolderInUse(PathBuf),
+    #[error("cannot listen on {}: {source}", .path.display())]
+    Listen { path: PathBuf, source: io::Error },
+    #[error("cannot set up the vhost-user server's event loop: {0}")]
+    EventLoop(#[from] io::Error),
+}
+
+struct DiskSocket {
     name: String,
     listener: UnixListener,
+    /// Tells this socket's file from another file that has since been given its name.
     inode: u64,
 }
 
-impl Folder {
-    pub(in crate::gateway) fn open(path: &Path, crew: Arc<Crew>) -> Result<Self, GatewayError> {
-        let cannot = |source| GatewayError::Listen { address: path.display().to_string(), source };
+impl Stopper {
+    /// Makes [`Server::run`] return. Guests that are connected are not affected.
+    pub fn stop(self) {
+        self.0.wake();
+    }
+}
+
+impl Server {
+    pub fn bind(path: &Path, pool: Arc<WorkerPool>) -> Result<Self, StartError> {
+        let cannot = |source| StartError::Listen { path: path.to_owned(), source };
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(cannot)?;
-        lock.try_lock().map_err(|_| GatewayError::SocketInUse(path.to_owned()))?;
+        lock.try_lock().map_err(|_| StartError::FolderInUse(path.to_owned()))?;
         let poll = Poll::new()?;
         let changes = watch(path).map_err(cannot)?;
         poll.registry().register(&mut SourceFd(&changes.as_raw_fd()), CHANGES, Interest::READABLE)?;
         let stop = Arc::new(Mailbox::new(poll.registry(), STOP)?);
-        let (path, doors) = (path.to_owned(), BTreeMap::new());
-        let mut folder = Self { path, poll, stop, changes, doors, last_token: CHANGES, crew, _lock: lock };
-        folder.review().map_err(cannot)?;
-        Ok(folder)
+        let (path, sockets) = (path.to_owned(), BTreeMap::new());
+        let mut server = Self { path, poll, stop, changes, sockets, last_token: CHANGES, pool, _lock: lock };
+        server.rescan().map_err(cannot)?;
+        Ok(server)
     }
 
-    pub(in crate::gateway) fn closer(&self) -> Box<dyn FnOnce() + Send> {
-        let stop = self.stop.clone();
-        Box::new(move || stop.wake())
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.stop.clone())
     }
 
-    pub(in crate::gateway) fn run(mut self) {
+    /// Returns once it has been [stopped](Stopper::stop).
+    pub fn run(mut self) {
         let mut events = Events::with_capacity(64);
-        let mut calling = BTreeSet::new();
+        let mut ready = BTreeSet::new();
         loop {
-            crate::gateway::wait(&mut self.poll, &mut events, (!calling.is_empty()).then_some(RETRY));
-            calling.extend(events.iter().map(|event| event.token()));
-            if calling.contains(&STOP) {
+            let timeout = if ready.is_empty() { None } else { Some(RETRY_INTERVAL) };
+            paddock_event_loop::wait(&mut self.poll, &mut events, timeout).expect("cannot wait for events");
+            ready.extend(events.iter().map(|event| event.token()));
+            if ready.contains(&STOP) {
                 return;
             }
-            if calling.remove(&CHANGES)
-                && let Err(error) = self.review()
+            if ready.remove(&CHANGES)
+                && let Err(error) = self.rescan()
             {
                 tracing::warn!(%error, "cannot read {}", self.path.display());
             }
-            calling
-                .retain(|token| self.doors.get(token).is_some_and(|door| door.accept(&self.crew).is_err()));
+            for token in mem::take(&mut ready) {
+                if let Some(socket) = self.sockets.get(&token)
+                    && socket.accept(&self.pool).is_err()
+                {
+                    ready.insert(token);
+                }
+            }
         }
     }
 
-    /// Makes the doors match the folder.
-    fn review(&mut self) -> io::Result<()> {
+    /// Closes the sockets whose files are gone, and listens on every new socket file or empty file.
+    fn rescan(&mut self) -> io::Result<()> {
+        // The events only say that something has changed, so they are discarded.
         while rustix::io::read(&self.changes, &mut [0; 4096]).is_ok() {}
         let mut found: BTreeMap<String, Metadata> = fs::read_dir(&self.path)?
             .filter_map(|entry| {
@@ -95,15 +126,16 @@ impl Folder {
                 Some((entry.file_name().into_string().ok()?, entry.metadata().ok()?))
             })
             .collect();
-        self.doors.retain(|_, door| {
-            found.get(&door.name).is_some_and(|file| file.ino() == door.inode)
-                && found.remove(&door.name).is_some()
-        });
+        self.sockets
+            .retain(|_, socket| found.get(&socket.name).is_some_and(|file| file.ino() == socket.inode));
+        for socket in self.sockets.values() {
+            found.remove(&socket.name);
+        }
         for (name, file) in found {
             let asks_for_socket = file.file_type().is_socket() || (file.is_file() && file.len() == 0);
             if asks_for_socket
                 && !name.starts_with('.')
-                && let Err(error) = self.open_door(&name)
+                && let Err(error) = self.listen(&name)
             {
                 tracing::warn!(%error, "cannot listen on {}", self.path.join(name).display());
             }
@@ -111,10 +143,11 @@ impl Folder {
         Ok(())
     }
 
-    /// The name never stops existing, so a crash at any point leaves the disk on offer.
-    fn open_door(&mut self, name: &str) -> io::Result<()> {
+    /// Replaces the file `name` with a listening socket. The rename is atomic, so a crash at any point leaves a file
+    /// of that name, and the next gateway still offers the disk.
+    fn listen(&mut self, name: &str) -> io::Result<()> {
         let scratch = self.path.join(SCRATCH_NAME);
-        // A crash may have left one.
+        // A crash may have left the scratch file behind.
         let _ = fs::remove_file(&scratch);
         let mut listener = UnixListener::bind(&scratch)?;
         fs::set_permissions(&scratch, Permissions::from_mode(0o660))?;
@@ -122,16 +155,18 @@ impl Folder {
         self.last_token.0 += 1;
         self.poll.registry().register(&mut listener, self.last_token, Interest::READABLE)?;
         fs::rename(&scratch, self.path.join(name))?;
-        self.doors.insert(self.last_token, Door { name: name.to_owned(), listener, inode });
+        self.sockets.insert(self.last_token, DiskSocket { name: name.to_owned(), listener, inode });
         Ok(())
     }
 }
 
-impl Door {
-    fn accept(&self, crew: &Crew) -> io::Result<()> {
+impl DiskSocket {
+    fn accept(&self, pool: &WorkerPool) -> io::Result<()> {
         loop {
             match self.listener.accept() {
-                Ok((stream, _)) => crew.hand_over(self.name.clone(), Box::new(Caller::new(stream.into()))),
+                Ok((stream, _)) => {
+                    pool.open(self.name.clone(), Box::new(PendingConnection::new(stream.into())))
+                }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             }

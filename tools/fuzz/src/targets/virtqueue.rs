@@ -34,7 +34,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
     let regions = [0, REGION_BYTES as u64].map(|start| (GuestAddress(start), REGION_BYTES));
     let memory: Memory = Arc::new(GuestMemoryMmap::from_ranges(&regions).expect("memory is there"));
-    let log = DirtyLog { bits: MmapRegion::new(4096).ok().map(Arc::new), is_wanted: input.one_in(2) };
+    let log = DirtyLog { bits: MmapRegion::new(4096).ok().map(Arc::new), is_enabled: input.one_in(2) };
     let export = Export { size: 1 << 31, read_only: input.one_in(8) };
     let mut ring = Ring::default();
     ring.queue.set_size(QUEUE_SIZE);
@@ -55,7 +55,7 @@ pub fn run(bytes: &[u8]) -> Reached {
             80..160 => match ring.next(&memory, export) {
                 Ok(Some(request)) if input.one_in(8) => ring.put_back(request),
                 Ok(Some(request)) => {
-                    let memory_bytes = request.demand().memory_bytes;
+                    let memory_bytes = request.cost().memory_bytes;
                     let begun = ring.begin(request, "vm", &log).expect("a request that was read can begin");
                     in_flight.extend(begun.map(|(number, io)| (number, io, memory_bytes)));
                     owed += 1;

@@ -1,0 +1,41 @@
+//! The client library: opens Paddock's disks and serves their I/O, for any front end.
+//!
+//! A *client* is one connection to one disk, such as a socket from QEMU. A *front end* speaks the client's
+//! protocol (NBD, vhost-user, or plain function calls) and implements two traits:
+//!
+//! 1. When a client has named its disk, the front end passes a [`PendingClient`] to [`WorkerPool::open`].
+//! 2. Once the disk is attached, [`PendingClient::accept`] turns the pending client into a [`Frontend`].
+//! 3. The disk's worker then calls the [`Frontend`] to receive requests, complete them and send the replies.
+//!
+//! Each disk belongs to one worker thread, whose event loop runs the disk's front ends, the gateway core
+//! (`paddock-gateway`) and the links to the storage nodes. A request therefore never crosses a thread, and
+//! takes no lock. One pass of that loop is called a *turn*.
+//!
+//! The library knows no guest protocol, and changes no process-wide state: it installs no signal handler,
+//! raises no limit and never ends the process. What it needs from its process is listed in [`Environment`].
+
+mod budget;
+mod clients;
+mod context;
+mod environment;
+mod exits;
+mod frontend;
+pub mod identity;
+mod open_disks;
+mod polling;
+mod pool;
+mod quiet_times;
+mod read_barrier;
+mod run_queue;
+mod stats;
+mod traffic;
+mod worker;
+
+pub use context::ClientContext;
+pub use environment::{Environment, Ordered};
+pub use frontend::{Disconnect, Frontend, PendingClient, ReceiveStatus, is_ready, secondary_token};
+pub use paddock_gateway::{Export, Extent, Io, IoError, OpenError, Outcome};
+pub use paddock_membership::{ClientIdentity, View};
+pub use paddock_types::{Generation, MAX_REQUEST_BYTES, RequestCost, Time};
+pub use pool::{Settings, WorkerPool};
+pub use read_barrier::ReadBarrier;

@@ -1,0 +1,55 @@
+//! Gives the client library its access to this process's control and heartbeat threads.
+
+use std::io;
+use std::sync::Arc;
+
+use paddock_client::{Environment, Ordered};
+use paddock_event_loop::{Clock, Stopwatch, Views};
+use paddock_membership::{Attachment, Event, GatewayReport, ProposalId};
+use paddock_net::Endpoint;
+use paddock_process::ControlRequest;
+
+use crate::Handle;
+
+pub(super) struct DaemonEnvironment(pub(super) Handle);
+
+impl Environment for DaemonEnvironment {
+    fn attachment(&self) -> Attachment {
+        self.0.attachment()
+    }
+
+    fn clock(&self) -> Clock {
+        self.0.clock()
+    }
+
+    fn views(&self) -> &Arc<Views> {
+        &self.0.0.views
+    }
+
+    fn endpoint(&self) -> &Arc<Endpoint> {
+        &self.0.0.endpoint
+    }
+
+    fn request(&self, request: ControlRequest) {
+        self.0.ask_control(request);
+    }
+
+    fn order(&self, event: Event) -> Ordered {
+        let handle = self.0.clone();
+        Box::pin(async move { handle.order(ProposalId(rand::random()), event).await.is_ok() })
+    }
+
+    fn report(&self, worker: usize, report: GatewayReport) {
+        self.0.report_gateway(worker, report);
+    }
+
+    fn spawn_worker(
+        &self,
+        name: String,
+        stopwatch: Arc<Stopwatch>,
+        run: Box<dyn FnOnce() + Send>,
+    ) -> io::Result<()> {
+        self.0.0.watch_worker(stopwatch);
+        super::spawn(name, run).map(drop)
+    }
+}

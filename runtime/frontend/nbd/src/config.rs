@@ -1,0 +1,80 @@
+//! Where NBD is served. No setting opens a disk to the network without a client certificate.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use rustls::{RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Config {
+    /// The path of a unix socket.
+    pub socket: Option<PathBuf>,
+    /// A TCP address. It must be a loopback address unless `tls` is set.
+    pub listen: Option<SocketAddr>,
+    pub tls: Option<Tls>,
+}
+
+/// Makes every client of the TCP address start TLS and show a certificate. All files are PEM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Whoever has a certificate from this authority may open any disk.
+    pub client_authority: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(
+        "cannot serve NBD on {0}: anyone who reaches that address could write any disk\n  \
+         next:  listen on a loopback address, or set up [nbd.tls]"
+    )]
+    Exposed(SocketAddr),
+    #[error("cannot listen on {}: another process does\n  next:  stop it, or choose another path", .0.display())]
+    SocketInUse(PathBuf),
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: String, source: io::Error },
+    #[error("cannot read {} for NBD over TLS: {source}", .path.display())]
+    Pem { path: PathBuf, source: pem::Error },
+    #[error("cannot use the certificates in [nbd.tls]: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot use the client authority in [nbd.tls]: {0}")]
+    Authority(#[from] VerifierBuilderError),
+    #[error("cannot set up the NBD server's event loop: {0}")]
+    EventLoop(#[from] io::Error),
+}
+
+impl Tls {
+    pub(crate) fn load(&self) -> Result<Arc<ServerConfig>, StartError> {
+        let provider = paddock_credentials::provider();
+        let mut authority = RootCertStore::empty();
+        for certificate in certificates(&self.client_authority)? {
+            authority.add(certificate)?;
+        }
+        let clients =
+            WebPkiClientVerifier::builder_with_provider(authority.into(), provider.clone()).build()?;
+        let key = PrivateKeyDer::from_pem_file(&self.key).map_err(unreadable(&self.key))?;
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(clients)
+            .with_single_cert(certificates(&self.certificate)?, key)?;
+        // NBD clients never resume a session.
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config))
+    }
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, StartError> {
+    CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(unreadable(path))
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(pem::Error) -> StartError {
+    move |source| StartError::Pem { path: path.to_owned(), source }
+}
