@@ -23,8 +23,10 @@ mod operation;
 mod qos;
 mod quorum;
 mod tuning;
+mod wait;
 
 pub use gateway::{Gateway, Output};
 pub use io::{ClientId, Ending, Export, Extent, Io, IoError, OpenError, Outcome};
 pub use qos::Fairness;
 pub use tuning::Tuning;
+pub use wait::{CallStatus, Need, Wait, WaitReason};

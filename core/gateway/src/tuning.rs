@@ -35,6 +35,8 @@ pub struct Tuning {
     pub repropose: Duration,
     /// How much of their layers all reconciliations together compare in a second.
     pub reconcile_bytes_per_second: u32,
+    /// A request that has waited this long is logged, with what it waits for. `None` turns that off.
+    pub slow_request: Option<Duration>,
     pub fairness: Fairness,
 }
 
@@ -57,6 +59,7 @@ impl Default for Tuning {
             open_timeout: Duration::from_millis(400),
             repropose: Duration::from_secs(1),
             reconcile_bytes_per_second: 96 << 20,
+            slow_request: Some(Duration::from_secs(5)),
             fairness: Fairness::default(),
         }
     }

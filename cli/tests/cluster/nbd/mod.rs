@@ -6,6 +6,7 @@ pub(crate) mod qemu_io;
 pub(crate) mod raw;
 mod remote;
 mod restart;
+mod slow_requests;
 mod tools;
 mod transports;
 

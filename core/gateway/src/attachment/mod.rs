@@ -14,6 +14,7 @@ use paddock_types::Time;
 use paddock_wire::FencingToken;
 
 use self::stage::{Role, Stage};
+use crate::WaitReason;
 use crate::attachment::proposals::Proposals;
 use crate::claimant::Demand;
 use crate::context::Context;
@@ -149,6 +150,19 @@ impl DiskAttachment {
         !piece.purpose.writes() && (is_writable || matches!(self.stage.role(), Some(Role::Destination(_))))
     }
 
+    /// Why [`Self::admits`] holds back the first of the deferred pieces, and with it the others.
+    pub(crate) fn wait_reason(&self, cx: &Context, disk: &Disk) -> WaitReason {
+        if self.awaits_bar {
+            WaitReason::Bar
+        } else if cx.view.is_switching_over(disk) || matches!(self.stage.role(), Some(Role::Destination(_))) {
+            WaitReason::SwitchOver
+        } else if matches!(self.stage, Stage::Quiescing(_) | Stage::Sealing(_) | Stage::Detaching(_)) {
+            WaitReason::Quiesce
+        } else {
+            WaitReason::Attachment
+        }
+    }
+
     /// Whether background work may start now.
     pub(crate) fn may_run_jobs(&self, cx: &Context, disk: &Disk) -> bool {
         self.stage.may_write()
@@ -180,6 +194,7 @@ impl DiskAttachment {
         }
         let has_changed = self.io_target() != earlier;
         if has_changed {
+            tracing::debug!(disk = self.name, stage = ?self.stage, "the disk's generation or attachment has changed");
             self.probed = None;
             // An attachment that was ordered before the host's claim was refused, and can now succeed.
             self.proposals.forget();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex};
+use paddock_types::{BLOCK_BYTES, BlockRange, Blocks, OBJECT_BYTES, ObjectIndex, Time};
 use paddock_wire::MAX_DATA_BLOCKS;
 use smallvec::SmallVec;
 
@@ -24,6 +24,7 @@ pub(crate) struct GuestRequest {
     pub client: ClientId,
     pub tag: u64,
     pub flow: FlowId,
+    pub submitted_at: Time,
     parts: SmallVec<[Part; 1]>,
     remaining: usize,
     outcome: Outcome,
@@ -40,13 +41,13 @@ struct Part {
 }
 
 impl GuestRequest {
-    pub(crate) fn new(client: ClientId, tag: u64, flow: FlowId, io: &Io) -> Self {
+    pub(crate) fn new(now: Time, client: ClientId, tag: u64, flow: FlowId, io: &Io) -> Self {
         let outcome = match io {
             Io::Read { .. } => Outcome::Data(SmallVec::new()),
             Io::Write { .. } | Io::Zero { .. } => Outcome::Done,
             Io::Status { .. } | Io::Changes { .. } => Outcome::Extents(Vec::new()),
         };
-        Self { client, tag, flow, parts: SmallVec::new(), remaining: 0, outcome }
+        Self { client, tag, flow, submitted_at: now, parts: SmallVec::new(), remaining: 0, outcome }
     }
 
     /// No piece carries the data of more than `max_blocks`.

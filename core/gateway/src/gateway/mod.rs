@@ -5,6 +5,7 @@ mod reconnection;
 mod requests;
 mod stalls;
 mod transfers;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -53,6 +54,8 @@ pub struct Gateway {
     timers: BTreeSet<(Time, DiskId)>,
     /// When to look for stalled operations that hold others up.
     review_stalls_at: Time,
+    /// When to look for slow requests to log.
+    warn_at: Time,
     submitted: u64,
     gave_way: u64,
     /// The furthest position that a refusal has named.
@@ -107,6 +110,7 @@ impl Gateway {
             requests: Numbered::default(),
             timers: BTreeSet::new(),
             review_stalls_at: Time::NEVER,
+            warn_at: Time::NEVER,
             submitted: 0,
             gave_way: 0,
             heard_of: Position(0),
@@ -218,7 +222,7 @@ impl Gateway {
     pub fn deadline(&self) -> Time {
         let timers = (self.claim_timers.first().map(|&(at, _)| at).into_iter())
             .chain(self.timers.first().map(|&(at, _)| at))
-            .chain([self.scheduler.deadline(), self.review_stalls_at]);
+            .chain([self.scheduler.deadline(), self.review_stalls_at, self.warn_at]);
         timers.fold(self.tracker.deadline(&self.cx).min(self.operations.deadline()), Time::min)
     }
 
@@ -286,6 +290,9 @@ impl Gateway {
         }
         if self.review_stalls_at <= self.cx.now {
             self.review_stalls();
+        }
+        if self.warn_at <= self.cx.now {
+            self.warn_of_slow_requests();
         }
     }
 

@@ -14,7 +14,7 @@ use std::mem;
 use paddock_types::Time;
 
 use super::{Gateway, Output};
-use crate::{ClientId, Io, IoError};
+use crate::{ClientId, Io, IoError, Wait, WaitReason};
 
 #[derive(Debug, Default)]
 pub(super) struct ReconnectGuard {
@@ -33,8 +33,14 @@ enum Usage {
 #[derive(Debug)]
 struct Doubt {
     raised_by: ClientId,
-    /// Each write with its tag.
-    withheld: Vec<(u64, Io)>,
+    withheld: Vec<WithheldWrite>,
+}
+
+#[derive(Debug)]
+struct WithheldWrite {
+    tag: u64,
+    io: Io,
+    since: Time,
 }
 
 impl Gateway {
@@ -42,7 +48,7 @@ impl Gateway {
     pub fn confirm_alive(&mut self, now: Time, client: ClientId, raised_by: ClientId) {
         let Some(record) = self.clients.get_mut(&client) else { return };
         if let Some(doubt) = record.guard.doubt.take_if(|doubt| doubt.raised_by == raised_by) {
-            for (tag, io) in doubt.withheld {
+            for WithheldWrite { tag, io, .. } in doubt.withheld {
                 self.submit(now, client, tag, io);
             }
         }
@@ -59,7 +65,7 @@ impl Gateway {
         let Some(doubt) = self.clients.get_mut(&client).and_then(|it| it.guard.doubt.as_mut()) else {
             return;
         };
-        for (tag, _) in mem::take(&mut doubt.withheld) {
+        for WithheldWrite { tag, .. } in mem::take(&mut doubt.withheld) {
             self.cx.out.push_back(Output::Done { client, tag, result: Err(IoError::Fenced) });
         }
     }
@@ -80,7 +86,7 @@ impl Gateway {
         }
         let io = match &mut record.guard.doubt {
             Some(doubt) if writes => {
-                doubt.withheld.push((tag, io));
+                doubt.withheld.push(WithheldWrite { tag, io, since: self.cx.now });
                 None
             }
             _ => Some(io),
@@ -93,6 +99,24 @@ impl Gateway {
             self.doubt_others(client);
         }
         io
+    }
+
+    pub(super) fn withheld_waits(&self) -> Vec<Wait> {
+        let mut waits = Vec::new();
+        for (&client, record) in &self.clients {
+            for &WithheldWrite { tag, since, .. } in
+                record.guard.doubt.iter().flat_map(|doubt| &doubt.withheld)
+            {
+                waits.push(Wait {
+                    client,
+                    tag,
+                    export: record.export.clone(),
+                    since,
+                    reason: WaitReason::ClientProbe,
+                });
+            }
+        }
+        waits
     }
 
     fn doubt_others(&mut self, raised_by: ClientId) {

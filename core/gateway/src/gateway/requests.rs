@@ -25,6 +25,7 @@ impl Gateway {
     /// Answers with [`Output::Done`], even if the client has closed by then.
     pub fn submit(&mut self, now: Time, client: ClientId, tag: u64, io: Io) {
         self.cx.now = now;
+        self.watch_for_slow_requests();
         if let Some(io) = self.withhold_if_in_doubt(client, tag, io)
             && let Err(error) = self.schedule(client, tag, &io)
         {
@@ -124,7 +125,7 @@ impl Gateway {
         let size = io_target.size(&self.cx.view).ok_or(IoError::Fenced)?;
         let flow = self.scheduler.flow_of(client).expect("a client joins as it opens");
         let slice_blocks = self.scheduler.expect(now, flow, io.weight(io.length()));
-        let mut request = GuestRequest::new(client, tag, flow, io);
+        let mut request = GuestRequest::new(now, client, tag, flow, io);
         let pieces = request.split(io, size, slice_blocks.unwrap_or(MAX_DATA_BLOCKS))?;
         self.submitted += 1;
         self.gave_way += u64::from(slice_blocks.is_some());

@@ -14,7 +14,6 @@ use paddock_placement::slot_of;
 use paddock_types::{Blocks, Content, Generation, LayerId, NodeId, Stamp, Time, Version};
 use paddock_wire::{FencingToken, Reply, Target};
 
-use crate::IoError;
 use crate::context::{Context, OperationId};
 use crate::jobs::transfer;
 use crate::operation::compose::{cause, damaged_orphans, discard, overlay, patch, repair, sure_zeroes};
@@ -28,6 +27,7 @@ use crate::quorum::read::{QuorumRead, ReadLevel, ReadSpec};
 use crate::quorum::resolver::ReadResult;
 use crate::quorum::tracker::ReplicaTracker;
 use crate::quorum::write::{QuorumWrite, Write, WriteCause, Written};
+use crate::{IoError, Need, WaitReason};
 
 #[derive(Debug)]
 pub(crate) struct Operation {
@@ -117,6 +117,20 @@ impl Operation {
             | Phase::Listing(Listing { call, .. })
             | Phase::Comparing(Comparison { call, .. }) => Some(call),
             Phase::Locking | Phase::BackingOff { .. } | Phase::NeedsNewGeneration => None,
+        }
+    }
+
+    pub(crate) fn wait_reason(&self, cx: &Context) -> WaitReason {
+        match &self.phase {
+            Phase::Locking => WaitReason::Lock,
+            Phase::Reading { read, above, .. } => {
+                read.call.wait_reason(cx, read.need(cx, above.as_ref().map(|above| &above.blocks)))
+            }
+            Phase::Writing { write, .. } => write.call.wait_reason(cx, write.need()),
+            Phase::Listing(listing) => listing.call.wait_reason(cx, Need::ReadQuorum),
+            Phase::Comparing(comparison) => comparison.call.wait_reason(cx, Need::EveryReplica),
+            Phase::BackingOff { .. } => WaitReason::Space,
+            Phase::NeedsNewGeneration => WaitReason::NewGeneration,
         }
     }
 

@@ -52,6 +52,11 @@ impl Operations {
         self.running.insert(id.0, Box::new((operation, requester)));
     }
 
+    /// In the order in which they started.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&Operation, Requester)> {
+        self.running.iter().map(|(_, entry)| (&entry.0, entry.1))
+    }
+
     pub(crate) fn new_consistency_check(&mut self, disk: DiskId) -> OperationId {
         let id = self.new_id();
         self.consistency_checks.insert(id, disk);

@@ -206,13 +206,8 @@ impl<T> Scheduler<T> {
     /// The flow's next piece, if it may start. If not, only an [`end`](Self::end) or a [`stall`](Self::stall) of the flow's own
     /// or its being [`due`](Self::due) can change that.
     pub(crate) fn pop(&mut self, now: Time, id: FlowId) -> Option<T> {
-        let flow = self.flows.get(id.0)?;
-        let charged_bytes = flow.waiting.front()?.charged_bytes;
-        // One piece may pass the bound, or a large one would never start.
-        if let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window)
-            && (borrowed * self.deep_flows >= self.fairness.shared_window
-                || self.width(now, id).is_some_and(|width| flow.under_way >= width))
-        {
+        let charged_bytes = self.flows.get(id.0)?.waiting.front()?.charged_bytes;
+        if self.is_window_full(now, id) {
             return None;
         }
         if let Some(Err(ready_at)) = charged_bytes.map(|bytes| self.flows[id.0].throttle.pass(now, bytes)) {
@@ -220,6 +215,19 @@ impl<T> Scheduler<T> {
             return None;
         }
         self.pop_at_once(now, id)
+    }
+
+    /// Whether the flow has as much work under way as it may. The piece that would start next is not counted, or a
+    /// piece that is larger than the window would never start.
+    pub(crate) fn is_window_full(&self, now: Time, id: FlowId) -> bool {
+        let flow = &self.flows[id.0];
+        let Some(borrowed) = flow.under_way.checked_sub(self.fairness.window) else { return false };
+        borrowed * self.deep_flows >= self.fairness.shared_window
+            || self.width(now, id).is_some_and(|width| flow.under_way >= width)
+    }
+
+    pub(crate) fn export_of(&self, id: FlowId) -> &str {
+        &self.flows[id.0].export
     }
 
     /// The flow's next piece, whatever the limits and the neighbours.

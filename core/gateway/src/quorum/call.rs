@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::context::{Context, OperationId};
 use crate::quorum::tracker::{ReplicaTracker, RequestStatus};
+use crate::{CallStatus, Need, WaitReason};
 
 #[derive(Debug)]
 pub(crate) struct QuorumCall {
@@ -236,6 +237,21 @@ impl QuorumCall {
         for entry in self.entries.iter().filter(|entry| entry.state == CallState::Waiting) {
             tracker.stop_waiting(entry.node, self.operation);
         }
+    }
+
+    pub(crate) fn wait_reason(&self, cx: &Context, need: Need) -> WaitReason {
+        let status = |entry: &ReplicaCall| match entry.state {
+            CallState::Answered => CallStatus::Answered,
+            _ if !cx.view.is_present(entry.node) => CallStatus::Absent,
+            CallState::Asked { .. } | CallState::Waiting => CallStatus::Unanswered,
+            CallState::Refused { full: true, .. } => CallStatus::Full,
+            // An entry that has not been tried has been reopened, after an answer.
+            CallState::Refused { .. } if entry.tries == 0 => CallStatus::Answered,
+            CallState::Refused { .. } => CallStatus::Refused,
+            CallState::Unasked | CallState::Postponed { .. } => CallStatus::NotAsked,
+        };
+        let replicas = self.entries.iter().map(|entry| (entry.node, status(entry))).collect();
+        WaitReason::Replicas { need, slot: self.slot_id, replicas }
     }
 
     fn state(&self, node: NodeId) -> CallState {

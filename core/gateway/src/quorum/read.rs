@@ -8,13 +8,13 @@ use paddock_types::{BlockRange, Blocks, DiskId, Generation, NodeId, ObjectIndex,
 use paddock_wire::{Reply, ReplyBody, RequestBody, Target};
 use smallvec::SmallVec;
 
-use crate::IoError;
 use crate::context::Context;
 use crate::operation::compose::shows_damage;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::resolver::{OrphanUndo, ReadPolicy, ReadRepair, ReadResolver, ReadResult, Resolution};
 use crate::quorum::spread;
 use crate::quorum::tracker::{Promptness, ReplicaTracker};
+use crate::{IoError, Need};
 
 /// Waking a node costs more than a read of this size, so one goes to replicas that are being asked anyway.
 const SMALL_BLOCKS: u16 = 4;
@@ -191,6 +191,28 @@ impl QuorumRead {
                 && slot
                     .replica_set()
                     .is_every_replica(|node| self.resolver.has_heard(node) || is_silent(node))
+    }
+
+    /// What keeps [`Self::advance`] from deciding the read.
+    pub(crate) fn need(&self, cx: &Context, above: Option<&Blocks>) -> Need {
+        let slot = self.call.slot_id();
+        let is_unheard = |&node: &NodeId| !self.resolver.has_heard(node);
+        let is_lacking =
+            |node: &NodeId| is_unheard(node) || cx.rollbacks.is_replaced(slot, &self.call.slot, *node);
+        if let Some(node) = cx.rollbacks.required(slot).find(is_lacking) {
+            return Need::LastCopy(node);
+        }
+        if !self.call.replicas().is_read_quorum(|node| self.has_current_answer(node)) {
+            let mut unheard = self.call.slot.all_replicas().filter(is_unheard);
+            return unheard
+                .find(|&node| cx.view.is_verifier(node, slot))
+                .map_or(Need::ReadQuorum, Need::Verifier);
+        }
+        match self.resolver.resolve(self.policy(cx)) {
+            Resolution::NeedsData(_) => Need::Data,
+            Resolution::Decided(resolved) if shows_damage(above, &resolved.blocks) => Need::GoodCopy,
+            Resolution::Decided(_) => Need::EveryReplica,
+        }
     }
 
     /// Whether the read cannot end before a silent replica answers, or a rebuild or an operator intervenes.

@@ -10,6 +10,7 @@ use paddock_types::{Blocks, LayerId, NodeId, ObjectIndex, ReserveAccess};
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, RequestBody, WriteKind};
 use smallvec::SmallVec;
 
+use crate::Need;
 use crate::context::Context;
 use crate::quorum::call::QuorumCall;
 use crate::quorum::tracker::ReplicaTracker;
@@ -82,6 +83,13 @@ impl QuorumWrite {
         match self.stage {
             Stage::Reserving(reserve_access) => self.reserve_space(cx, tracker, reserve_access),
             Stage::Storing { .. } => self.store(cx, tracker),
+        }
+    }
+
+    pub(crate) fn need(&self) -> Need {
+        match self.stage {
+            Stage::Reserving(_) => Need::SpaceReservation,
+            Stage::Storing { .. } => Need::WriteQuorum,
         }
     }
 

@@ -241,6 +241,7 @@ impl Run {
                     return Ok(());
                 }
                 let host = self.world.host(silent).name.clone();
+                let waiting = waiting + &self.world.explain_waits();
                 return Err(Violation::WaitedForDetection { host, waiting });
             }
         }
@@ -356,7 +357,9 @@ impl Run {
             let stands_still = mem::replace(&mut done, (batches, pages)) == done;
             is_extended |= world.now() >= usual;
             if world.now() >= bounded || (world.now() >= usual && stands_still) {
-                return Err(Violation::Stalled { waiting: waiting(self).unwrap_or_default() });
+                return Err(Violation::Stalled {
+                    waiting: waiting(self).unwrap_or_default() + &self.world.explain_waits(),
+                });
             }
         }
         self.world.totals.add_work(Work::DeadlinesExtended, is_extended.into());

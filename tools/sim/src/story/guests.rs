@@ -2,7 +2,7 @@
 //!
 //! A guest writes a word such as "monday" to a block, and reads a word back. A block of zeroes reads as "".
 
-use paddock_gateway::{ClientId, Ending, IoError, OpenError};
+use paddock_gateway::{ClientId, Ending, IoError, OpenError, WaitReason};
 use paddock_membership::{ClientIdentity, Command};
 use paddock_types::{Epoch, Generation};
 use paddock_wire::{FencingToken, Refusal, ReplyBody, Request, RequestBody, RequestId, Target};
@@ -180,6 +180,12 @@ impl Cluster {
         self.wait_until(|cluster| cluster.has_ended(operation));
         let values = self.answers[&operation.0].clone()?;
         Ok(values.first().map_or("", |&value| self.word(value)))
+    }
+
+    /// What the gateway says that the operation waits for. `None` if no gateway has the operation.
+    pub fn wait_reason(&self, operation: Pending) -> Option<WaitReason> {
+        let mut waits = self.world.running().flat_map(|host| self.world.waits_on(host));
+        waits.find(|wait| wait.tag == operation.0).map(|wait| wait.reason)
     }
 
     pub fn has_ended(&self, operation: Pending) -> bool {

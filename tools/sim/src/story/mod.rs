@@ -304,8 +304,9 @@ impl Cluster {
     pub fn wait_until(&mut self, holds: impl FnMut(&Self) -> bool) {
         assert!(
             self.comes_within(WAIT_TIMEOUT, holds),
-            "waited in vain; {}",
-            unconverged(&self.world).unwrap_or_default()
+            "waited in vain; {}{}",
+            unconverged(&self.world).unwrap_or_default(),
+            self.world.explain_waits()
         );
     }
 

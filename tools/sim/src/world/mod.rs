@@ -13,6 +13,7 @@ mod losses;
 mod rollbacks;
 mod transport;
 mod verifiers;
+mod waits;
 mod write_log;
 
 use std::collections::{BTreeMap, VecDeque};

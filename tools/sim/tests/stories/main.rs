@@ -20,6 +20,7 @@ mod resyncing;
 mod sharing;
 mod size;
 mod stalled_slots;
+mod waits;
 mod writing;
 
 use std::time::Duration;

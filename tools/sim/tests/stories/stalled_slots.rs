@@ -1,5 +1,6 @@
 //! A request that must wait for one slot holds up no request for another (promise 4).
 
+use paddock_gateway::{Need, WaitReason};
 use paddock_membership::Command;
 use paddock_sim::story::{Block, Cluster, Ending, Guest, HostId, Sim, Thread};
 use paddock_types::{BLOCK_BYTES, OBJECT_BYTES};
@@ -50,6 +51,15 @@ fn after_a_blackout_during_a_reboot(sim: Sim) -> Scene {
     cluster.write(guest, sound, "monday");
     assert!(cluster.is_clean(stalled));
     Scene { cluster, guest, stalled, sound, verifier }
+}
+
+#[test]
+fn a_read_that_waits_for_a_verifier_says_so() {
+    let Scene { mut cluster, guest, stalled, verifier, .. } = after_a_blackout_during_a_reboot(seven_nodes());
+    let read = cluster.begin_read(guest, stalled);
+    assert!(cluster.stalls(read));
+    let (reason, verifier) = (cluster.wait_reason(read), Need::Verifier(cluster.id(verifier)));
+    assert!(matches!(reason, Some(WaitReason::Replicas { need, .. }) if need == verifier), "{reason:?}");
 }
 
 #[test]

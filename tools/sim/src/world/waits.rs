@@ -1,0 +1,24 @@
+//! Asks the gateways what their unanswered requests wait for, so that a run that hangs says why.
+
+use paddock_gateway::Wait;
+
+use super::World;
+use crate::host::HostId;
+
+impl World {
+    /// The requests that the host's gateway has not answered, oldest first.
+    pub(crate) fn waits_on(&self, host: HostId) -> Vec<Wait> {
+        let gateway = self.host(host).process.as_ref().and_then(|process| process.gateway.as_ref());
+        gateway.map(|gateway| gateway.waits()).unwrap_or_default()
+    }
+
+    /// The oldest unanswered request of each gateway, as clauses to append to a failure's message.
+    pub(crate) fn explain_waits(&self) -> String {
+        let explain = |host| {
+            let Wait { tag, export, reason, .. } = self.waits_on(host).into_iter().next()?;
+            let (name, reason) = (&self.host(host).name, reason.describe(self.head()));
+            Some(format!("; on {name}, operation {tag} on {export} waits for {reason}"))
+        };
+        self.running().filter_map(explain).collect()
+    }
+}
