@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An audit of Paddock's promises from outside. See README.md."""
+"""An audit of Paddock's promises from outside: its command line. README.md says how to run it."""
 
 import argparse
 import fcntl
@@ -20,23 +20,23 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import backups  # noqa: F401 (it adds its scenarios)
-import corners  # noqa: F401
-import crossings  # noqa: F401
-import doors  # noqa: F401
+import combinations  # noqa: F401
+import corner_cases  # noqa: F401
 import extremes  # noqa: F401
-import growth
 import hostile  # noqa: F401
 import interface  # noqa: F401
 import last_resorts  # noqa: F401
 import layers  # noqa: F401
-import machines  # noqa: F401
-import mix_ups  # noqa: F401
+import leaks
+import misplaced_files  # noqa: F401
 import operations  # noqa: F401
 import ownership  # noqa: F401
 import security  # noqa: F401
+import self_test
 import soak
-import teeth
-from cluster import Cluster, persist
+import transports  # noqa: F401
+import vhost_scenarios  # noqa: F401
+from cluster import Cluster, retry
 from history import History
 from record import Client, Guest, Record, now
 from scenarios import SCENARIOS
@@ -50,7 +50,8 @@ def prepare(args):
 
 
 @contextmanager
-def on_trial(program, folder, name, seed):
+def running_trial(program, folder, name, seed):
+    """Yields a trial. Prints the cluster's status if the body fails, and always kills the cluster afterwards."""
     random.seed(seed)
     trial = Trial(program, folder)
     trial.say(name, "seed", seed)
@@ -65,7 +66,7 @@ def on_trial(program, folder, name, seed):
 
 
 def run(args):
-    """Each scenario gets a process, so that one's checking does not slow another's load."""
+    """Runs the chosen scenarios. Each gets a process, so that one's checking does not slow another's load."""
     names = [name for name in SCENARIOS if any(fnmatch(name, pattern) for pattern in args.names or ["*"])]
     root, program = prepare(args)
 
@@ -80,19 +81,19 @@ def run(args):
             shutil.rmtree(folder)
         return json.loads(last)["requests"] if passed else None
 
-    has_teeth = teeth.bite(root)
+    checker_works = self_test.finds_planted_bugs(root)
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = list(pool.map(attempt, range(len(names) * args.repeat), names * args.repeat))
     failed = counts.count(None)
     print(f"{len(counts) - failed} passed with {sum(filter(None, counts)):,} requests, {failed} failed")
     if not failed:
         shutil.rmtree(root)
-    return has_teeth and not failed
+    return checker_works and not failed
 
 
 def one(args):
     faults, options = SCENARIOS[args.name]
-    with on_trial(args.program, args.folder, args.name, args.seed) as trial:
+    with running_trial(args.program, args.folder, args.name, args.seed) as trial:
         trial.begin(options)
         faults(trial)
         result = trial.end()
@@ -102,10 +103,10 @@ def one(args):
 
 def run_soak(args):
     root, program = prepare(args)
-    if not (growth.bite(root) and teeth.bite(root)):
+    if not (leaks.finds_planted_leaks(root) and self_test.finds_planted_bugs(root)):
         return False
     print(f"the samples go to {root}/samples.csv", flush=True)
-    with on_trial(program, root / "cluster", "soak", args.seed) as trial:
+    with running_trial(program, root / "cluster", "soak", args.seed) as trial:
         result = soak.soak(trial, args.duration, not args.no_partitions)
     shutil.rmtree(trial.dir)
     for path in set(root.iterdir()) - {root / "samples.csv"}:
@@ -119,19 +120,20 @@ def seconds(text):
 
 
 def record(args):
-    book = Record(args.file)
-    persist("the last recorder has had all its answers", lambda: not fcntl.flock(book.file, fcntl.LOCK_EX | fcntl.LOCK_NB))
-    book.add("resumed", now())
+    """Reads the disks through, loads them, and appends all of it to a record. This is for separate machines."""
+    log = Record(args.file)
+    retry("the last recorder has had all its answers", lambda: not fcntl.flock(log.file, fcntl.LOCK_EX | fcntl.LOCK_NB))
+    log.add("resumed", now())
     for disk in args.disks:
-        client = persist(f"{disk} can be opened", lambda: Client(book, args.socket, disk))
+        client = retry(f"{disk} can be opened", lambda: Client(log, args.socket, disk))
         client.read_everything()
         client.close()
-    guests = [Guest(book, args.socket, disk) for disk in args.disks if args.seconds]
+    guests = [Guest(log, args.socket, disk) for disk in args.disks if args.seconds]
     time.sleep(0 if args.flag else args.seconds)
     while args.flag and args.flag.exists():
         time.sleep(0.2)
     if not all([guest.stop(60) for guest in guests]):
-        book.add("stuck", now())
+        log.add("stuck", now())
         return False
     return True
 

@@ -1,4 +1,4 @@
-"""Backups, growing disks and long families of snapshots and clones, held against an exact model."""
+"""Scenarios for backups, growing disks and long families of snapshots and clones, checked against an exact model."""
 
 import random
 import time
@@ -6,30 +6,30 @@ from collections import Counter
 from contextlib import contextmanager
 
 import nbd
-from cluster import meanwhile, require, until
-from estate import BLOCK, Estate
+from cluster import in_background, require, until
+from disk_model import BLOCK, ModelledDisks
 from interface import first_block
 from layers import zone_absent
 from record import MIB
-from scenarios import scenario, storm
+from scenarios import fault_round, scenario
 
 
 @contextmanager
-def estates(t, count, gateways, kind=Estate):
-    """Yields a function that raises what they have found so far."""
-    all_of_them = [kind(t, f"e{number}-", gateways) for number in range(count)]
-    with meanwhile(*(estate.step for estate in all_of_them)) as check:
+def modelled_disks(t, count, gateways, kind=ModelledDisks):
+    """Runs `count` models in the background. Yields a function that raises the first violation that they have found."""
+    models = [kind(t, f"e{number}-", gateways) for number in range(count)]
+    with in_background(*(model.step for model in models)) as check:
         yield check
-    for estate in all_of_them:
-        estate.clear()
-    done = sum((estate.done for estate in all_of_them), Counter())
-    t.say("the estates did", dict(done))
-    require(done["apply"] and done["grow"], f"the estates did too little: {dict(done)}")
+    for model in models:
+        model.clear()
+    done = sum((model.done for model in models), Counter())
+    t.say("the models did", dict(done))
+    require(done["apply"] and done["grow"], f"the models did too little: {dict(done)}")
 
 
 @scenario("--gateways 2 --lease 2s")
 def backups_while_zones_and_gateways_fail(t):
-    with estates(t, 6, ["g1", "g2"]) as check:
+    with modelled_disks(t, 6, ["g1", "g2"]) as check:
         for word in ("kill", "pause", "cut", "stop", "lossy", "kill"):
             with zone_absent(t, word):
                 time.sleep(3)
@@ -43,16 +43,19 @@ def backups_while_zones_and_gateways_fail(t):
 @scenario("--gateways 2 --lease 1s --grace 5s")
 def backups_in_a_random_mix(t):
     t.allowed_errors.add("hangup")
-    with estates(t, 6, ["g1", "g2"]) as check:
+    with modelled_disks(t, 6, ["g1", "g2"]) as check:
         for _ in range(3):
             time.sleep(3)
-            storm(t)
+            fault_round(t)
             check()
 
 
 @scenario("--gateways 2 --nodes 12 --zones 4")
 def snapshots_are_removed_under_their_readers(t):
-    """The readers' gateway limps, so it hears late of each coalesce. Only what was removed may fail, and nothing may lie."""
+    """The readers' gateway limps, so it hears late of each coalesce.
+
+    A read may fail only if its snapshot was removed, and none may return wrong data.
+    """
     size, removed, readers = 64 * BLOCK, set(), []
 
     def read(name, expected):
@@ -83,7 +86,7 @@ def snapshots_are_removed_under_their_readers(t):
                 t.run("disk", "clone", names.pop(), f"of-{disk}")
                 readers.append(read(f"of-{disk}", bytes(held)))
         guest.close()
-        with meanwhile(*readers), t.limping(["g2"]):
+        with in_background(*readers), t.limping(["g2"]):
             for name in random.sample(names, len(names)):
                 removed.add(name)
                 t.run("disk", "remove", name, "--yes")

@@ -14,30 +14,32 @@ import urllib.request
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-PATIENCE_SECONDS = 150
+TIMEOUT_SECONDS = 150
 # The exit code of a command that is refused because a disk is in use or a name is taken.
 CONFLICT = 6
 
 
-class Broken(Exception):
+class Violation(Exception):
     """A promise was not kept."""
 
 
 def require(holds, promise):
+    """Raises a violation with the text `promise`, unless the condition holds."""
     if not holds:
-        raise Broken(promise)
+        raise Violation(promise)
 
 
-def until(what, holds, patience=60):
-    deadline = time.monotonic() + patience
+def until(what, holds, timeout=60):
+    """Polls until `holds()` is true. Raises a violation that names `what` after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
     while not holds():
-        require(time.monotonic() < deadline, f"not within {patience} s: {what}")
+        require(time.monotonic() < deadline, f"not within {timeout} s: {what}")
         time.sleep(0.05)
 
 
-def persist(what, attempt):
-    """Returns the first result that is true, trying again after trouble with a connection."""
-    deadline, trouble = time.monotonic() + PATIENCE_SECONDS, None
+def retry(what, attempt):
+    """Returns the first result of `attempt` that is true. It also tries again after a connection error."""
+    deadline, trouble = time.monotonic() + TIMEOUT_SECONDS, None
     while time.monotonic() < deadline:
         try:
             if result := attempt():
@@ -45,11 +47,11 @@ def persist(what, attempt):
         except OSError as error:
             trouble = error
         time.sleep(0.2)
-    raise Broken(f"not within {PATIENCE_SECONDS} s: {what}: {trouble}")
+    raise Violation(f"not within {TIMEOUT_SECONDS} s: {what}: {trouble}")
 
 
 @contextmanager
-def meanwhile(*steps):
+def in_background(*steps):
     """Repeats each step on a thread of its own. Yields a function that raises what any of them has raised."""
     over, failures = threading.Event(), []
 
@@ -85,16 +87,19 @@ class Cluster:
         print(" ".join(map(str, (time.strftime("%T", time.gmtime()), *words))) + "\n", end="", flush=True)
 
     def attempt(self, *words, config="admin.toml", typed=""):
+        """Runs a `paddock` command that may fail. `typed` is its standard input."""
         environment = {**os.environ, "PADDOCK_CONFIG": str(self.dir / config)}
         command = [self.program, *map(str, words)]
         return subprocess.run(command, env=environment, input=typed, capture_output=True, text=True)
 
     def run(self, *words, **how):
+        """Runs a `paddock` command that must succeed, and returns its output."""
         done = self.attempt(*words, **how)
         require(done.returncode == 0, f"paddock {' '.join(map(str, words))}: {done.stdout}{done.stderr}")
         return done.stdout
 
     def ask(self, *words):
+        """Runs a `paddock` command with `--json`, and returns the parsed output."""
         return json.loads(self.run(*words, "--json"))
 
     def dev(self, verb, *words):
@@ -129,7 +134,7 @@ class Cluster:
         return [node["name"] for node in self.ask("node", "list") if node["state"] != "out"]
 
     def voters(self):
-        """The leader first."""
+        """The names of the voters, the leader first."""
         return [voter["node"] for voter in sorted(self.ask("status")["voters"], key=lambda s: s["voter"] != "leading")]
 
     def await_count(self, state, count):
@@ -145,10 +150,13 @@ class Cluster:
         return float(next(line for line in lines if line.startswith(key + " ")).split()[-1])
 
     def resynced(self, reason, names):
+        """How many bytes these nodes have received in resyncs for this reason."""
         return sum(self.metric(name, f'paddock_resync_received_bytes_total{{reason="{reason}"}}') for name in names)
 
     def settle(self):
-        """Waits until the cluster is whole, and holds the nodes' epochs against all seen so far (promise 3)."""
+        """Waits until the cluster is healthy, and compares every node's epochs with all those seen so far (promise
+        3).
+        """
         self.say("wait")
         self.run("wait", "--timeout", "90s")
         for name in self.members():
@@ -167,17 +175,20 @@ class Cluster:
                     os.kill(pid, number)
 
     def crash(self, names):
+        """Kills the processes at nearly the same instant, and then waits until they are gone."""
         self.signal(signal.SIGKILL, names)
         self.dev("kill", *names)
 
     @contextmanager
     def down(self, verb, names):
+        """Stops, kills, wipes or pauses the processes for the duration of the block."""
         self.dev(verb, *names)
         yield
         self.dev("resume" if verb == "pause" else "start", *names)
 
     @contextmanager
     def limping(self, names):
+        """Lets the processes run for only a tenth of the time, in pauses too short for the failure detector."""
         self.say("limp", *names)
         pids, over = [self[name]["pid"] for name in names], threading.Event()
 
@@ -215,7 +226,7 @@ class Cluster:
             self.say("mended", names)
 
     def back_up(self, name):
-        """Copies a node's folder, and waits until the cluster knows the node to be further than the copy."""
+        """Copies a node's data folder, and waits until the cluster knows a later watermark than the copy has."""
         with self.down("stop", [name]):
             self.copy_folder(name)
         self.settle()
@@ -224,6 +235,7 @@ class Cluster:
         self._copy(self[name]["data"], self.dir / f"{name}.old")
 
     def put_back(self, name):
+        """Rolls a node's drive back to the copy that `copy_folder` made."""
         self.say("put back", name)
         self._copy(self.dir / f"{name}.old", self[name]["data"])
 
@@ -232,9 +244,9 @@ class Cluster:
         shutil.rmtree(target, ignore_errors=True)
         subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
 
-    def rot(self, name, count, length=1):
+    def corrupt(self, name, count, length=1):
         """Inverts `length` bytes at `count` random places in each of the node's files that hold something."""
-        self.say("rot", name, count, length)
+        self.say("corrupt", name, count, length)
         for path in Path(self[name]["data"]).iterdir():
             with open(path, "r+b", buffering=0) as file:
                 pages = list(written_pages(file.fileno()))
@@ -246,6 +258,7 @@ class Cluster:
                     invert(file.fileno(), page + random.randrange(4097 - length), length)
 
     def copies(self, disk, offset):
+        """What `paddock inspect` finds of one block in the stopped nodes' stores."""
         stores = [(self[name]["data"], "--device", device) for name, device in self.devices.items()]
         stores = stores or [[self[name]["data"] for name in self.nodes()]]
         return [copy for store in stores for copy in self.ask("inspect", *store, "--disk", disk, "--offset", offset)]
@@ -261,7 +274,7 @@ def written_pages(file):
 
 
 def invert(file, offset, length):
-    """Within one page, which is read and written whole, as direct I/O needs."""
+    """Inverts bytes within one page. The page is read and written whole, as direct I/O requires."""
     page, start = mmap.mmap(-1, 4096), offset % 4096
     size = os.preadv(file, [page], offset - start)
     page[start : start + length] = bytes(byte ^ 0xFF for byte in page[start : start + length])

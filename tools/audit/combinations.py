@@ -1,4 +1,4 @@
-"""Features that were each tried alone, tried at once: takeovers, operators, waves and full stores, under faults."""
+"""Features that other scenarios try alone, tried together under faults: take-overs, operators, waves, full stores."""
 
 import random
 import subprocess
@@ -6,19 +6,19 @@ import time
 from contextlib import contextmanager
 
 import nbd
-from backups import estates
-from cluster import meanwhile, require, until
-from corners import probe
-from ghosts import HauntedEstate
+from backups import modelled_disks
+from cluster import in_background, require, until
+from corner_cases import probe
 from layers import zone_absent
-from machines import machines, migrations
 from record import DISK_BYTES, Guest
-from scenarios import random_mix, scenario, snapshots_of, storm
+from scenarios import fault_round, random_mix, scenario, snapshots_of
+from stale_guests import ContestedDisks
+from vhost_scenarios import machines, migrations
 
 
 @scenario("--gateways 2 --lease 2s")
-def ghosts_while_zones_and_gateways_fail(t):
-    with estates(t, 6, ["g1", "g2"], HauntedEstate) as check:
+def stale_guests_while_zones_and_gateways_fail(t):
+    with modelled_disks(t, 6, ["g1", "g2"], ContestedDisks) as check:
         for word in ("kill", "pause", "cut", "stop", "lossy", "limp"):
             with zone_absent(t, word):
                 time.sleep(2)
@@ -29,36 +29,40 @@ def ghosts_while_zones_and_gateways_fail(t):
             check()
 
 
-def ghosts_in_a_random_mix(gateways):
+def stale_guests_in_a_random_mix(gateways):
     def run(t):
         t.allowed_errors.add("hangup")
-        with estates(t, 6, gateways, HauntedEstate) as check:
+        with modelled_disks(t, 6, gateways, ContestedDisks) as check:
             for _ in range(3):
                 time.sleep(3)
-                storm(t)
+                fault_round(t)
                 check()
 
     return run
 
 
-scenario("--gateways 3 --lease 1s --grace 5s", "ghosts_in_a_random_mix")(ghosts_in_a_random_mix(["g1", "g2", "g3"]))
-scenario("--nodes 4 --lease 1s --grace 5s", "ghosts_on_the_nodes_own_gateways")(ghosts_in_a_random_mix(["n1", "n3", "n4"]))
+scenario("--gateways 3 --lease 1s --grace 5s", "stale_guests_in_a_random_mix")(
+    stale_guests_in_a_random_mix(["g1", "g2", "g3"])
+)
+scenario("--nodes 4 --lease 1s --grace 5s", "stale_guests_on_the_nodes_own_gateways")(
+    stale_guests_in_a_random_mix(["n1", "n3", "n4"])
+)
 
 
 @contextmanager
-def restless_operator(t):
-    """Gives any order that may be refused if it is unsafe, and in the end takes back those that would last."""
+def random_operator(t):
+    """Gives random commands, which the cluster must refuse if they are unsafe. At the end it undoes those that last."""
 
-    def order():
+    def give_command():
         name = random.choice(t.nodes())
-        orders = [("node", "drain", name), ("node", "undrain", name), ("node", "weight", name, random.choice((20, 100, 400)))]
-        orders += [("recovery", "pause"), ("recovery", "resume"), ("recovery", "resume"), ("scrub", name)]
-        orders += [("maintenance", "begin", name, "--for", "3s"), ("maintenance", "end", name)]
-        words = random.choice(orders)
+        commands = [("node", "drain", name), ("node", "undrain", name), ("node", "weight", name, random.choice((20, 100, 400)))]
+        commands += [("recovery", "pause"), ("recovery", "resume"), ("recovery", "resume"), ("scrub", name)]
+        commands += [("maintenance", "begin", name, "--for", "3s"), ("maintenance", "end", name)]
+        words = random.choice(commands)
         t.say(*words, "->", t.attempt(*words).returncode)
         time.sleep(random.uniform(0, 1))
 
-    with meanwhile(order, order):
+    with in_background(give_command, give_command):
         yield
     for words in [("recovery", "resume")] + [("node", "undrain", name) for name in t.nodes()]:
         until(f"{words} is carried out", lambda: t.attempt(*words).returncode == 0)
@@ -67,9 +71,9 @@ def restless_operator(t):
 @scenario("--nodes 8 --zones 4 --gateways 2 --lease 1s --grace 5s")
 def everything_at_once(t):
     with snapshots_of(t), machines(t) as running, migrations(t, running, gateways_fail=True):
-        with estates(t, 3, ["g1", "g2"], HauntedEstate) as check:
+        with modelled_disks(t, 3, ["g1", "g2"], ContestedDisks) as check:
             for _ in range(3):
-                storm(t, beside=restless_operator(t))
+                fault_round(t, beside=random_operator(t))
                 t.serves(3)
                 check()
 
@@ -79,7 +83,8 @@ def rolls_beside_migrations_and_joins(t):
     """The first roll is killed, and the second goes on from there."""
     reboot = "; ".join(f"{t.program} dev {verb} --dir {t.dir} {{}}" for verb in ("kill", "start"))
     roll = ("maintenance", "roll", "--exec", reboot, "--timeout", "90s")
-    with snapshots_of(t), machines(t) as running, migrations(t, running), estates(t, 3, ["g1", "g2"], HauntedEstate):
+    models = modelled_disks(t, 3, ["g1", "g2"], ContestedDisks)
+    with snapshots_of(t), machines(t) as running, migrations(t, running), models:
         for _ in range(3):
             pids = {name: t[name]["pid"] for name in t.nodes()}
             first = subprocess.Popen([t.program, "--config", t.dir / "admin.toml", *roll], stderr=subprocess.DEVNULL)
@@ -93,18 +98,18 @@ def rolls_beside_migrations_and_joins(t):
 
 
 def overwrite(t, disk):
-    """Returns the errors."""
+    """Overwrites nearly all of a disk, and returns the set of error numbers, in which 0 is success."""
     with probe(t, disk) as filler:
         return {filler.ask("write", cell, 256) for cell in range(512, DISK_BYTES // 4096, 256)}
 
 
 @scenario("--nodes 3 --gateways 2 --lease 2s --capacity 400M")
 def snapshots_fill_the_cluster(t):
-    """Whatever has happened to it while it was full, removing the snapshots must bring back the room."""
+    """Whatever has happened to the cluster while it was full, removing the snapshots must free the space."""
     t.allowed_errors |= {"hangup", nbd.ENOSPC}
     t.run("disk", "create", "wide-filler", DISK_BYTES)
     for trouble in ("wipe", "kill", "flatten", "cold start"):
-        until("there is room again", lambda: overwrite(t, "wide-filler") == {0})
+        until("there is space again", lambda: overwrite(t, "wide-filler") == {0})
         snapshots = []
         while not snapshots or nbd.ENOSPC not in overwrite(t, "wide-filler"):
             require(len(snapshots) < 4, "more was stored than the stores hold")
@@ -130,23 +135,23 @@ def snapshots_fill_the_cluster(t):
         for name in random.sample(snapshots, len(snapshots)):
             t.run("disk", "remove", name, "--yes")
         t.settle()
-    until("there is room again", lambda: overwrite(t, "wide-filler") == {0})
+    until("there is space again", lambda: overwrite(t, "wide-filler") == {0})
 
 
 @scenario("--nodes 6 --lease 1s --grace 5s --capacity 60M")
 def full_cluster_in_a_random_mix(t):
-    """Requests may wait and writes may fail, but once there is room the cluster must become whole."""
+    """Requests may wait and writes may fail, but once there is space the cluster must become healthy."""
     t.allowed_errors |= {"hangup", nbd.ENOSPC}
 
     @contextmanager
-    def no_room():
+    def full_cluster():
         t.run("disk", "create", "wide-filler", DISK_BYTES)
         require(nbd.ENOSPC in overwrite(t, "wide-filler"), "128 MiB fitted into 120 MiB")
         yield
         until("the filler is removed", lambda: t.attempt("disk", "remove", "wide-filler", "--yes").returncode == 0)
         t.dev("add", "--nodes", 12)
 
-    storm(t, most_nodes=0, beside=no_room())
+    fault_round(t, max_nodes=0, beside=full_cluster())
 
 
 def add_a_stream(t):
@@ -180,7 +185,7 @@ def streams_in_a_random_mix(t):
 
 
 @scenario("--nodes 3 --lease 2s --capacity 100M")
-def streams_in_a_full_cluster_that_rots(t):
+def streams_in_a_full_cluster_with_bit_rot(t):
     t.allowed_errors |= {"hangup", nbd.ENOSPC}
     add_a_stream(t)
     t.run("disk", "create", "wide-filler", DISK_BYTES)
@@ -193,7 +198,7 @@ def streams_in_a_full_cluster_that_rots(t):
         with probe(t, "wide-filler") as filler:
             require(filler.ask("zero", 0, 8192) == 0, "a full cluster refused to free space")
         t.settle()
-        t.rot(name, 200)
+        t.corrupt(name, 200)
         t.read_everything()
         t.run("scrub")
         t.settle()

@@ -1,4 +1,4 @@
-"""The narrowest cases of the promises: a bare majority, a cold start on an old disk, no good copy, and no room."""
+"""The narrowest cases of the promises: a bare majority, a cold start on an old drive, no good copy, and no space."""
 
 import itertools
 import random
@@ -10,14 +10,15 @@ from contextlib import closing, nullcontext
 from pathlib import Path
 
 import nbd
-from cluster import invert, persist, require, until
+from cluster import invert, require, retry, until
 from layers import zone_absent
 from record import DISK_BYTES, OBJECT_BYTES, Client
 from scenarios import scenario
 
 
 def probe(t, disk="hot-1"):
-    client = persist(f"{disk} can be opened", lambda: Client(t.record, t["g1"]["socket"], disk))
+    """A recorded client of its own on g1, for single requests."""
+    client = retry(f"{disk} can be opened", lambda: Client(t.record, t["g1"]["socket"], disk))
     client.connection.link.settimeout(60)
     return closing(client)
 
@@ -47,16 +48,16 @@ def old_folder_at_a_cold_start(t):
     """The copy is from before a restart that has only just ended, and the one replica with the write comes last."""
     t.allowed_errors.add("hangup")
     for index in (1, 2, 3):
-        absent, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
-        with t.down("stop", [forgetful]):
-            t.copy_folder(forgetful)
+        absent, amnesiac, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
+        with t.down("stop", [amnesiac]):
+            t.copy_folder(amnesiac)
             t.await_count("away", 1)
         t.await_count("up", len(t.nodes()))
         t.signal(signal.SIGKILL, [absent])
         with probe(t) as client:
             require(client.ask("write", quiet_cell(index), 1) == 0, "two replicas refused a write")
         t.crash(t.everybody())
-        t.put_back(forgetful)
+        t.put_back(amnesiac)
         t.dev("start", *t.everybody(but=[last]))
         with probe(t) as client:
             reader = threading.Thread(target=client.ask, args=["read", quiet_cell(index), 1], daemon=True)
@@ -75,14 +76,14 @@ def late_rollback(gateway_survives):
     def run(t):
         t.allowed_errors.add("hangup")
         for index in (1, 2, 3):
-            away, forgetful, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
+            away, amnesiac, last = random.sample(t.ask("disk", "locate", "hot-1", index * OBJECT_BYTES)["replicas"], 3)
             t.dev("stop", away)
             t.serves(6)
-            store, copy = Path(t[forgetful]["data"]) / "store", t.dir / "store.old"
+            store, copy = Path(t[amnesiac]["data"]) / "store", t.dir / "store.old"
             with probe(t) as client:
-                t.signal(signal.SIGSTOP, [forgetful])
+                t.signal(signal.SIGSTOP, [amnesiac])
                 subprocess.run(["cp", "--sparse=always", store, copy], check=True)
-                t.signal(signal.SIGCONT, [forgetful])
+                t.signal(signal.SIGCONT, [amnesiac])
                 require(client.ask("write", quiet_cell(index), 1) == 0, "two replicas refused a write")
                 victims = t.everybody(but=[away] + ["g1"] * gateway_survives)
                 t.signal(signal.SIGSTOP, victims)
@@ -127,7 +128,10 @@ def ordinary_blackouts_need_no_operator(t):
 
 @scenario("--nodes 3")
 def lost_blocks_outlast_a_coalesce(t):
-    """One is lost under the snapshot, and one over it. Neither may turn into zeroes, or into what it was before."""
+    """One block is lost in a snapshot, and one in the layer above it.
+
+    After the coalesce both must still read as errors. Neither may turn into zeroes, or into its older data.
+    """
     t.allowed_errors.add(nbd.EIO)
     under, over = lost = quiet_cell(1), quiet_cell(2)
     with probe(t) as client:
@@ -159,7 +163,7 @@ def lost_blocks_outlast_a_coalesce(t):
 
 @scenario("--nodes 3 --lease 2s --capacity 120M")
 def full_cluster_reads_and_overwrites(t):
-    """Each time, the gateway has just died with writes on their way."""
+    """A full cluster must serve reads and overwrites, even just after its gateway has died with writes under way."""
     t.allowed_errors |= {"hangup", nbd.ENOSPC}
     with probe(t) as client:
         require(client.ask("write", quiet_cell(1), 16) == 0, "the cluster is full too early")

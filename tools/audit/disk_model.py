@@ -1,7 +1,7 @@
 """Disks, snapshots, clones and backups that come and go at random, beside a model of what each must hold.
 
-An estate does one thing at a time, and repeats it until it is known to be done. So the model is exact,
-whatever fails meanwhile, and every byte that is read or exported must match it.
+The model does one thing at a time, and repeats it until it is known to be done. It is therefore exact whatever fails
+meanwhile, and every byte that is read or exported must match it.
 """
 
 import itertools
@@ -13,12 +13,12 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 import nbd
-from cluster import CONFLICT, PATIENCE_SECONDS, Broken, persist, require, written_pages
+from cluster import CONFLICT, TIMEOUT_SECONDS, Violation, require, retry, written_pages
 from process import Process
 from record import MIB
 
 BLOCK, ZEROES = 4096, bytes(4096)
-MOST_DISKS, MOST_SNAPSHOTS = 4, 4
+MAX_DISKS, MAX_SNAPSHOTS = 4, 4
 # Requests fall near these, and near the end of a disk: edges of objects, and of what 32 bits can count.
 EDGES = (0, 4 * MIB, 8 * MIB, 4096 * MIB)
 REACH = 48 << 10
@@ -40,6 +40,7 @@ class Image:
         self.size, self.ends = size, self.ends | {self.size}
 
     def windows(self):
+        """The byte ranges that requests use."""
         edges = sorted(edge for edge in {*EDGES, *self.ends, self.size} if edge <= self.size)
         return [(max(0, edge - REACH), min(self.size, edge + REACH)) for edge in edges]
 
@@ -61,12 +62,12 @@ class Image:
             wrong = [start + at for at in range(len(data)) if data[at] != expected[at]]
             at = wrong[0] - start
             found, wanted = data[at : at + 8].hex(), expected[at : at + 8].hex()
-            raise Broken(f"{what} is wrong in bytes {wrong[0]} to {wrong[-1]}: {found}, not {wanted}")
+            raise Violation(f"{what} is wrong in bytes {wrong[0]} to {wrong[-1]}: {found}, not {wanted}")
 
 
 def connect_from(process, socket, name):
     connection = nbd.Connection(socket, name, process)
-    connection.link.settimeout(PATIENCE_SECONDS)
+    connection.link.settimeout(TIMEOUT_SECONDS)
     return connection
 
 
@@ -76,7 +77,9 @@ def leave(connection):
     connection.process.end()
 
 
-class Estate:
+class ModelledDisks:
+    """A few disks with their snapshots and clones. Each `step` does one random thing to them, and checks it."""
+
     def __init__(self, cluster, prefix, gateways):
         self.cluster, self.sockets = cluster, [cluster.socket(gateway) for gateway in gateways]
         self.names = (f"{prefix}{number}" for number in itertools.count())
@@ -87,17 +90,18 @@ class Estate:
         disks = [name for name in self.images if "@" not in name]
         if not disks:
             return self.create(None)
-        random.choice(self.actions(len(disks) < MOST_DISKS))(random.choice(disks))
+        random.choice(self.actions(len(disks) < MAX_DISKS))(random.choice(disks))
 
-    def actions(self, has_room):
+    def actions(self, may_add_disk):
         actions = [self.change] * 8 + [self.snapshot] * 4 + [self.remove_snapshot, self.back_up, self.review] * 2
         actions += [self.close, self.grow, self.roll_back, self.flatten, self.export]
-        return actions + ([self.clone, self.clone, self.create] if has_room else [self.remove_disk])
+        return actions + ([self.clone, self.clone, self.create] if may_add_disk else [self.remove_disk])
 
     def disk_name(self):
         return next(self.names)
 
     def clear(self):
+        """Verifies every disk and snapshot once more, and removes them all."""
         for name in list(self.images):
             self.verify(name)
         while self.images:
@@ -105,7 +109,7 @@ class Estate:
 
     def create(self, _):
         name, size = self.disk_name(), random.choice((512, 5 * MIB + 1536, 8 * MIB, 9 * MIB - 512, 4097 * MIB))
-        self.order("create", name, size, done=lambda: self.info(name))
+        self.run_command("create", name, size, done=lambda: self.info(name))
         self.images[name] = Image(size)
 
     def change(self, disk):
@@ -132,15 +136,15 @@ class Estate:
         image = self.images[disk]
         if len(image.ends) < 3:
             size = image.size + random.choice((512, 2560, 3 * MIB))
-            self.order("grow", disk, size, done=lambda: self.info(disk)["size"] == size)
+            self.run_command("grow", disk, size, done=lambda: self.info(disk)["size"] == size)
             self.close(disk)
             image.resize(size)
             self.verify(disk)
 
     def snapshot(self, disk, label=None):
-        if len(self.snapshots(disk)) < MOST_SNAPSHOTS:
+        if len(self.snapshots(disk)) < MAX_SNAPSHOTS:
             name = f"{disk}@{label or next(self.names)}"
-            self.order("snapshot", *name.split("@"), done=lambda: self.exists(name))
+            self.run_command("snapshot", *name.split("@"), done=lambda: self.exists(name))
             self.remember(name)
 
     def remember(self, snapshot):
@@ -159,24 +163,24 @@ class Estate:
     def roll_back(self, disk):
         for name in self.some_snapshot(disk):
             self.close(disk)
-            self.order("roll-back", name, "--yes")
+            self.run_command("roll-back", name, "--yes")
             image = self.images[disk] = self.images[name].copy(ends=self.images[disk].ends | self.images[name].ends)
-            image.resize(persist(f"ask about {disk}", lambda: self.info(disk))["size"])
+            image.resize(retry(f"ask about {disk}", lambda: self.info(disk))["size"])
             require(image.size >= self.images[name].size, f"{disk} is smaller than {name}")
             self.verify(disk)
 
     def clone(self, disk):
         for origin in self.some_snapshot(disk):
             name = self.disk_name()
-            self.order("clone", origin, name, done=lambda: self.info(name))
+            self.run_command("clone", origin, name, done=lambda: self.info(name))
             self.images[name], self.origins[name] = self.images[origin].copy(past=frozenset()), origin
 
     def flatten(self, disk):
         if disk in self.origins:
             is_begun = lambda: (info := self.info(disk))["flattening"] or not info["clone_of"]
-            self.order("flatten", disk, "--no-wait", done=is_begun)
+            self.run_command("flatten", disk, "--no-wait", done=is_begun)
             self.change(disk)
-            persist(f"flatten {disk}", lambda: not self.info(disk)["clone_of"])
+            retry(f"flatten {disk}", lambda: not self.info(disk)["clone_of"])
             del self.origins[disk]
             self.verify(disk)
 
@@ -188,7 +192,7 @@ class Estate:
 
     def remove(self, name):
         self.close(name)
-        self.order("remove", name, "--yes", done=lambda: not self.exists(name))
+        self.run_command("remove", name, "--yes", done=lambda: not self.exists(name))
         self.images.pop(name, None)
 
     def export(self, disk):
@@ -197,7 +201,7 @@ class Estate:
 
     def export_whole(self, name):
         self.file.unlink(missing_ok=True)
-        self.order("export", name, self.file, gateway=True)
+        self.run_command("export", name, self.file, gateway=True)
         image = self.images[name]
         require(self.file.stat().st_size == image.size, f"the export of {name} has the wrong size")
         with open(self.file, "rb", buffering=0) as file:
@@ -205,22 +209,24 @@ class Estate:
                 image.require(f"the export of {name}", start, os.pread(file.fileno(), BLOCK, start))
 
     def back_up(self, disk):
-        """Restores one snapshot whole, and another by a diff. Unless it descends from the first, that may be refused."""
+        """Restores one snapshot whole, and another by a diff. The diff may be refused unless it descends from the
+        first.
+        """
         if len(self.snapshots(disk)) < 2:
             return
         old, new = random.sample(self.snapshots(disk), 2)
         old, new = (new, old) if new in self.images[old].past and random.random() < 0.9 else (old, new)
         (_, since), (_, label), copy = old.split("@"), new.split("@"), next(self.names)
         self.export_whole(old)
-        self.order("import", self.file, copy, gateway=True, undo=lambda: self.remove(copy))
+        self.run_command("import", self.file, copy, gateway=True, undo=lambda: self.remove(copy))
         self.images[copy] = self.images[old].copy(past=frozenset())
         self.snapshot(copy, since)
         self.file.unlink()
         diff = ("export", new, self.file, "--since", since)
-        self.order(*diff, gateway=True) if old in self.images[new].past else self.cluster.attempt("disk", *diff)
+        self.run_command(*diff, gateway=True) if old in self.images[new].past else self.cluster.attempt("disk", *diff)
         if self.file.exists():
-            undo = lambda: self.order("roll-back", f"{copy}@{since}", "--yes")
-            self.order("apply", self.file, copy, gateway=True, undo=undo, done=lambda: self.exists(f"{copy}@{label}"))
+            undo = lambda: self.run_command("roll-back", f"{copy}@{since}", "--yes")
+            self.run_command("apply", self.file, copy, gateway=True, undo=undo, done=lambda: self.exists(f"{copy}@{label}"))
             self.images[copy] = self.images[new].copy(past=frozenset())
             self.remember(f"{copy}@{label}")
         for name in [copy, *self.snapshots(copy)]:
@@ -261,7 +267,11 @@ class Estate:
             raise
 
     def request(self, name, *request):
-        """Sends it again after a hang-up, as QEMU does. Or the guest is ended, and a new one sends it to any gateway."""
+        """Sends a request until it is answered.
+
+        After a hang-up the same guest mostly reconnects, as QEMU does. Otherwise the guest is ended, and a new one
+        sends the request to any gateway.
+        """
 
         def send():
             if name not in self.connections:
@@ -277,7 +287,7 @@ class Estate:
                     self.close(name)
                 raise
 
-        error, data = persist(f"{name} answers", send)
+        error, data = retry(f"{name} answers", send)
         require(error == 0, f"{name} gave error {error} for {request[:3]}")
         return data
 
@@ -294,13 +304,17 @@ class Estate:
         return bool(info) and (not label or label in [snapshot["name"] for snapshot in info["snapshots"]])
 
     def release(self, disk):
-        """A guest that was ended while its gateway was away is forgotten when the disk is next opened on that host."""
+        """Ends the hold for a guest that was ended while its gateway was away, by opening the disk on that host."""
         info = self.info(disk)
         if info and info["held"]:
             leave(self.connect(self.cluster.socket(info["attached_to"] or info["migrating_to"]), disk))
 
-    def order(self, *words, gateway=False, done=lambda: False, undo=lambda: None):
-        """A command that failed may have been carried out, or partly so. `done` tells, and `undo` makes way."""
+    def run_command(self, *words, gateway=False, done=lambda: False, undo=lambda: None):
+        """Runs a `paddock disk` command until it has taken effect.
+
+        A command that failed may have been carried out, in whole or in part. `done` says whether it was, and `undo`
+        removes a partial result before the next try.
+        """
 
         def command():
             socket = ("--socket", random.choice(self.sockets)) if gateway else ()
@@ -309,10 +323,10 @@ class Estate:
             if answer.returncode == CONFLICT:
                 for disk in {str(word).partition("@")[0] for word in words} & self.images.keys():
                     self.release(disk)
-            if answer.returncode and not persist("the cluster answers", lambda: [done()])[0]:
+            if answer.returncode and not retry("the cluster answers", lambda: [done()])[0]:
                 undo()
                 raise ConnectionError(answer.stderr)
             return True
 
-        persist(f"disk {' '.join(map(str, words))}", command)
+        retry(f"disk {' '.join(map(str, words))}", command)
         self.done[words[0]] += 1

@@ -3,7 +3,7 @@
 The writes of a cell follow one another, so a read must return one that is no older than the last that
 was acknowledged or read before it began. A write that failed may have happened or not, but the first
 read after it settles which. A write is over when it is answered, when its connection is lost, or when
-its guest has been replaced: after that it may no longer take effect. A visit's reads are held to all of
+its guest has been replaced: after that it may no longer take effect. Reads at a migration's destination are held to all of
 this, but settle nothing.
 
 A guest is replaced when a later guest opens the disk on another gateway, when a migration's destination has
@@ -22,6 +22,8 @@ NEVER = 1 << 80
 
 @dataclass(slots=True)
 class Request:
+    """One request of the record. `over` is the time after which a write may no longer take effect."""
+
     number: int
     began: int
     connection: int
@@ -59,13 +61,13 @@ class Writes(dict):
 class History:
     def __init__(self, path, before=None):
         """The disks begin blank, or as an earlier record left them (see `last_read`)."""
-        self.opens, self.visits, self.replacements, self.violations, requests = {}, {}, [], [], {}
+        self.opens, self.destination_opens, self.replacements, self.violations, requests = {}, {}, [], [], {}
         with open(path) as lines:
             for tag, number, *rest in (json.loads(line) for line in lines if line.endswith("\n")):
                 if tag == "open":
                     self.opens[number] = Opening(*rest)
-                elif tag == "visit":
-                    self.visits[number] = Opening(*rest)
+                elif tag == "destination":
+                    self.destination_opens[number] = Opening(*rest)
                 elif tag == "replaced":
                     self.replacements.append((number, *rest))
                 elif tag == "resumed":
@@ -75,53 +77,60 @@ class History:
                 elif tag == "stuck":
                     self.violations.append(("stuck", "a recorder gave up waiting for an answer"))
                 elif tag == "ask":
-                    disk = (self.opens.get(rest[1]) or self.visits[rest[1]]).disk
+                    disk = (self.opens.get(rest[1]) or self.destination_opens[rest[1]]).disk
                     requests[number] = Request(number, *rest, disk=disk)
                 else:
                     request = requests[number]
                     request.ended, request.error, request.values = rest
         self.requests = sorted(requests.values(), key=lambda request: request.began)
         self.writes, self.reads = Writes(before or {}), defaultdict(list)
-        self.fences = self._fences()
+        self.replaced_at = self._replacement_times()
         for request in self.requests:
             self._file(request)
         for place, reads in self.reads.items():
             self._judge(place, self.writes[place], reads)
 
-    def _fences(self):
+    def _replacement_times(self):
         """When the guest of each connection was replaced. Only a guest's first connection replaces another guest."""
         firsts = {}
         for opening in sorted(self.opens.values(), key=lambda opening: opening.ended):
             firsts.setdefault(opening.guest, opening)
-        takings = [(first.disk, first.socket, first.began, first.ended) for first in firsts.values()]
-        takings += [(disk, None, time, time) for time, disk in self.replacements]
+        changes = [(first.disk, first.socket, first.began, first.ended) for first in firsts.values()]
+        changes += [(disk, None, time, time) for time, disk in self.replacements]
         for request in self.requests:
-            if request.connection in self.visits and request.kind != "read" and request.error == 0:
-                takings.append((request.disk, self.visits[request.connection].socket, request.began, request.ended))
+            if request.connection in self.destination_opens and request.kind != "read" and request.error == 0:
+                socket = self.destination_opens[request.connection].socket
+                changes.append((request.disk, socket, request.began, request.ended))
 
-        def fence(first):
-            rivals = [(began, ended) for disk, socket, began, ended in takings if disk == first.disk and socket != first.socket]
+        def replacement_time(first):
+            rivals = [(began, ended) for disk, socket, began, ended in changes if disk == first.disk and socket != first.socket]
             return min((ended for began, ended in rivals if began > first.ended), default=NEVER)
 
-        fences = {guest: fence(first) for guest, first in firsts.items()}
-        return {number: fences[opening.guest] for number, opening in self.opens.items()}
+        replaced_at = {guest: replacement_time(first) for guest, first in firsts.items()}
+        return {number: replaced_at[opening.guest] for number, opening in self.opens.items()}
 
     def _file(self, request):
-        fence = self.fences.get(request.connection, NEVER)
-        if request.kind == "read" and request.began > fence and request.error == 0:
+        """Files a request under each of its cells, unless its guest had been replaced. Then it must have failed."""
+        replaced = self.replaced_at.get(request.connection, NEVER)
+        if request.kind == "read" and request.began > replaced and request.error == 0:
             self.violations.append(("changed", f"answered to a guest that had been replaced: {request}"))
         elif request.kind == "read":
             values = (value for value, cells in request.values for _ in range(cells))
             for cell, value in enumerate(values, request.first):
                 self.reads[request.disk, cell].append((request, value))
-        elif request.began < fence:
-            request.over = min(request.ended, fence)
+        elif request.began < replaced:
+            request.over = min(request.ended, replaced)
             for cell in range(request.first, request.first + request.cells):
                 self.writes[request.disk, cell].append(request)
         elif request.error == 0:
             self.violations.append(("fenced", f"acknowledged to a guest that had been replaced: {request}"))
 
     def _judge(self, place, writes, reads):
+        """Checks the reads of one cell, in the order in which they began.
+
+        `floor` is the last write that was acknowledged before the read began, and `seen` the last that an earlier
+        read returned. `dead` holds the failed writes that an earlier read found not to have happened.
+        """
         beginnings = [write.began for write in writes]
         floor = seen = passed = 0
         dead, finished = set(), []
@@ -141,13 +150,14 @@ class History:
                 text = f"{place}: read {read.number} returned {value}; acknowledged: {writes[floor].value}"
                 self.violations.append((kind, text))
                 continue
-            if read.connection in self.visits:
+            if read.connection in self.destination_opens:
                 continue
             skipped = [i for i in range(index + 1, passed) if writes[i].value != value]
             heapq.heappush(finished, (read.ended, index, skipped))
 
     @staticmethod
     def _name(value, writes, floor, reads):
+        """Names the kind of violation, for a read that returned a value which it must not."""
         if isinstance(value, str):
             return value
         if any(write.value == value for write in writes[floor:]):

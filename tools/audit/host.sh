@@ -11,7 +11,7 @@
 #   host.sh FOLDER judge                on the gateway
 #   host.sh FOLDER settle               on the first node: waits, and compares all nodes' epochs
 #
-# FOLDER is on the disk that loses power. $NOTES must not lose any: it takes the log and the record.
+# FOLDER is on the drive that loses power. $NOTES must not lose any: it takes the log and the record.
 set -eu
 
 here=$(dirname "$(realpath "$0")")

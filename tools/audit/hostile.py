@@ -16,15 +16,15 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 
 import nbd
 import vhost
-from cluster import persist, require, until
-from doors import showing
+from cluster import require, retry, until
 from interface import first_block
-from machines import machines
 from process import Process
 from record import now
 from scenarios import scenario
 from security import PORT, credential, token
+from transports import tls_context
 from trial import DISKS
+from vhost_scenarios import machines
 
 EXTREMES = [2**bits + step for bits in (7, 8, 10, 16, 22, 31, 32, 63) for step in (-1, 0)] + [2**64 - 2] + [2**64 - 1] * 8
 SECRET = b"another tenant's secret".ljust(4096, b"!")
@@ -41,7 +41,7 @@ def frame(numbers):
 
 
 def dial(address, lane, pem):
-    context = showing(pem)
+    context = tls_context(pem)
     context.set_alpn_protocols([f"paddock/{lane}/1"])
     link = context.wrap_socket(socket.create_connection((address, PORT), 5))
     link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -49,7 +49,7 @@ def dial(address, lane, pem):
 
 
 def draw(known, epoch):
-    """A new message, or a known one with a number changed."""
+    """A random new message, or a message that was answered before with one number changed."""
 
     def number():
         return random.choice((0, 0, 1, random.randrange(8), random.randrange(32), epoch, random.choice(EXTREMES)))
@@ -107,7 +107,7 @@ def keep_a_secret(t):
 
 @scenario("--nodes 3 --gateways 2")
 def hostile_gateway(t):
-    """With g2's credential, while the disks of g1 are written, coalesced and opened. In the end it is revoked."""
+    """Attacks with g2's credential, while g1's disks are written, coalesced and opened. Then g2 is revoked."""
     keep_a_secret(t)
     for disk in DISKS:
         t.run("disk", "attach", disk, "--to", "g1")
@@ -168,7 +168,10 @@ def gateway_named_like_a_node(t):
 
 
 def usual_wait(t, since, until):
-    """Half of all the time that was spent waiting went to requests this slow. A median would hide a few long stalls."""
+    """The median latency weighted by time: half of all waiting went to requests at least this slow.
+
+    A plain median would hide a few long stalls.
+    """
     waits = sorted((r.ended - r.began) / 1e9 for r in t.history().requests if since < r.began < until)
     half = sum(waits) / 2
     return next(wait for wait, total in zip(waits, itertools.accumulate(waits)) if total >= half)
@@ -188,7 +191,7 @@ def queue_long_chains(path, seconds):
         vhost.DESCRIPTOR.pack_into(memory, 16 * index, table, 16 * length, vhost.INDIRECT, 0)
         words[available // 2 + 2 + index] = index
     for _ in range(seconds):
-        link = persist("the guest has its disk", lambda: vhost.dial(path, process, vhost.FEATURES | vhost.INDIRECT_TABLES))
+        link = retry("the guest has its disk", lambda: vhost.dial(path, process, vhost.FEATURES | vhost.INDIRECT_TABLES))
         with closing(link):
             vhost.tell(link, vhost.SET_MEM_TABLE, struct.pack("<IIQQQQ", 1, 0, 0, len(memory), 0, 0), file)
             vhost.tell(link, vhost.SET_VRING_NUM, struct.pack("<II", 0, depth))
@@ -209,10 +212,10 @@ def hostile_guest(t):
     with machines(t, "workers = 1"):
         began = now()
         t.serves(3)
-        calm = (began, now())
+        baseline = (began, now())
         queue_long_chains(vhost.plug(t.dir / "g1/vhost", "evil"), 8)
-        attacked = (calm[1], now())
-    before, during = usual_wait(t, *calm), usual_wait(t, *attacked)
+        attacked = (baseline[1], now())
+    before, during = usual_wait(t, *baseline), usual_wait(t, *attacked)
     figures = f"the neighbours' usual wait went from {before * 1e3:.2f} ms to {during * 1e3:.2f} ms"
     t.say(figures)
     require(during < max(0.02, 5 * before), figures)

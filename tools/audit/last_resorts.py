@@ -10,7 +10,7 @@ from contextlib import nullcontext
 import nbd
 from cluster import require, until
 from record import OBJECT_BYTES
-from scenarios import ZONES, scenario, storm
+from scenarios import ZONES, fault_round, scenario
 
 
 def says(t, code):
@@ -129,5 +129,5 @@ def stores_on_whole_devices(t):
             t.run("node", "replace-disk", "--file", t[name]["command"][-1], "--device", t.devices[name], "--yes")
         t.settle()
     for _ in range(2):
-        storm(t, most_nodes=0)
+        fault_round(t, max_nodes=0)
         t.read_everything()

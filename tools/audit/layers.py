@@ -1,4 +1,4 @@
-"""Rollbacks, flattening and live migration, while nodes and gateways fail."""
+"""Rolling disks back to snapshots, flattening and live migration, while nodes and gateways fail."""
 
 import itertools
 import random
@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 import nbd
-from cluster import persist, require, until
+from cluster import require, retry, until
 from history import History
 from record import DISK_BYTES, Client, Guest, Record, now
 from scenarios import ABSENCES, ZONES, scenario
@@ -16,14 +16,16 @@ from trial import DISKS
 
 
 def zone_absent(t, word):
+    """Makes a random zone absent in the way that `word` names in `ABSENCES`."""
     return ABSENCES[word](t, t.nodes(random.choice(ZONES)))
 
 
 @scenario("--gateways 2 --lease 2s --hold 3s")
-def rollbacks(t):
-    """What follows the snapshot goes into a branch of the record, so the record itself must never show it.
+def disks_are_rolled_back(t):
+    """Rolls disks back under guests whose gateway is absent. Those guests then reconnect, and must stay out.
 
-    The rollback is accepted once the hold has ended. The guests that it was done under return, and must stay out.
+    What is written after the snapshot goes into a branch of the record, so a read in the record itself must never
+    return it. The command is accepted once the hold has ended.
     """
     trunk, (old, new) = t.record, ("g1", "g2")
     for number, (ending, word) in enumerate((("stop", "kill"), ("kill", "cut"), ("pause", "kill"), ("cut", "pause"))):
@@ -34,7 +36,7 @@ def rollbacks(t):
         t.load(old)
         t.serves(1.5)
         refused = t.attempt("disk", "roll-back", f"hot-1@s{number}", "--yes")
-        require(refused.returncode == 6, f"a rollback of a disk in use gave {refused}")
+        require(refused.returncode == 6, f"rolling back a disk in use gave {refused}")
         abandoned, t.record = t.guests, trunk
         with zone_absent(t, word), ABSENCES[ending](t, [old]):
             for disk in DISKS:
@@ -44,13 +46,13 @@ def rollbacks(t):
             t.load(new)
             t.serves(0.5)
         t.keep_out(abandoned, old, new)
-        # The zone that is back has slept through the rollback.
+        # The zone that is back has slept through the roll-back to a snapshot.
         with zone_absent(t, "kill"):
             time.sleep(0.5)
         t.read_everything()
         t.settle()
         violations = History(branch.path).violations
-        require(not violations, f"before the rollback: {violations[:3]}")
+        require(not violations, f"before the roll-back to a snapshot: {violations[:3]}")
         if number % 2:
             for disk in DISKS:
                 t.run("disk", "remove", f"{disk}@s{number}", "--yes")
@@ -87,33 +89,33 @@ def flattening(t):
     require(interrupted, "no crash came in the middle of a flattening")
 
 
-def begin_visit(t, gateway):
+def begin_migration(t, gateway):
     for disk in DISKS:
         t.run("disk", "migrate", disk, "--to", gateway)
-    return [Guest(t.record, t[gateway]["socket"], disk, how="visit") for disk in DISKS]
+    return [Guest(t.record, t[gateway]["socket"], disk, how="destination") for disk in DISKS]
 
 
-def await_reads(visitors):
-    until("the destination reads", lambda: all(visitor.answers > 20 for visitor in visitors))
+def await_reads(readers):
+    until("the destination reads", lambda: all(reader.answers > 20 for reader in readers))
 
 
-def visit(t, gateway):
+def read_at_destination(t, gateway):
     """Reads the disks at their destination, as QEMU may while the source still writes."""
-    visitors = begin_visit(t, gateway)
-    await_reads(visitors)
-    return visitors
+    readers = begin_migration(t, gateway)
+    await_reads(readers)
+    return readers
 
 
-def switch_over(t, visitors, gateway):
+def switch_over(t, readers, gateway):
     """The first write moves a disk. It goes to a cell that no guest uses, since the source's may still be writing."""
-    for visitor in visitors:
-        client = visitor.connect()
+    for reader in readers:
+        client = reader.connect()
         client.connection.link.settimeout(60)
-        require(client.ask("write", 0, 1) == 0 == client.ask("read", 0, 1), f"{gateway} could not take {visitor.disk}")
+        require(client.ask("write", 0, 1) == 0 == client.ask("read", 0, 1), f"{gateway} could not take {reader.disk}")
         client.close()
     t.load(gateway)
     t.serves(0.5)
-    require(all([visitor.stop(60) for visitor in visitors]), "a read at the destination was never answered")
+    require(all([reader.stop(60) for reader in readers]), "a read at the destination was never answered")
 
 
 @scenario("--gateways 2 --lease 2s")
@@ -122,11 +124,11 @@ def live_migration(t):
     new = "g2"
     for word in ("kill", "pause", "cut", "limp", "lossy", "stop"):
         idle = [guest.connect() for guest in t.guests]
-        visitors = visit(t, new)
+        readers = read_at_destination(t, new)
         with zone_absent(t, word):
             t.serves(1)
             t.unload()
-            switch_over(t, visitors, new)
+            switch_over(t, readers, new)
         for client in idle:
             require(client.connection.request(nbd.TRIM, 0, 4096)[0] == nbd.EIO, "the source could still write")
             client.close()
@@ -139,13 +141,13 @@ def migration_from_a_failing_source(t):
     t.allowed_errors |= {"hangup", nbd.EIO}
     old, new = "g1", "g2"
     for word in ("kill", "pause", "cut", "mute", "stop", "still writing"):
-        visitors, sources = visit(t, new), t.guests
+        readers, sources = read_at_destination(t, new), t.guests
         with ExitStack() as stack:
             stack.enter_context(zone_absent(t, random.choice(("kill", "pause"))))
             t.serves(0.5)
             if word in ABSENCES:
                 stack.enter_context(ABSENCES[word](t, [old]))
-            switch_over(t, visitors, new)
+            switch_over(t, readers, new)
         t.keep_out(sources, old, new)
         t.settle()
         t.serves()
@@ -158,14 +160,14 @@ def source_is_absent_before_the_switch_over(t):
     t.allowed_errors.add("hangup")
     old, new = "g1", "g2"
     for word in ("stop", "kill", "pause", "cut"):
-        visitors = visit(t, new)
+        readers = read_at_destination(t, new)
         for seconds in (0, 4):
             with ABSENCES[word](t, [old]):
                 time.sleep(seconds)
             t.serves(1)
         t.settle()
         t.unload()
-        switch_over(t, visitors, new)
+        switch_over(t, readers, new)
         old, new = new, old
 
 
@@ -177,12 +179,12 @@ def migration_begins_while_its_source_is_gone(t):
     for word in ("stop", "kill", "pause", "cut"):
         with ABSENCES[word](t, [old]):
             time.sleep(4)
-            visitors = begin_visit(t, new)
+            readers = begin_migration(t, new)
             time.sleep(2)
         t.serves(1)
-        await_reads(visitors)
+        await_reads(readers)
         t.unload()
-        switch_over(t, visitors, new)
+        switch_over(t, readers, new)
         old, new = new, old
 
 
@@ -202,12 +204,12 @@ def new_guest_at_a_gateway_that_is_behind(t):
             with ABSENCES[word](t, ["g1"]):
                 t.run("disk", "migrate", "hot-2", "--cancel")
                 take = lambda: Client(t.record, t["g2"]["socket"], "hot-2")
-                with closing(persist("the hold ends", take) if first == "g1" else old) as heir:
-                    require(heir.ask("write", 0, 1) == 0, "g2 could not write the disk")
+                with closing(retry("the hold ends", take) if first == "g1" else old) as successor:
+                    require(successor.ask("write", 0, 1) == 0, "g2 could not write the disk")
                 if first == "g1":
                     t.run("gateway", "readmit", "g1", "--disk", "hot-2")
                 t.run("disk", "grow", "hot-2", size := size + 4096)
-                opening = pool.submit(persist, "g1 opens the disk", lambda: Client(t.record, t["g1"]["socket"], "hot-2"))
+                opening = pool.submit(retry, "g1 opens the disk", lambda: Client(t.record, t["g1"]["socket"], "hot-2"))
                 time.sleep(1)
             with closing(opening.result()) as new:
                 require(new.ask("read", 0, 1) == 0 == new.ask("write", 0, 1), "a new guest was failed")

@@ -1,4 +1,7 @@
-"""Files that are half lost or in the wrong place, and hosts that were cloned. A node may refuse to start, but never lie."""
+"""Files that are half lost or in the wrong place, and hosts that were cloned.
+
+A node may refuse to start with them, but must never give a wrong answer.
+"""
 
 import os
 import random
@@ -21,7 +24,7 @@ def cut_short(path):
 
 
 # Each gets the node's folder, an old copy of it, and the folder of a node that has missed writes.
-MIX_UPS = {
+MISTAKES = {
     "no store": lambda own, old, other: (own / "store").unlink(),
     "no events": lambda own, old, other: (own / "events").unlink(),
     "old store": lambda own, old, other: replace(old / "store", own),
@@ -34,7 +37,7 @@ MIX_UPS = {
 
 
 def mixed_up(words):
-    """As in `forgetful_node_is_no_second_copy`: the only node that could set it right is silent."""
+    """Applies each mistake to a node while the only other replica with the latest writes is paused."""
 
     def run(t):
         for word in words:
@@ -45,7 +48,7 @@ def mixed_up(words):
             t.dev("kill", victim)
             with t.down("pause", [last]):
                 t.say(word, victim)
-                MIX_UPS[word](Path(t[victim]["data"]), t.dir / f"{victim}.old", Path(t[absent]["data"]))
+                MISTAKES[word](Path(t[victim]["data"]), t.dir / f"{victim}.old", Path(t[absent]["data"]))
                 t.dev("start", absent, victim)
                 time.sleep(5)
             if not t.is_running(victim):
@@ -58,38 +61,38 @@ def mixed_up(words):
     return run
 
 
-scenario("--nodes 3 --lease 2s", "mixed_up_stores")(mixed_up([word for word in MIX_UPS if "store" in word]))
-scenario("--nodes 3 --lease 2s", "mixed_up_events")(mixed_up([word for word in MIX_UPS if "store" not in word]))
+scenario("--nodes 3 --lease 2s", "mixed_up_stores")(mixed_up([word for word in MISTAKES if "store" in word]))
+scenario("--nodes 3 --lease 2s", "mixed_up_events")(mixed_up([word for word in MISTAKES if "store" not in word]))
 
 
 @contextmanager
-def twin_of(t, name):
+def clone_of(t, name):
     """Runs a copy of a process, with the same credential, at an address of its own. Yields its folder."""
-    original, folder = t[name], t.dir / "twin"
+    original, folder = t[name], t.dir / "clone"
     subprocess.run(["cp", "-a", "--sparse=always", t.dir / name, folder], check=True)
     configuration = folder / Path(original["command"][-1]).name
     text = configuration.read_text().replace(f"{t.dir / name}/", f"{folder}/")
     address = original["address"].rsplit(".", 1)[0] + ".200"
     configuration.write_text(text.replace(f'= "{original["address"]}', f'= "{address}'))
-    t.say("twin of", name)
-    with open(t.dir / "twin.log", "a") as log:
-        twin = subprocess.Popen([*original["command"][:-1], configuration], stderr=log)
+    t.say("clone of", name)
+    with open(t.dir / "clone.log", "a") as log:
+        clone = subprocess.Popen([*original["command"][:-1], configuration], stderr=log)
     try:
         yield folder
     finally:
-        twin.kill()
-        twin.wait()
+        clone.kill()
+        clone.wait()
         shutil.rmtree(folder)
 
 
 @scenario("--lease 2s")
 def cloned_gateway(t):
-    """It passes for a restart, and takes the disks. The original, still running, must never write them again."""
+    """The clone looks like a restart, and takes the disks. The original, still running, must never write them again."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     for _ in range(3):
         original = t.guests
-        with twin_of(t, "g1") as folder:
-            t.load("g1", door=folder / "nbd.sock")
+        with clone_of(t, "g1") as folder:
+            t.load("g1", endpoint=folder / "nbd.sock")
             t.serves(4)
             t.await_failure_of(original)
         # To the cluster both are one host, whose clients may share a disk. So nothing can bar the guests of just one.
@@ -102,7 +105,7 @@ def cloned_gateway(t):
 @scenario("--lease 2s")
 def cloned_node(t):
     for name in (t.voters()[0], random.choice(t.nodes())):
-        with twin_of(t, name):
+        with clone_of(t, name):
             t.serves(5)
             with t.down("kill", t.nodes(next(zone for zone in ("z1", "z2") if zone != t[name]["zone"]))):
                 time.sleep(3)

@@ -1,4 +1,4 @@
-"""The least NBD client that will do: one request at a time, simple replies, and no timeout."""
+"""A minimal NBD client: one request at a time, simple replies, and no timeout."""
 
 import socket
 import ssl
@@ -32,7 +32,7 @@ def receive(link, length):
 
 @dataclass(frozen=True)
 class Tcp:
-    """Stands wherever the path of a unix socket may."""
+    """A TCP endpoint. It is accepted wherever the path of a Unix socket is."""
 
     host: str
     port: int

@@ -8,9 +8,9 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import nbd
-from cluster import persist, require, until
-from growth import held_by, space_in
+from cluster import require, retry, until
 from layers import zone_absent
+from leaks import space_in, usage_of
 from record import DISK_BYTES, MIB, OBJECT_BYTES, Client, now, shape_of
 from scenarios import scenario
 
@@ -78,17 +78,17 @@ def warns(t):
 def file_systems_fill_up(t):
     for name in t.nodes():
         give_own_file_system(t, name)
-    strangers = {name: Path(t[name]["data"]) / "stranger" for name in t.nodes()}
+    foreign_files = {name: Path(t[name]["data"]) / "foreign" for name in t.nodes()}
     # Another program takes the last byte under one node, which may stop. The guests must not notice.
     for name in (t.voters()[0], t.voters()[-1]):
         for _ in range(8):
-            fill(strangers[name])
+            fill(foreign_files[name])
             t.serves(0.3)
         t.run("disk", "snapshot", "fine-1", name)
         t.dev("kill", name)
         t.dev("start", name)
         t.serves(2)
-        strangers[name].unlink()
+        foreign_files[name].unlink()
         t.dev("kill", name)
         t.dev("start", name)
         t.settle()
@@ -122,7 +122,7 @@ def discard_scattered(connection, objects):
 
 
 def open_bare(t, disk):
-    connection = persist(f"{disk} can be opened", lambda: nbd.Connection(t["g1"]["socket"], disk))
+    connection = retry(f"{disk} can be opened", lambda: nbd.Connection(t["g1"]["socket"], disk))
     connection.link.settimeout(60)
     return closing(connection)
 
@@ -133,13 +133,13 @@ def discards_on_full_file_systems(t):
     t.allowed_errors |= {"hangup", nbd.ENOSPC}
     for name in t.nodes():
         give_own_file_system(t, name)
-    for disk, size in (("thin", "1T"), ("sparse", "1T"), ("ballast", "1G")):
+    for disk, size in (("thin", "1T"), ("sparse", "1T"), ("filler", "1G")):
         t.run("disk", "create", disk, size)
     with open_bare(t, "sparse") as sparse:
-        require(not any(sparse.request(nbd.WRITE, n * OBJECT_BYTES, 4096, b"s" * 4096)[0] for n in range(2000)), "no room")
+        require(not any(sparse.request(nbd.WRITE, n * OBJECT_BYTES, 4096, b"s" * 4096)[0] for n in range(2000)), "no space")
     t.run("disk", "snapshot", "sparse", "kept")
-    with open_bare(t, "ballast") as ballast:
-        errors = (ballast.request(nbd.WRITE, offset, MIB, b"b" * MIB)[0] for offset in range(0, 1024 * MIB, MIB))
+    with open_bare(t, "filler") as filler:
+        errors = (filler.request(nbd.WRITE, offset, MIB, b"b" * MIB)[0] for offset in range(0, 1024 * MIB, MIB))
         require(nbd.ENOSPC in errors, "more was stored than the file systems hold")
     until("status warns", lambda: warns(t))
     with open_bare(t, "thin") as thin:
@@ -154,19 +154,19 @@ def discards_on_full_file_systems(t):
 
     t.unload()
     t.crash(t.everybody())
-    strangers = [Path(t[name]["data"]) / "stranger" for name in t.nodes()]
-    for stranger in strangers:
-        fill(stranger)
+    foreign_files = [Path(t[name]["data"]) / "foreign" for name in t.nodes()]
+    for foreign_file in foreign_files:
+        fill(foreign_file)
     t.dev("start", *t.everybody())
     t.read_everything()
     with open_bare(t, "sparse@kept") as kept:
         require(kept.request(nbd.READ, 1999 * OBJECT_BYTES, 4096) == (0, b"s" * 4096), "a discard changed a snapshot")
-    until("a disk is removed", lambda: t.attempt("disk", "remove", "ballast", "--yes").returncode == 0)
+    until("a disk is removed", lambda: t.attempt("disk", "remove", "filler", "--yes").returncode == 0)
     with open_bare(t, "thin") as thin:
-        until("that has made room", lambda: thin.request(nbd.WRITE, 0, MIB, b"t" * MIB)[0] == 0)
+        until("that has freed space", lambda: thin.request(nbd.WRITE, 0, MIB, b"t" * MIB)[0] == 0)
     require(all(map(t.is_running, t.nodes())), "a node stopped for lack of space")
-    for stranger in strangers:
-        stranger.unlink()
+    for foreign_file in foreign_files:
+        foreign_file.unlink()
     t.load("g1")
 
 
@@ -178,7 +178,7 @@ def discards_of_a_thin_disk_take_no_space(t):
     t.run("disk", "create", "thin", "2T")
 
     def taken():
-        return sum(space_in(t[name]["data"]) + held_by(t[name]["pid"])["memory"] for name in t.nodes())
+        return sum(space_in(t[name]["data"]) + usage_of(t[name]["pid"])["memory"] for name in t.nodes())
 
     before = taken()
     with open_bare(t, "thin") as thin:
@@ -192,8 +192,8 @@ def discards_of_a_thin_disk_take_no_space(t):
 
 
 @scenario("--nodes 4 --lease 2s")
-def slips_of_the_operator(t):
-    """A grace of nothing is refused, and a cap that was far too low is forgotten once it is raised."""
+def operator_mistakes(t):
+    """A grace period of 0 is refused, and a cap on recovery that was far too low has no effect once it is raised."""
     require(t.attempt("recovery", "grace", "1h").returncode == 0, "no grace can be set, so this shows nothing")
     require(t.attempt("recovery", "grace", "0s").returncode != 0, "a grace of 0 was accepted")
     t.run("recovery", "cap", "10")
@@ -210,7 +210,7 @@ def slots_of(t, name):
 
 @scenario("--nodes 9 --lease 2s")
 def drains_and_changes_of_mind(t):
-    """Each order is given before the last one has been carried out, and a node fails meanwhile."""
+    """Each command is given before the last one has been carried out, and a zone fails meanwhile."""
     t.run("recovery", "cap", "8M")
     for word in ("kill", "pause", "cut", "stop"):
         drained, heavy = random.sample(t.nodes(), 2)
@@ -242,8 +242,8 @@ def drains_and_changes_of_mind(t):
 
 
 @scenario("--lease 2s")
-def every_disk_is_replaced(t):
-    """So at the end no byte is where it was written. Some replacements are interrupted."""
+def every_drive_is_replaced(t):
+    """Replaces each node's drive in turn, so that no byte stays where it was written. Some rebuilds are interrupted."""
     for name in random.sample(t.nodes(), len(t.nodes())):
         with t.down(random.choice(("stop", "kill")), [name]):
             data = Path(t[name]["data"])

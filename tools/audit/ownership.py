@@ -8,14 +8,14 @@ from collections import Counter
 from contextlib import contextmanager, nullcontext
 
 import nbd
-from cluster import CONFLICT, PATIENCE_SECONDS, meanwhile, require, until
-from doors import open_door
+from cluster import CONFLICT, TIMEOUT_SECONDS, in_background, require, until
 from interface import first_block, refusal
-from layers import switch_over, visit, zone_absent
-from machines import machines
+from layers import read_at_destination, switch_over, zone_absent
 from record import DISK_BYTES, Guest, now
-from scenarios import ABSENCES, scenario, storm
+from scenarios import ABSENCES, fault_round, scenario
+from transports import listen_on_tcp
 from trial import DISKS
+from vhost_scenarios import machines
 
 # With a lease of 2 s, a gateway that is silent for this long has been reported gone.
 GONE_SECONDS = 5
@@ -53,7 +53,7 @@ def replaced_guests_stay_out(t):
 @scenario("--gateways 2 --lease 2s")
 def replaced_guests_stay_out_over_tcp(t):
     t.allowed_errors |= {"hangup", nbd.EIO}
-    open_door(t, tls=True)
+    listen_on_tcp(t, tls=True)
     former = t.guests
     with t.down("pause", ["g1"]):
         take_over(t, "g1")
@@ -106,8 +106,8 @@ def a_restart_of_everything_lifts_no_bar(t):
     t.keep_out(former, "g1", "g2")
 
 
-def meddle(t):
-    """Tries all that would change a disk under its guest. Returns what was not refused as a conflict."""
+def try_conflicting_commands(t):
+    """Tries everything that would change a disk under its guest. Returns what was not refused."""
     answers = {
         "roll-back": t.attempt("disk", "roll-back", "hot-1@early", "--yes"),
         "remove": t.attempt("disk", "remove", "wide-1", "--yes"),
@@ -135,9 +135,9 @@ def held_disks_refuse_commands(t):
     for is_attached in (False, True):
         for word in ("stop", "kill", "pause", "cut"):
             with absent(t, word, "g1"):
-                done = meddle(t)
+                done = try_conflicting_commands(t)
                 time.sleep(GONE_SECONDS)
-                done += meddle(t)
+                done += try_conflicting_commands(t)
             require_undisturbed(t, done, f"after a {word} of the gateway, with is_attached={is_attached}")
         for disk in DISKS:
             t.run("disk", "attach", disk, "--to", "g1")
@@ -166,15 +166,15 @@ def held_disks_wait_for_slow_guests(t):
             with t.down(word, names):
                 pass
             t.settle()
-            done = meddle(t)
+            done = try_conflicting_commands(t)
             for disk in DISKS:
                 refusal(t, "g1", disk)
             time.sleep(1)
-            done += meddle(t)
+            done += try_conflicting_commands(t)
             with t.down(word, ["g1"]):
-                done += meddle(t)
+                done += try_conflicting_commands(t)
             t.settle()
-            done += meddle(t)
+            done += try_conflicting_commands(t)
         require_undisturbed(t, done, f"before the guests had returned from a {word} of {names}")
     t.unload()
     t.load("g2")
@@ -191,12 +191,12 @@ def time_alone_bars_nobody(t):
         with absent(t, word, "g1"):
             time.sleep(GONE_SECONDS + 4)
         t.serves(1)
-        require_undisturbed(t, meddle(t), f"after the guests had returned from a long {word}")
+        require_undisturbed(t, try_conflicting_commands(t), f"after the guests had returned from a long {word}")
 
 
 @scenario("--gateways 2 --lease 2s --hold 12s")
 def the_hold_lasts_as_long_as_it_is_set(t):
-    """It is not cut short by the loss of the leader, and ends with no operator."""
+    """The hold is not cut short by the loss of the leader, and ends with no operator."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     old, new = "g1", "g2"
     for word, loses_leader in (("kill", False), ("pause", True), ("stop", True)):
@@ -245,20 +245,20 @@ def migrations_are_cancelled(t):
     """Until the destination writes, the source's guests must not notice. Afterwards the command is refused."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     for word in ("running", "kill", "stop", "pause", "cut"):
-        visitors = visit(t, "g2")
+        readers = read_at_destination(t, "g2")
         with absent(t, word, "g1"):
             time.sleep(0 if word == "running" else GONE_SECONDS)
             for disk in DISKS:
                 t.run("disk", "migrate", disk, "--cancel")
-            t.await_failure_of(visitors)
+            t.await_failure_of(readers)
         t.serves(1)
-        t.stop(visitors)
+        t.stop(readers)
         require(not any(guest.failures for guest in t.guests), f"a cancelled migration failed its source, after a {word}")
     old, new = "g1", "g2"
     for word in ("running", "kill"):
-        visitors, sources = visit(t, new), t.guests
+        readers, sources = read_at_destination(t, new), t.guests
         with absent(t, word, old):
-            switch_over(t, visitors, new)
+            switch_over(t, readers, new)
             accepted = [disk for disk in DISKS if t.attempt("disk", "migrate", disk, "--cancel").returncode == 0]
             require(not accepted, f"the migrations of {accepted} were cancelled after the destination had written")
             t.serves(1)
@@ -272,7 +272,7 @@ def rivals_in_a_random_mix(t):
     """Each disk has a second guest on the other host, which keeps trying to open it. Only the record says who may write."""
     t.allowed_errors |= {"hangup", nbd.EIO}
     gateway_of = {t[name]["socket"]: name for name in t.gateways()}
-    takings = Counter()
+    changes = Counter()
 
     def contest(index):
         owner = t.guests[index]
@@ -282,26 +282,26 @@ def rivals_in_a_random_mix(t):
             time.sleep(0.1)
         if not rival.answers and random.random() < 0.3:
             command = ("disk", "take-over", owner.disk, "--yes")
-            until("the disk is taken over", lambda: t.attempt(*command).returncode == 0, PATIENCE_SECONDS)
+            until("the disk is taken over", lambda: t.attempt(*command).returncode == 0, TIMEOUT_SECONDS)
         time.sleep(random.uniform(0, 3))
         # Both run on for a while, and then one is ended after the other, so that each finds the disk free.
         for guest in random.sample([owner, rival], 2):
-            require(guest.stop(PATIENCE_SECONDS), "a request was never answered")
+            require(guest.stop(TIMEOUT_SECONDS), "a request was never answered")
             time.sleep(random.uniform(0, 2))
-        takings[bool(rival.answers)] += 1
+        changes[bool(rival.answers)] += 1
         for name in gateway_of.values():
             readmit = ("gateway", "readmit", name, "--disk", owner.disk)
-            until(f"{name} is readmitted", lambda: t.attempt(*readmit).returncode == 0, PATIENCE_SECONDS)
-        heir = t.guests[index] = Guest(t.record, random.choice(list(gateway_of)), owner.disk)
-        until(f"{heir.disk} has a guest again", lambda: heir.answers, PATIENCE_SECONDS)
+            until(f"{name} is readmitted", lambda: t.attempt(*readmit).returncode == 0, TIMEOUT_SECONDS)
+        successor = t.guests[index] = Guest(t.record, random.choice(list(gateway_of)), owner.disk)
+        until(f"{successor.disk} has a guest again", lambda: successor.answers, TIMEOUT_SECONDS)
 
-    with meanwhile(*(lambda index=index: contest(index) for index in range(len(DISKS)))) as check:
+    with in_background(*(lambda index=index: contest(index) for index in range(len(DISKS)))) as check:
         for word in ("kill", "pause", "cut"):
-            storm(t)
+            fault_round(t)
             for gateway in t.gateways():
                 with zone_absent(t, "kill"), absent(t, word, gateway):
                     time.sleep(6)
                 t.settle()
             check()
-    t.say("the rivals won", takings[True], "times, and lost", takings[False])
-    require(takings[True], "no rival ever got a disk")
+    t.say("the rivals won", changes[True], "times, and lost", changes[False])
+    require(changes[True], "no rival ever got a disk")

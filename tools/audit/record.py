@@ -3,14 +3,14 @@
 A request is in the file before it is sent, so the record stays true if the recorder is killed, and a
 later recorder on the same machine can add to it. The lines are JSON lists:
 
-    ["open" | "visit", connection, disk, socket, began, ended, guest]
+    ["open" | "destination", connection, disk, socket, began, ended, guest]
     ["ask", request, time, connection, "read" | "write" | "zero", first cell, cells, value]
     ["got", request, time, error number or "hangup", [[value, cells], ...]]
     ["replaced", time, disk]
     ["resumed" | "stuck", time]
 
 A cell is the unit that must change atomically. Its value is the number of the request that first sent it,
-0 for zeroes, "torn" or "misplaced". A visit is a connection to the destination of a migration.
+0 for zeroes, "torn" or "misplaced". A "destination" is a connection to the host that a disk migrates to.
 A guest keeps its number when it reconnects, and a write that it replays keeps its value.
 A disk is replaced when an operator has rolled it back or removed it.
 A record is resumed by a later recorder, when the earlier one and its connections are gone.
@@ -37,7 +37,7 @@ MIB = 1 << 20
 OBJECT_BYTES = 4 * MIB
 DISK_BYTES = 128 * MIB
 OBJECTS = DISK_BYTES // OBJECT_BYTES
-LABEL = struct.Struct(">QII")
+CELL_HEADER = struct.Struct(">QII")
 now = time.monotonic_ns
 
 
@@ -71,13 +71,13 @@ def content(disk, cell, value):
     size = shape_of(disk).cell_bytes
     if value == 0:
         return bytes(size)
-    return LABEL.pack(value, zlib.crc32(disk.encode()), cell) * (size // LABEL.size)
+    return CELL_HEADER.pack(value, zlib.crc32(disk.encode()), cell) * (size // CELL_HEADER.size)
 
 
 def value_of(disk, cell, data):
-    if data != data[: LABEL.size] * (len(data) // LABEL.size):
+    if data != data[: CELL_HEADER.size] * (len(data) // CELL_HEADER.size):
         return "torn"
-    value = LABEL.unpack_from(data)[0]
+    value = CELL_HEADER.unpack_from(data)[0]
     return value if data == content(disk, cell, value) else "misplaced"
 
 
@@ -238,12 +238,12 @@ class Guest:
     def _step(self, client):
         if self.shape.streams and self.writes and random.random() < 0.4:
             return self._stream(client)
-        dice = random.random()
-        first, cells = self.last_written if dice < 0.15 else self._place()
+        draw = random.random()
+        first, cells = self.last_written if draw < 0.15 else self._place()
         # Most writes read first, or they would hide what they overwrite.
-        if dice < 0.85 or not self.writes:
+        if draw < 0.85 or not self.writes:
             self._ask(client, "read", first, cells)
-        if dice > 0.4 and self.writes:
+        if draw > 0.4 and self.writes:
             self._write(client, "zero" if random.random() < 0.12 else "write", first, cells)
 
     def _stream(self, client):
@@ -285,19 +285,19 @@ class Guest:
         self.acknowledged += not error and kind != "read"
 
     @contextmanager
-    def held(self, patience):
+    def held(self, timeout):
         """Has nothing in flight, and keeps its connections."""
         with ExitStack() as stack:
             for turn in self.turns:
-                if not turn.acquire(timeout=patience):
+                if not turn.acquire(timeout=timeout):
                     raise TimeoutError(f"a request to {self.disk} was never answered")
                 stack.callback(turn.release)
             yield
 
-    def stop(self, patience):
+    def stop(self, timeout):
         """Returns whether every request was answered in time."""
         self.running = False
-        deadline = time.monotonic() + patience
+        deadline = time.monotonic() + timeout
         for thread in self.threads:
             thread.join(max(0, deadline - time.monotonic()))
         self.process.end()

@@ -1,4 +1,7 @@
-"""The faults. Each runs between `Trial.begin` and `Trial.end`, on a cluster of its own."""
+"""The registry of scenarios, and those that inject faults into processes, the network and drives.
+
+Each scenario runs between `Trial.begin` and `Trial.end`, on a cluster of its own. Its argument `t` is the trial.
+"""
 
 import itertools
 import random
@@ -11,7 +14,7 @@ from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import nbd
-from cluster import invert, meanwhile, require, until
+from cluster import in_background, invert, require, until
 from record import DISK_BYTES, OBJECT_BYTES, Client, now, shape_of
 from trial import DISKS
 
@@ -20,6 +23,7 @@ ZONES = ("z1", "z2", "z3")
 
 
 def scenario(options="", name=None):
+    """Registers a scenario. `options` are passed to `paddock dev up`."""
     def register(function):
         SCENARIOS[name or function.__name__] = (function, options.split())
         return function
@@ -79,7 +83,7 @@ def catch_up_copies_what_was_missed(t):
 
 
 @scenario("--nodes 3")
-def returned_node_is_the_only_other_copy(t):
+def rejoined_node_is_the_only_other_copy(t):
     for first, second in itertools.permutations(t.nodes(), 2):
         with t.down("kill", [first]):
             t.serves(1.5)
@@ -105,7 +109,10 @@ def cut_off_node_stops_before_it_is_reported_gone(t):
 
 
 def write_to_every_object(t):
-    """From clients of their own, for the guests may all be waiting in reads."""
+    """Returns a thread for each object, which writes to it once when started.
+
+    They have clients of their own, because the guests' clients may all be waiting in reads.
+    """
     disk = "hot-1"
     shape = shape_of(disk)
 
@@ -143,7 +150,7 @@ def wipes(t):
         with t.down("wipe", [name]):
             t.serves(random.choice((0, 2)))
         t.settle()
-        require(t.resynced("repair", [name]) > 0, "refilling a wiped store was not counted as repair")
+        require(t.resynced("repair", [name]) > 0, "rebuilding a wiped store was not counted as repair")
     with t.down("wipe", t.nodes("z1")):
         pass
     t.settle()
@@ -171,32 +178,35 @@ scenario("", "old_folders")(old_folders)
 scenario("--nodes 3 --lease 2s", "old_folders_of_three")(old_folders)
 
 
-def forget_what_only_two_have(t, forget, absent, forgetful, last, silence):
-    """Writes that only two nodes have; one of them forgets, and the `last` is silent."""
-    t.back_up(forgetful)
+def forget_what_only_two_have(t, forget, absent, amnesiac, last, silence):
+    """Two replicas acknowledge writes that `absent` misses. `amnesiac` then loses them while `last` is silent.
+
+    The two replicas that answer now agree on old data, so reads must wait for `last`.
+    """
+    t.back_up(amnesiac)
     if forget == "recent folder":
-        with t.down("pause", [forgetful]):
-            t.copy_folder(forgetful)
+        with t.down("pause", [amnesiac]):
+            t.copy_folder(amnesiac)
     t.dev("kill", absent)
     t.serves(4)
-    t.dev("kill", forgetful, *([last] if silence == "kill" else []))
+    t.dev("kill", amnesiac, *([last] if silence == "kill" else []))
     with t.down(silence, [last]):
-        t.dev("wipe", forgetful) if forget == "wipe" else t.put_back(forgetful)
-        t.dev("start", absent, forgetful)
+        t.dev("wipe", amnesiac) if forget == "wipe" else t.put_back(amnesiac)
+        t.dev("start", absent, amnesiac)
         time.sleep(6)
     t.read_everything()
     t.settle()
 
 
 @scenario("--nodes 3 --lease 2s")
-def forgetful_node_is_no_second_copy(t):
+def node_that_lost_writes_is_no_second_copy(t):
     for forget in ("wipe", "old folder", "recent folder"):
         forget_what_only_two_have(t, forget, *random.sample(t.nodes(), 3), "pause")
 
 
 @scenario("--nodes 15 --zones 5 --lease 2s")
-def forgetful_replica_while_the_voters_go_on(t):
-    """Here the replicas are too few to stop the ordering of events."""
+def node_that_lost_writes_while_the_voters_go_on(t):
+    """Here the three replicas are a minority of the voters, so consensus goes on without them."""
     for forget in ("wipe", "old folder"):
         forget_what_only_two_have(t, forget, *t.ask("disk", "locate", "hot-1", OBJECT_BYTES)["replicas"], "kill")
 
@@ -208,7 +218,7 @@ def flipped_bytes(t):
         with ExitStack() as stack:
             if random.random() < 0.5:
                 stack.enter_context(t.down("kill", [name]))
-            t.rot(name, 400, length)
+            t.corrupt(name, 400, length)
         t.read_everything()
         t.settle()
         t.run("scrub")
@@ -376,29 +386,32 @@ def commands_back_to_back(t):
     t.dev("start", "n2")
 
 
-def storm(t, spared=(), most_nodes=12, absences=ABSENCES, beside=nullcontext()):
-    """Any number of processes may be absent, but only one node forgets. The `spared` are never ended."""
-    forgetful = random.choice([name for name in t.nodes() if name not in spared])
-    t.back_up(forgetful)
+def fault_round(t, spared=(), max_nodes=12, absences=ABSENCES, beside=nullcontext()):
+    """Overlaps ten random faults, and waits for the cluster to heal.
+
+    Any number of processes may be absent, but only one node loses data. The `spared` are never ended.
+    """
+    amnesiac = random.choice([name for name in t.nodes() if name not in spared])
+    t.back_up(amnesiac)
     with beside:
-        overlap_faults(t, forgetful, spared, most_nodes, absences)
+        overlap_faults(t, amnesiac, spared, max_nodes, absences)
     t.await_count("out", 0)
     t.settle()
 
 
-def overlap_faults(t, forgetful, spared, most_nodes, absences):
+def overlap_faults(t, amnesiac, spared, max_nodes, absences):
     faults, busy = [], set()
     for _ in range(10):
         names = random.choice((t.nodes(random.choice(ZONES)), random.sample(t.everybody(), random.randint(1, 2))))
         word = random.choice([word for word in absences if "from" not in word] + ["kill", "forget", "join"])
         if word in ("kill", "stop"):
             names = [name for name in names if name not in spared]
-        if word == "join" and len(t.nodes()) < most_nodes and not busy:
+        if word == "join" and len(t.nodes()) < max_nodes and not busy:
             t.dev("add", "--nodes", 1)
-        elif word == "forget" and forgetful and forgetful not in busy:
-            with t.down("kill", [forgetful]):
-                t.put_back(forgetful) if random.random() < 0.5 else t.dev("wipe", forgetful)
-            forgetful = None
+        elif word == "forget" and amnesiac and amnesiac not in busy:
+            with t.down("kill", [amnesiac]):
+                t.put_back(amnesiac) if random.random() < 0.5 else t.dev("wipe", amnesiac)
+            amnesiac = None
         elif word in ABSENCES and names and not busy & set(names):
             faults.append((set(names), ExitStack()))
             t.cleanups.push(faults[-1][1])
@@ -415,7 +428,7 @@ def overlap_faults(t, forgetful, spared, most_nodes, absences):
 def random_mix(t):
     t.allowed_errors |= {"hangup"}
     for _ in range(3):
-        storm(t)
+        fault_round(t)
         t.read_everything()
 
 
@@ -441,7 +454,7 @@ def snapshots_of(t, disks=DISKS, gap_seconds=1):
             t.attempt("disk", "remove", f"{disk}@{name}", "--yes")
         time.sleep(gap_seconds)
 
-    with meanwhile(take_and_remove):
+    with in_background(take_and_remove):
         yield
     require(kept, "no snapshot was taken")
     for (disk, name), taken in kept.items():

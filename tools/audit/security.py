@@ -1,4 +1,4 @@
-"""Strangers, roles, tokens and revocation (docs/security.md), while the guests go on."""
+"""Unauthorized clients, roles, tokens and revocation (docs/security.md), while the guests go on."""
 
 import http.client
 import json
@@ -11,16 +11,16 @@ from contextlib import suppress
 from pathlib import Path
 
 import nbd
-from cluster import meanwhile, require, until
-from doors import certify, showing
+from cluster import in_background, require, until
 from history import History
-from layers import switch_over, visit, zone_absent
+from layers import read_at_destination, switch_over, zone_absent
 from record import OBJECT_BYTES, now
-from scenarios import scenario, storm
+from scenarios import fault_round, scenario
+from transports import certify, tls_context
 from trial import DISKS
 
 PORT = 7400
-ORDERS = (("GET", "/v1/status", None), ("POST", "/v1/disks", '{"name": "stolen", "size": 4096}'))
+REQUESTS = (("GET", "/v1/status", None), ("POST", "/v1/disks", '{"name": "stolen", "size": 4096}'))
 
 
 def serves_api(connection, method="GET", path="/v1/status", body=None):
@@ -33,14 +33,14 @@ def serves_api(connection, method="GET", path="/v1/status", body=None):
         return False
 
 
-def calling(t, node, *shown):
-    context = showing(*shown)
+def calling(t, node, *credentials):
+    context = tls_context(*credentials)
     context.set_alpn_protocols(["http/1.1"])
     return http.client.HTTPSConnection(t[node]["address"], PORT, context=context, timeout=10)
 
 
-def admitting(t, *shown):
-    return [node for node in t.nodes() if serves_api(calling(t, node, *shown))]
+def admitting(t, *credentials):
+    return [node for node in t.nodes() if serves_api(calling(t, node, *credentials))]
 
 
 def credential(t, name):
@@ -59,21 +59,21 @@ def joins(t, secret, role, name):
 
 
 @scenario()
-def strangers_get_nothing(t):
+def unauthorized_clients_get_nothing(t):
     require(admitting(t, t.dir / "admin.pem") == t.nodes(), "the admin itself is refused, so this shows nothing")
     certify(t, "other")
     certify(t, "impostor", "other")
     t.run("init", "--address", "127.0.0.1", "--dir", t.dir / "foreign", "--data", t.dir / "foreign/data", "--no-start")
     strangers = [(), (t.dir / "impostor.crt", t.dir / "impostor.key"), (t.dir / "foreign/admin.pem",)]
-    for shown in strangers + [(credential(t, "g1"),)]:
+    for credentials in strangers + [(credential(t, "g1"),)]:
         for node in t.nodes():
-            for order in ORDERS:
-                require(not serves_api(calling(t, node, *shown), *order), f"{node} took {order} from {shown}")
+            for request in REQUESTS:
+                require(not serves_api(calling(t, node, *credentials), *request), f"{node} took {request} from {credentials}")
     for port in (PORT, PORT + 1):
-        for order in ORDERS:
+        for request in REQUESTS:
             plain = http.client.HTTPConnection(t["n1"]["address"], port, timeout=10)
-            require(not serves_api(plain, *order), f"port {port} took {order} in the clear")
-    require(t.attempt("disk", "info", "stolen").returncode == 5, "a refused order was carried out")
+            require(not serves_api(plain, *request), f"port {port} took {request} in the clear")
+    require(t.attempt("disk", "info", "stolen").returncode == 5, "a refused request was carried out")
 
     addresses, held = [(t[node]["address"], port) for node in t.nodes() for port in (PORT, PORT + 1)], []
 
@@ -86,7 +86,7 @@ def strangers_get_nothing(t):
             held.pop(0).close()
         time.sleep(0.002)
 
-    with meanwhile(make_noise), t.prompt():
+    with in_background(make_noise), t.prompt():
         with t.down("kill", t.nodes("z2")):
             t.serves(6)
         t.settle()
@@ -154,13 +154,13 @@ def revoked_subjects_stay_out(t):
     t.run("credential", "revoke", "node", t.voters()[0], "--yes")
     t.await_count("away", 1)
     t.serves(2)
-    outcast = next(node["name"] for node in t.ask("node", "list") if node["state"] == "away")
+    revoked_node = next(node["name"] for node in t.ask("node", "list") if node["state"] == "away")
     t.crash(t.everybody())
     t.dev("start", *t.everybody())
     t.serves(5)
     t.await_count("up", len(t.nodes()) - 1)
-    require(set(admitting(t, alice)) <= {outcast}, "a restart undid a revocation")
-    for role, name in (("node", outcast), ("gateway", "g1")):
+    require(set(admitting(t, alice)) <= {revoked_node}, "a restart undid a revocation")
+    for role, name in (("node", revoked_node), ("gateway", "g1")):
         with t.down("kill", [name]):
             credential(t, name).unlink()
             t.run("credential", "issue", role, name, t.dir / name / f"{role}.pem", "--authority", t.dir / "authority.pem")
@@ -211,8 +211,8 @@ def attached_disks_stay_private(t):
             require(not can_read(t, gateway, name), f"{gateway} has read {name}")
         time.sleep(0.05)
 
-    with meanwhile(intrude):
-        storm(t)
+    with in_background(intrude):
+        fault_round(t)
         with t.down("kill", ["g1"]):
             time.sleep(3)
             intrude("g2")
@@ -224,11 +224,11 @@ def attached_disks_stay_private(t):
                 t.run("disk", "attach", disk, "--to", "g2")
         intrude("g1")
         t.load("g2")
-        storm(t)
-        visitors = visit(t, "g1")
+        fault_round(t)
+        readers = read_at_destination(t, "g1")
         with zone_absent(t, "kill"):
             t.unload()
-            switch_over(t, visitors, "g1")
+            switch_over(t, readers, "g1")
         intrude("g2")
         t.settle()
         t.allowed_errors.add(nbd.EIO)

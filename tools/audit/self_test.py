@@ -26,7 +26,7 @@ RECONNECTION_BUGS = {
 
 
 class Server:
-    """Correct, except for one block, once."""
+    """An NBD server in memory. It is correct, except that once it is `armed` its next write meets the planted bug."""
 
     def __init__(self, path, bug):
         self.bug, self.blocks, self.lock = bug, {}, threading.Lock()
@@ -129,7 +129,8 @@ def verdict_on_reconnecting(folder, bug):
     return Counter(kind for kind, _ in History(record.path).violations)
 
 
-def bite(folder):
+def finds_planted_bugs(folder):
+    """Whether the checker names each planted bug correctly, and finds nothing without one."""
     trials = [(bug or "nothing", {bug} - {None}, verdict(folder, bug)) for bug in BUGS]
     trials += [(bug, kinds, verdict_on_reconnecting(folder, bug)) for bug, kinds in RECONNECTION_BUGS.items()]
     for bug, _, found in trials:

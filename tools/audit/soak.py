@@ -1,7 +1,7 @@
 """Random faults for as long as is asked, with every answer judged and every process watched for leaks.
 
-The record is kept in chapters, one for each storm of faults. A chapter ends by reading everything, is judged
-by another process, and is deleted. What it read last is all that the next one needs.
+The record is kept in segments, one for each round of faults. A segment ends by reading everything, is judged by
+another process, and is deleted. The values that it read last are all that the next one needs.
 """
 
 import itertools
@@ -13,12 +13,12 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
 
-from backups import estates
-from cluster import meanwhile, require, until
-from growth import MIB, Watch, held_by, space_in
+from backups import modelled_disks
+from cluster import in_background, require, until
 from history import History
+from leaks import MIB, LeakDetector, space_in, usage_of
 from record import DISK_BYTES, Guest
-from scenarios import ABSENCES, storm
+from scenarios import ABSENCES, fault_round
 from trial import DISKS
 
 OPTIONS = "--nodes 9 --gateways 2 --lease 2s --grace 8s".split()
@@ -27,7 +27,7 @@ SPARED = ("n1", "n2", "n4", "n7", "g1")
 # These are served by the other gateway, so only their clients may be hung up on.
 EXPOSED_DISKS = ("hot-2", "fine-2")
 SAMPLES = 720
-# What a store that holds nothing may take, for its journals and tables.
+# What a store that holds nothing may take, for its write-ahead log and tables.
 EMPTY_STORE_BYTES = 160 * MIB
 
 
@@ -45,7 +45,7 @@ class Soak:
     def __init__(self, trial, seconds, absences):
         self.absences = absences
         self.t, self.seconds, self.began = trial, seconds, time.monotonic()
-        self.watch, self.totals, self.judging = Watch(), Counter(), None
+        self.watch, self.totals, self.judging = LeakDetector(), Counter(), None
         self.pids = {name: trial[name]["pid"] for name in SPARED}
         self.snapshots = (f"s{number}" for number in itertools.count())
 
@@ -56,29 +56,29 @@ class Soak:
             t.guests.append(Guest(t.record, t["g2"]["socket"], disk))
         with ExitStack() as stack:
             self.samples = stack.enter_context(open(t.dir.parent / "samples.csv", "w", buffering=1))
-            self.samples.write("seconds,process,pid,memory,descriptors,threads,disk\n")
+            self.samples.write("seconds,process,pid,memory,descriptors,threads,drive\n")
             judges = stack.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
-            checks = [stack.enter_context(estates(t, 3, ["g1", "g2"]))]
-            checks += [stack.enter_context(meanwhile(self.sample, self.snapshot_a_busy_disk))]
+            checks = [stack.enter_context(modelled_disks(t, 3, ["g1", "g2"]))]
+            checks += [stack.enter_context(in_background(self.sample, self.snapshot_a_busy_disk))]
             while time.monotonic() < self.began + self.seconds:
-                storm(t, SPARED, most_nodes=0, absences=self.absences)
+                fault_round(t, SPARED, max_nodes=0, absences=self.absences)
                 t.serves(3)
-                self.end_chapter(judges)
+                self.end_segment(judges)
                 for check in checks:
                     check()
             self.await_verdict()
         t.serves(2)
         print(self.watch.table(), flush=True)
 
-    def end_chapter(self, judges):
+    def end_segment(self, judges):
         t, path = self.t, self.t.record.path
         self.await_verdict()
         with ExitStack() as stack:
             for guest in t.guests:
                 stack.enter_context(guest.held(60))
             t.read_everything()
-            self.totals["storms"] += 1
-            t.record.turn_to(t.dir / f"record{self.totals['storms']}")
+            self.totals["fault_rounds"] += 1
+            t.record.turn_to(t.dir / f"record{self.totals['fault_rounds']}")
         self.judging = judges.submit(judge, path, t.before)
         for name in t.nodes():
             with suppress(FileNotFoundError):
@@ -93,16 +93,16 @@ class Soak:
     def sample(self):
         manifest, seconds, space = self.t.manifest(), round(time.monotonic() - self.began), 0
         for each in manifest["nodes"] + manifest["gateways"]:
-            name, held, disk = each["name"], {}, space_in(each["data"]) if "data" in each else 0
+            name, held, drive = each["name"], {}, space_in(each["data"]) if "data" in each else 0
             with suppress(OSError, KeyError):
-                held = held_by(each["pid"])
-                print(seconds, name, each["pid"], *held.values(), disk, sep=",", file=self.samples)
+                held = usage_of(each["pid"])
+                print(seconds, name, each["pid"], *held.values(), drive, sep=",", file=self.samples)
             if name in SPARED:
                 require(held and each["pid"] == self.pids[name], f"{name} has ended by itself")
                 self.watch.add(name, held)
-            space += disk
-        self.watch.add("all nodes", {"disk": space})
-        self.watch.add("this checker", {"memory": held_by(os.getpid())["memory"]})
+            space += drive
+        self.watch.add("all nodes", {"drive": space})
+        self.watch.add("this checker", {"memory": usage_of(os.getpid())["memory"]})
         time.sleep(max(0.5, self.seconds / SAMPLES))
 
     def snapshot_a_busy_disk(self):

@@ -1,18 +1,21 @@
-"""An estate whose disks are taken over and migrate, and whose former guests stay connected, reconnect and keep trying."""
+"""Modelled disks that are taken over and migrate, while their former guests stay connected or reconnect.
+
+Such a stale guest must get nothing but errors, or it would overwrite or see its successor's data.
+"""
 
 import random
 from contextlib import closing, suppress
 from dataclasses import dataclass
 
 import nbd
-from cluster import persist, require
-from estate import MOST_DISKS, Estate, connect_from, leave
+from cluster import require, retry
+from disk_model import MAX_DISKS, ModelledDisks, connect_from, leave
 
-MOST_GHOSTS = 6
+MAX_STALE_GUESTS = 6
 
 
 @dataclass
-class Ghost:
+class StaleGuest:
     """A connection that has lost its disk. Its last write may still await its answer.
 
     Until an admin has readmitted its host, it must get nothing from a new connection either.
@@ -24,24 +27,25 @@ class Ghost:
     is_barred: bool = True
 
 
-class HauntedEstate(Estate):
+class ContestedDisks(ModelledDisks):
     def __init__(self, cluster, prefix, gateways):
         super().__init__(cluster, prefix, gateways)
-        self.prefix, self.gateways, self.ghosts = prefix, dict(zip(self.sockets, gateways)), []
+        self.prefix, self.gateways, self.stale_guests = prefix, dict(zip(self.sockets, gateways)), []
         # Each disk's name with the sockets that it may have been taken from. No other socket may be barred from it.
         self.losers = set()
 
-    def actions(self, has_room):
-        return super().actions(has_room) + [self.take_over, self.migrate, self.migrate, self.haunt, self.haunt, self.attach]
+    def actions(self, may_add_disk):
+        contests = [self.take_over, self.migrate, self.migrate, self.retry_stale, self.retry_stale, self.attach]
+        return super().actions(may_add_disk) + contests
 
     def disk_name(self):
-        """Names are used again, so that a ghost may find another disk under the name of its own."""
-        names = (f"{self.prefix}again{number}" for number in range(MOST_DISKS + 1))
+        """Names are used again, so that a stale guest may find another disk under the name of its own."""
+        names = (f"{self.prefix}again{number}" for number in range(MAX_DISKS + 1))
         return next(name for name in names if name not in self.images)
 
     def clear(self):
-        while self.ghosts:
-            self.lay(self.ghosts[0])
+        while self.stale_guests:
+            self.end_stale_guest(self.stale_guests[0])
         super().clear()
 
     def connect(self, socket, name):
@@ -57,26 +61,26 @@ class HauntedEstate(Estate):
     def readmit(self, disk, socket):
         self.note_readmission(disk, socket)
         command = ("gateway", "readmit", self.gateways[socket], "--disk", disk)
-        persist(" ".join(command), lambda: self.cluster.attempt(*command).returncode == 0)
+        retry(" ".join(command), lambda: self.cluster.attempt(*command).returncode == 0)
         self.done["readmit"] += 1
 
     def note_readmission(self, disk, socket):
-        for ghost in self.ghosts:
-            if (ghost.disk, ghost.connection.where) == (disk, socket):
-                ghost.is_barred = False
+        for stale in self.stale_guests:
+            if (stale.disk, stale.connection.where) == (disk, socket):
+                stale.is_barred = False
 
     def close(self, name):
-        """A disk that nobody has open is a ghost's best chance."""
+        """Stale guests try again now, because a bug is likeliest to let them into a disk that nobody has open."""
         super().close(name)
-        for ghost in self.ghosts:
-            if ghost.disk == name:
-                self.try_again(ghost)
+        for stale in self.stale_guests:
+            if stale.disk == name:
+                self.try_again(stale)
 
     def take_over(self, disk):
         old = self.leave_writing(disk)
         self.losers.add((disk, old.where))
-        self.order("take-over", disk, "--yes")
-        self.succeed(disk, old)
+        self.run_command("take-over", disk, "--yes")
+        self.write_from_successor(disk, old)
 
     def migrate(self, disk):
         """Something else may happen to the disk while its migration is open, and the migration may be called off."""
@@ -86,33 +90,36 @@ class HauntedEstate(Estate):
         if (disk, there) in self.losers:
             self.readmit(disk, there)
         if self.cluster.attempt("disk", "migrate", disk, "--to", self.gateways[there]).returncode == 0:
-            random.choice((self.change, self.snapshot, self.remove_snapshot, self.grow, self.flatten, self.haunt))(disk)
+            random.choice((self.change, self.snapshot, self.remove_snapshot, self.grow, self.flatten, self.retry_stale))(disk)
             if random.random() < 0.8:
-                self.succeed(disk, self.leave_writing(disk))
-        self.order("migrate", disk, "--cancel", done=lambda: not self.info(disk)["migrating_to"])
+                self.write_from_successor(disk, self.leave_writing(disk))
+        self.run_command("migrate", disk, "--cancel", done=lambda: not self.info(disk)["migrating_to"])
 
     def attach(self, disk):
         for name in list(self.connections):
             self.close(name)
         socket = random.choice(self.sockets)
         self.note_readmission(disk, socket)
-        self.order("attach", disk, "--to", self.gateways[socket])
+        self.run_command("attach", disk, "--to", self.gateways[socket])
         self.change(disk)
         self.migrate(disk)
         for name in list(self.connections):
             self.close(name)
-        self.order("detach", disk, "--to-anyone")
+        self.run_command("detach", disk, "--to-anyone")
 
     def leave_writing(self, disk):
-        """Gives up a connection with a write in flight. That writes what is there, so it shows only if it lands late."""
+        """Gives up a connection with a write in flight.
+
+        The write has the data that is already there, so it shows only if it lands after the successor's write.
+        """
         self.verify(disk)
         connection = self.connections.pop(disk)
         with suppress(OSError):
             connection.send(nbd.WRITE, 0, 512, self.images[disk].read(0, 512))
         return connection
 
-    def succeed(self, disk, old):
-        """Tries to write the disk from another gateway, which makes a ghost of `old`."""
+    def write_from_successor(self, disk, old):
+        """Tries to write the disk from another gateway, which makes `old` a stale guest."""
         image, data, new = self.images[disk], random.randbytes(512), None
         try:
             new = self.connect(self.elsewhere(old), disk)
@@ -131,37 +138,37 @@ class HauntedEstate(Estate):
             self.request(disk, nbd.WRITE, 0, 512, data)
         else:
             self.connections[disk] = new
-            self.ghosts.append(Ghost(disk, old))
+            self.stale_guests.append(StaleGuest(disk, old))
         image.write(0, data)
-        if len(self.ghosts) > MOST_GHOSTS:
-            self.lay(self.ghosts[0])
+        if len(self.stale_guests) > MAX_STALE_GUESTS:
+            self.end_stale_guest(self.stale_guests[0])
 
     def elsewhere(self, connection):
         return random.choice([socket for socket in self.sockets if socket != connection.where])
 
-    def haunt(self, _):
-        for ghost in self.ghosts:
-            self.try_again(ghost)
+    def retry_stale(self, _):
+        for stale in self.stale_guests:
+            self.try_again(stale)
 
-    def lay(self, ghost):
-        self.try_again(ghost)
-        leave(ghost.connection)
-        self.ghosts.remove(ghost)
+    def end_stale_guest(self, stale):
+        self.try_again(stale)
+        leave(stale.connection)
+        self.stale_guests.remove(stale)
 
-    def try_again(self, ghost):
+    def try_again(self, stale):
         with suppress(ConnectionError):
-            if not ghost.answered:
-                ghost.answered = True
-                ghost.connection.reply(nbd.WRITE, 512)
-            self.require_errors(ghost, ghost.connection)
-            self.done["haunt"] += 1
-        if ghost.is_barred:
+            if not stale.answered:
+                stale.answered = True
+                stale.connection.reply(nbd.WRITE, 512)
+            self.require_errors(stale, stale.connection)
+            self.done["retry"] += 1
+        if stale.is_barred:
             with suppress(ConnectionError, FileNotFoundError, nbd.Refused):
                 self.done["reconnect"] += 1
-                with closing(connect_from(ghost.connection.process, ghost.connection.where, ghost.disk)) as connection:
-                    self.require_errors(ghost, connection)
+                with closing(connect_from(stale.connection.process, stale.connection.where, stale.disk)) as connection:
+                    self.require_errors(stale, connection)
 
-    def require_errors(self, ghost, connection):
+    def require_errors(self, stale, connection):
         for request in random.sample([(nbd.WRITE, 0, 512, b"G" * 512), (nbd.READ, 0, 512), (nbd.TRIM, 0, 512)], 3):
             error, _ = connection.request(*request)
-            require(error, f"a guest that had lost {ghost.disk} at {connection.where} could do {request[:3]}")
+            require(error, f"a guest that had lost {stale.disk} at {connection.where} could do {request[:3]}")

@@ -1,4 +1,4 @@
-"""NBD over TCP and TLS, and clients that ask for what cannot be, or vanish in the middle of asking."""
+"""NBD over TCP and TLS, and clients that make impossible requests or vanish in the middle of one."""
 
 import random
 import socket
@@ -29,8 +29,8 @@ def certify(t, name, issuer=None, *extensions):
     subprocess.run(command + [f"-addext={text}" for text in extensions], cwd=t.dir, check=True, capture_output=True)
 
 
-def showing(*certificate_and_key):
-    """A client that believes any server, so that only the server can refuse."""
+def tls_context(*certificate_and_key):
+    """A client that accepts any server's certificate, so that only the server can refuse the connection."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
     if certificate_and_key:
@@ -38,8 +38,8 @@ def showing(*certificate_and_key):
     return context
 
 
-def open_door(t, tls):
-    """Has g1 listen on TCP too."""
+def listen_on_tcp(t, tls):
+    """Restarts g1 with a TCP listener, moves the load to that, and returns its endpoint."""
     host, context = t["g1"]["address"], None
     lines = [f'listen = "{host}:{PORT}"']
     if tls:
@@ -47,14 +47,14 @@ def open_door(t, tls):
         certify(t, "server", "ca", f"subjectAltName=IP:{host}")
         certify(t, "client", "ca")
         lines += ["[nbd.tls]", 'certificate = "../server.crt"', 'key = "../server.key"', 'client_authority = "../ca.crt"']
-        context = showing(t.dir / "client.crt", t.dir / "client.key")
+        context = tls_context(t.dir / "client.crt", t.dir / "client.key")
     t.unload()
     with t.down("stop", ["g1"]), open(t["g1"]["command"][-1], "a") as configuration:
         print(*lines, sep="\n", file=configuration)
-    door = nbd.Tcp(host, PORT, context)
-    t.load("g1", door=door)
+    endpoint = nbd.Tcp(host, PORT, context)
+    t.load("g1", endpoint=endpoint)
     t.serves(1)
-    return door
+    return endpoint
 
 
 def is_refused(action):
@@ -65,26 +65,26 @@ def is_refused(action):
     return False
 
 
-def vanishing_client(t, door, disk):
-    """It hangs up with writes unanswered and the last one half sent. None may land on what it writes next."""
+def vanishing_client(t, endpoint, disk):
+    """A client hangs up with writes unanswered and the last one half sent. None may land on what it writes next."""
     t.run("disk", "create", disk, "8M")
     for turn in range(1, 120):
-        dying = nbd.Connection(door, disk)
+        dying = nbd.Connection(endpoint, disk)
         for _ in range(random.randint(1, 40)):
             dying.send(nbd.WRITE, 0, 8192, b"\xff" * 8192)
         dying.send(nbd.WRITE, 4 * MIB, 8192, b"\xff" * random.choice((1, 4096, 8191)))
         if turn % 2:
             dying.link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         dying.close()
-        heir, data = nbd.Connection(door, disk), bytes([turn]) * 8192
-        require(heir.request(nbd.WRITE, 0, 8192, data)[0] == 0, "a write failed")
+        successor, data = nbd.Connection(endpoint, disk), bytes([turn]) * 8192
+        require(successor.request(nbd.WRITE, 0, 8192, data)[0] == 0, "a write failed")
         time.sleep(0.02)
-        require(heir.request(nbd.READ, 0, 8192) == (0, data), "a dead connection's write landed on newer data")
-        require(heir.request(nbd.READ, 4 * MIB, 8192) == (0, bytes(8192)), "half a request was carried out")
-        heir.close()
+        require(successor.request(nbd.READ, 0, 8192) == (0, data), "a dead connection's write landed on newer data")
+        require(successor.request(nbd.READ, 4 * MIB, 8192) == (0, bytes(8192)), "half a request was carried out")
+        successor.close()
 
 
-def faults_behind(t, door):
+def inject_faults_with_load_on(t, endpoint):
     t.allowed_errors.add("hangup")
     for word, ending in (("kill", "stop"), ("pause", "kill"), ("cut", "kill")):
         with zone_absent(t, word):
@@ -92,13 +92,13 @@ def faults_behind(t, door):
             with t.down(ending, ["g1"]):
                 pass
             t.serves(1)
-            vanishing_client(t, door, f"left-{word}")
+            vanishing_client(t, endpoint, f"left-{word}")
         t.settle()
 
 
 @scenario("--gateways 2 --lease 2s")
 def nbd_over_tcp(t):
-    faults_behind(t, open_door(t, tls=False))
+    inject_faults_with_load_on(t, listen_on_tcp(t, tls=False))
     exposed = t.dir / "exposed.toml"
     exposed.write_text(Path(t["g2"]["command"][-1]).read_text() + f'listen = "0.0.0.0:{PORT + 1}"\n')
     with t.down("stop", ["g2"]):
@@ -109,13 +109,13 @@ def nbd_over_tcp(t):
 
 @scenario("--lease 2s")
 def nbd_over_tls(t):
-    door = open_door(t, tls=True)
-    plain = nbd.Tcp(door.host, PORT)
+    endpoint = listen_on_tcp(t, tls=True)
+    plain = nbd.Tcp(endpoint.host, PORT)
     certify(t, "other")
     certify(t, "impostor", "other")
-    for shown in ((), (t.dir / "impostor.crt", t.dir / "impostor.key"), (t.dir / "admin.pem",)):
-        stranger = nbd.Tcp(door.host, PORT, showing(*shown))
-        require(is_refused(lambda: nbd.Connection(stranger, "hot-1")), f"a disk was opened by showing {shown}")
+    for credentials in ((), (t.dir / "impostor.crt", t.dir / "impostor.key"), (t.dir / "admin.pem",)):
+        stranger = nbd.Tcp(endpoint.host, PORT, tls_context(*credentials))
+        require(is_refused(lambda: nbd.Connection(stranger, "hot-1")), f"a disk was opened by showing {credentials}")
     for kind, body in ((nbd.LIST, b""), (nbd.INFO, nbd.naming("hot-1")), (nbd.GO, nbd.naming("hot-1"))):
         connection = nbd.Connection(plain, None)
         require(is_refused(lambda: connection.negotiate(nbd.option(kind, body))), f"option {kind} needs no TLS")
@@ -129,10 +129,10 @@ def nbd_over_tls(t):
         connection = nbd.Connection(plain, None)
         connection.link.settimeout(2)
         connection.negotiate(nbd.option(nbd.STARTTLS) + nbd.option(nbd.GO, nbd.naming("hot-1")))
-        nbd.receive(door.tls.wrap_socket(connection.link), nbd.OPTION_REPLY.size)
+        nbd.receive(endpoint.tls.wrap_socket(connection.link), nbd.OPTION_REPLY.size)
 
     require(is_refused(smuggle), "an option was smuggled into TLS")
-    faults_behind(t, door)
+    inject_faults_with_load_on(t, endpoint)
 
 
 @scenario()
@@ -176,5 +176,5 @@ def impossible_requests(t):
     with suppress(OSError):
         require(disk.request(nbd.WRITE, 0, 4096, b"x" * 4096)[0] == nbd.EIO, "a removed disk was written")
     require(is_refused(lambda: nbd.Connection(socket_path, "odd")), "a client of a removed disk reached its namesake")
-    heir = nbd.Connection(socket_path, "odd", Process())
-    require(heir.request(nbd.READ, 0, 8 * MIB) == (0, bytes(8 * MIB)), "a new disk shows what its namesake held")
+    successor = nbd.Connection(socket_path, "odd", Process())
+    require(successor.request(nbd.READ, 0, 8 * MIB) == (0, bytes(8 * MIB)), "a new disk shows what its namesake held")

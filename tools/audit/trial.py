@@ -1,4 +1,4 @@
-"""What every scenario has in common: a recorded load before it, and the same hard ending after it."""
+"""What every scenario has in common: a recorded load before it, and the same crash and read-back after it."""
 
 import hashlib
 import random
@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import contextmanager
 
 import nbd
-from cluster import Broken, Cluster, require, until
+from cluster import Cluster, Violation, require, until
 from history import History
 from record import DISK_BYTES, OBJECT_BYTES, Guest, Record, content, now, shape_of
 
@@ -16,6 +16,8 @@ INSPECTED_BLOCKS = 24
 
 
 class Trial(Cluster):
+    """A cluster under a recorded load."""
+
     def begin(self, options):
         self.dev("up", "--detach", *options)
         self.record = Record(self.dir / "record")
@@ -27,11 +29,11 @@ class Trial(Cluster):
         self.serves(2)
         self.settle()
 
-    def load(self, gateway, prefix="", door=None):
+    def load(self, gateway, prefix="", endpoint=None):
         """Starts guests on `gateway`. Earlier guests go on, and go on reconnecting, until they are stopped."""
         self.say("load", gateway)
         self.former_guests += [guest for guest in self.guests if guest.running]
-        self.guests = [Guest(self.record, door or self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
+        self.guests = [Guest(self.record, endpoint or self[gateway]["socket"], disk, prefix + disk) for disk in DISKS]
 
     def unload(self):
         self.stop(self.guests + self.former_guests)
@@ -52,7 +54,7 @@ class Trial(Cluster):
         for guest, answers, _ in before:
             if guest.answers > answers + len(guest.threads):
                 self.require_right_answers(History(guest.record.path, self.before))
-                raise Broken(f"a former guest of {guest.disk} is still served")
+                raise Violation(f"a former guest of {guest.disk} is still served")
 
     def keep_out(self, guests, gateway, current):
         """The guests at `gateway` have lost their disks, and must stay out even when those are free and it has restarted.
@@ -96,7 +98,9 @@ class Trial(Cluster):
 
     @contextmanager
     def prompt(self):
-        """No request may wait for a failure to be detected, which takes the default lease of 5 s."""
+        """Requires that no request of the block waits for the failure detector, which takes the default lease of 5
+        s.
+        """
         since = now()
         yield
         self.prompt_spans.append((since, now()))

@@ -1,4 +1,4 @@
-"""The least hypervisor that will do for vhost-user-blk. Like QEMU it reconnects for ever, and can migrate.
+"""A minimal hypervisor for vhost-user-blk. Like QEMU it reconnects for ever, and can migrate.
 
 Its guest never sees a hang-up, so whatever a gateway repeats or leaves out shows in the record.
 """
@@ -31,7 +31,7 @@ MEMORY_BYTES = 3 * PAGE * QUEUES + BUFFERS * BUFFER_BYTES
 
 
 class Machine:
-    """A VM with one disk. Stands wherever the path of a gateway's socket may."""
+    """A VM with one disk. It is accepted wherever the path of a gateway's socket is."""
 
     def __init__(self, folder, disk):
         self.disk, self.path = disk, plug(folder, disk)
@@ -51,7 +51,7 @@ class Machine:
             raise ConnectionAbortedError(f"{self} was stopped")
         return Connection(self, self.free.pop())
 
-    def migrate(self, folder, patience):
+    def migrate(self, folder, timeout):
         """Returns whether it runs there. As with QEMU, a new process opens the disk before the source has stopped."""
         path, process = plug(folder, self.disk), Process()
         try:
@@ -59,7 +59,7 @@ class Machine:
         except OSError:
             process.end()
             return False
-        deadline = time.monotonic() + patience
+        deadline = time.monotonic() + timeout
         while self.destination:
             assert time.monotonic() < deadline, f"{self} did not stop for its migration"
             time.sleep(0.01)

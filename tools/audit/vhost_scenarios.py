@@ -6,10 +6,10 @@ from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
-from cluster import PATIENCE_SECONDS, meanwhile, require, until
+from cluster import TIMEOUT_SECONDS, in_background, require, until
 from layers import zone_absent
 from record import Guest
-from scenarios import scenario, snapshots_of, storm
+from scenarios import fault_round, scenario, snapshots_of
 from trial import DISKS
 from vhost import Machine
 
@@ -51,12 +51,12 @@ def migrations(t, running, gateways_fail=False):
             t.attempt("gateway", "readmit", there, "--disk", machine.disk)
         elif answer.returncode == 0:
             t.say(machine, "is to move to", there)
-            moves[machine.migrate(t.dir / there / "vhost", PATIENCE_SECONDS)] += 1
+            moves[machine.migrate(t.dir / there / "vhost", TIMEOUT_SECONDS)] += 1
             guest = next(guest for guest in t.guests if guest.socket is machine)
             goal = guest.acknowledged + len(guest.threads) + 1
-            until(f"{machine} writes after its move", lambda: guest.acknowledged >= goal, PATIENCE_SECONDS)
+            until(f"{machine} writes after its move", lambda: guest.acknowledged >= goal, TIMEOUT_SECONDS)
 
-    with meanwhile(*(lambda machine=machine: move(machine) for machine in running)):
+    with in_background(*(lambda machine=machine: move(machine) for machine in running)):
         yield
     t.say("moved", moves[True], "times, and gave up", moves[False])
     require(moves[True] > len(running), "the machines hardly moved")
@@ -78,7 +78,7 @@ def vhost_gateway_restarts(t):
 def vhost_in_a_random_mix(t):
     with snapshots_of(t), machines(t):
         for _ in range(3):
-            storm(t)
+            fault_round(t)
 
 
 @scenario("--gateways 2 --lease 2s")
@@ -94,5 +94,5 @@ def vhost_migrations_while_zones_fail(t):
 def vhost_migrations_in_a_random_mix(t):
     with snapshots_of(t), machines(t) as running, migrations(t, running, gateways_fail=True):
         for _ in range(3):
-            storm(t)
+            fault_round(t)
             t.serves(2)
