@@ -4,14 +4,15 @@ use paddock_admin_types::{Connection, Disk};
 use paddock_dev::Options;
 use paddock_load::{Client, Uri};
 
-use crate::rig::{self, PATIENCE, Rig, keeps_writing, steady, until};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, keeps_writing, steady, until};
 
 fn two_hosts() -> Rig {
     Rig::with(&Options { nodes: 3, gateways: 2, ..rig::options() })
 }
 
 fn open(rig: &Rig, gateway: &str, disk: &str) -> Result<Client, String> {
-    Client::open(&Uri::unix(rig.process(gateway).socket, disk), PATIENCE).map_err(|error| error.to_string())
+    Client::open(&Uri::unix(rig.process(gateway).socket, disk), WAIT_TIMEOUT)
+        .map_err(|error| error.to_string())
 }
 
 #[track_caller]
@@ -28,7 +29,7 @@ fn an_attached_disk_stays_with_its_gateway_through_restarts_until_it_is_detached
     assert_eq!(rig.json::<Connection>("disk attach web-1 --to g1"), connection);
     assert_kept_from(&rig, "g2", "web-1");
 
-    let mut guest = Client::open(&connection.uri.parse().unwrap(), PATIENCE).unwrap();
+    let mut guest = Client::open(&connection.uri.parse().unwrap(), WAIT_TIMEOUT).unwrap();
     guest.write(0, b"monday").unwrap();
     for conflict in ["disk attach web-1 --to g2", "disk detach web-1"] {
         assert_eq!(rig.attempt(conflict).status.code(), Some(6), "{conflict}");

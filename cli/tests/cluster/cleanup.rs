@@ -1,7 +1,8 @@
-//! Cleans up after the tests when they cannot: when they are killed, or abort.
+//! Cleans up after tests that cannot do so themselves, because they are killed or abort.
 //!
-//! The janitor is a shell that reads a pipe, which closes however this process ends. Everything that a
-//! test starts inherits the pipe's reading end, at any depth, and is known by it. Nothing else is touched.
+//! The cleaner is a shell that reads a pipe, which closes however this process ends. Every process that a test
+//! starts inherits the pipe's reading end, at any depth, and the cleaner finds them by that. It touches nothing
+//! else.
 
 use std::io::{self, PipeReader, PipeWriter, Write};
 use std::os::unix::process::CommandExt;
@@ -16,19 +17,19 @@ use rustix::process::{Signal, getpid, kill_process};
 use crate::rig::{Rig, until};
 use crate::scratch::Scratch;
 
-static PIPE: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(hire);
+static PIPE: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(start_cleaner);
 
-/// Sees to it that the folder does not outlast this process, nor anything that is started from now on.
+/// Has the folder removed when this process ends, and every process killed that is started from now on.
 pub(crate) fn watch(folder: &Path) {
     (&PIPE.1).write_all(format!("{}\n", folder.display()).as_bytes()).unwrap();
 }
 
 #[expect(clippy::zombie_processes, reason = "its work begins when this process has ended")]
-fn hire() -> (PipeReader, PipeWriter) {
+fn start_cleaner() -> (PipeReader, PipeWriter) {
     let (reader, writer) = io::pipe().unwrap();
     let mut shell = Command::new("sh");
-    // In a process group of its own, it survives a signal to ours.
-    shell.args(["-c", include_str!("janitor.sh")]).process_group(0);
+    // In a process group of its own, the cleaner survives a signal that is sent to ours.
+    shell.args(["-c", include_str!("cleanup.sh")]).process_group(0);
     shell.stdin(reader.try_clone().unwrap()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     fcntl_setfd(&reader, FdFlags::empty()).unwrap();
     (reader, writer)
@@ -44,9 +45,9 @@ fn a_test_that_is_killed_leaves_no_process_and_no_file_behind() {
         kill_process(getpid(), Signal::KILL).unwrap();
     }
 
-    let _turn = Scratch::new();
+    let _permit = Scratch::new();
     let mut victim = Command::new(env::current_exe().unwrap());
-    let output = victim.args(["--nocapture", "janitor::"]).env(VICTIM, "1").output().unwrap();
+    let output = victim.args(["--nocapture", "cleanup::"]).env(VICTIM, "1").output().unwrap();
     let said = String::from_utf8_lossy(&output.stdout);
     let folder =
         said.lines().find_map(|line| line.strip_prefix("leaves ")).expect("the victim had a cluster");

@@ -3,12 +3,12 @@ pipe=$(stat -L -c %i /proc/$$/fd/0)
 folders=$(cat)
 exec </dev/null
 
-heirs() { find /proc/[0-9]*/fd -maxdepth 1 -lname "pipe:\[$pipe\]" | cut -d / -f 3 | sort -u; }
+descendants() { find /proc/[0-9]*/fd -maxdepth 1 -lname "pipe:\[$pipe\]" | cut -d / -f 3 | sort -u; }
 
 # Some, such as the hosts in containers, have more to undo, and need a moment for it.
-[ -z "$(heirs)" ] || sleep 3
+[ -z "$(descendants)" ] || sleep 3
 for _ in 1 2 3 4 5; do
-    pids=$(heirs)
+    pids=$(descendants)
     [ -n "$pids" ] || break
     kill -KILL $pids
     sleep 1

@@ -9,7 +9,7 @@ use paddock_dev::{Cluster, Manifest};
 use paddock_load::Client;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{PADDOCK, PATIENCE, succeed, until};
+use crate::rig::{PADDOCK, WAIT_TIMEOUT, succeed, until};
 use crate::scratch::Scratch;
 
 #[test]
@@ -25,7 +25,9 @@ fn a_cluster_comes_up_again_with_its_data_after_down_and_after_every_process_was
     dev.run("up --detach");
     assert_eq!(dev.client("kept").read(0, 512).unwrap(), [7; 512]);
 
-    dev.pids().into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    for pid in dev.pids() {
+        signal(pid, Signal::KILL);
+    }
     dev.run("up --detach --nodes 5");
     assert_eq!(dev.manifest().nodes.len(), 3);
     assert_eq!(dev.client("kept").read(0, 512).unwrap(), [7; 512]);
@@ -144,7 +146,7 @@ struct Dev<'a> {
 }
 
 impl<'a> Dev<'a> {
-    /// This returns only if the detached processes have let go of the command's output.
+    /// Runs `dev up`. It returns only if the detached processes have closed the command's output.
     fn up(scratch: &'a Scratch, name: &str, options: &str) -> Self {
         let dev = Self { scratch, name: name.into() };
         dev.run(&format!("up --detach --lease 3s {options}"));
@@ -187,7 +189,7 @@ impl<'a> Dev<'a> {
     }
 
     fn client(&self, disk: &str) -> Client {
-        Client::open(&self.manifest().gateways[0].uri(disk).parse().unwrap(), PATIENCE).unwrap()
+        Client::open(&self.manifest().gateways[0].uri(disk).parse().unwrap(), WAIT_TIMEOUT).unwrap()
     }
 }
 
@@ -201,7 +203,7 @@ fn signal(pid: i32, signal: Signal) {
     kill_process(Pid::from_raw(pid).unwrap(), signal).unwrap();
 }
 
-/// A zombie has no program any more.
+/// Whether the process runs. A zombie has no executable any more, and so does not count.
 fn is_running(pid: i32) -> bool {
     Path::new(&format!("/proc/{pid}/exe")).exists()
 }

@@ -125,7 +125,7 @@ fn a_write_waits_while_two_replicas_are_down_and_completes_when_one_returns() {
     assert!(status.nodes.away == 2 && status.slots.stalled > 0, "{status:?}");
 
     rig.start(&replicas[..1]).unwrap();
-    probe.patience = rig::PATIENCE;
+    probe.patience = rig::WAIT_TIMEOUT;
     probe.wait().unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), [2; 4096]);
     keeps_writing(&load);

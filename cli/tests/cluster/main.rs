@@ -1,15 +1,14 @@
-//! Stories about real clusters: real processes, sockets and files, under real NBD clients.
+//! Tests of real clusters: real processes, sockets and files, under real NBD clients. `rig` starts the clusters.
 
 mod admin;
 mod attaching;
 mod bench;
+mod cleanup;
 mod dev;
 mod documents;
 mod faults;
 mod guest;
-mod history;
 mod hosts;
-mod janitor;
 mod lifecycle;
 mod monitoring;
 mod nbd;
@@ -18,6 +17,7 @@ mod ownership;
 mod package;
 mod rig;
 mod scratch;
+mod snapshots_and_clones;
 mod space;
 mod transcripts;
 mod upgrades;

@@ -13,17 +13,17 @@ use crate::documents::GUIDE;
 use crate::rig::{Rig, keeps_writing, steady, succeed, until};
 
 const ALERTS: &str = include_str!("../../../monitoring/alerts.yml");
-const STORIES: &str = include_str!("../../../monitoring/alerts.test.yml");
+const ALERT_TESTS: &str = include_str!("../../../monitoring/alerts.test.yml");
 const SCRAPING: &str = include_str!("../../../monitoring/prometheus.yml");
 const DASHBOARD: &str = include_str!("../../../monitoring/dashboard.json");
 
 #[test]
-fn every_alert_fires_in_its_story_and_names_a_runbook() {
+fn every_alert_fires_in_its_test_and_names_a_runbook() {
     promtool(&["check", "config", "prometheus.yml"]);
     promtool(&["test", "rules", "alerts.test.yml"]);
 
     for alert in after(ALERTS, "- alert: ") {
-        assert!(STORIES.contains(&format!("\"{alert}\"")), "{alert} fires in no story");
+        assert!(ALERT_TESTS.contains(&format!("\"{alert}\"")), "{alert} fires in no story");
     }
     let anchors: Vec<String> =
         after(GUIDE, "### ").map(|title| title.to_lowercase().replace(' ', "-").replace('/', "")).collect();
@@ -123,7 +123,9 @@ fn a_node_that_is_well_logs_nothing_under_load_and_can_log_as_json() {
     until("n1 has logged its return", || logs()[0].contains("this node is up"));
     let before = logs();
     let load = disks.start(&steady()).unwrap();
-    (0..5).for_each(|_| keeps_writing(&load));
+    for _ in 0..5 {
+        keeps_writing(&load);
+    }
     load.stop().assert_clean();
     let after = logs();
     node.kill().and_then(|()| node.wait()).unwrap();

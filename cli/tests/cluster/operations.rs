@@ -143,7 +143,7 @@ fn removing_a_disk_frees_its_space() {
 fn inspect_counts_a_write_s_copies_and_scrub_repairs_a_damaged_one() {
     let rig = Rig::new();
     rig.run("disk create vm 64M");
-    // Large enough to bypass the journal, where damage would look like a torn write.
+    // Large enough to bypass the write-ahead log, where damage would look like a torn write.
     rig.client("vm").write(4 << 20, &vec![7; 1 << 20]).unwrap();
     rig.settle();
     let manifest = rig.manifest().unwrap();

@@ -11,14 +11,14 @@ use rustix::process::Signal;
 
 use crate::nbd::qemu_io::QemuIo;
 use crate::nbd::{raw, reconfigure};
-use crate::rig::{self, PATIENCE, Rig, until};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, until};
 
 /// Longer than any test.
 const LONG_HOLD: Duration = Duration::from_secs(3600);
 const SHORT_HOLD: Duration = Duration::from_secs(1);
 /// For a guest that must carry on, and for one that is expected to be refused until it gives up.
-const PATIENT: u32 = 120;
-const IMPATIENT: u32 = 3;
+const LONG_RECONNECT: u32 = 120;
+const SHORT_RECONNECT: u32 = 3;
 
 fn two_hosts(hold: Duration) -> Rig {
     let rig = Rig::with(&Options { nodes: 3, gateways: 2, hold, ..rig::options() });
@@ -28,7 +28,7 @@ fn two_hosts(hold: Duration) -> Rig {
 
 impl Rig {
     fn open_at(&self, gateway: &str) -> Result<Client, String> {
-        Client::open(&Uri::unix(self.process(gateway).socket, "vm"), PATIENCE)
+        Client::open(&Uri::unix(self.process(gateway).socket, "vm"), WAIT_TIMEOUT)
             .map_err(|error| error.to_string())
     }
 
@@ -70,7 +70,7 @@ fn a_disk_stays_as_it_is_under_its_guest_while_the_gateway_stops_dies_or_hangs()
     rig.run("disk snapshot vm before");
     rig.run("disk create bare 4M");
     let (mut guest, _bare) =
-        (QemuIo::open(&rig, "g1", "vm", PATIENT), QemuIo::open(&rig, "g1", "bare", PATIENT));
+        (QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT), QemuIo::open(&rig, "g1", "bare", LONG_RECONNECT));
 
     for (byte, fault) in (1..).zip(["stop", "kill", "pause"]) {
         guest.run(&format!("write -q -P {byte} 0 4k"));
@@ -97,7 +97,7 @@ fn a_disk_stays_as_it_is_under_its_guest_while_the_gateway_stops_dies_or_hangs()
 fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held() {
     let rig = two_hosts(LONG_HOLD);
     rig.run("disk snapshot vm before");
-    let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     guest.run("write -q -P 1 0 4k");
     guest.signal(Signal::STOP);
     rig.kill(&["g1"]).unwrap();
@@ -114,19 +114,19 @@ fn an_inspection_from_the_guest_s_own_host_does_not_release_a_disk_that_is_held(
 #[test]
 fn a_guest_that_died_with_its_gateway_does_not_keep_its_successor_s_disk_from_being_released() {
     let rig = two_hosts(LONG_HOLD);
-    let guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     rig.kill(&["g1"]).unwrap();
     drop(guest);
     rig.start_gateway("g1");
 
-    QemuIo::open(&rig, "g1", "vm", PATIENT).run("write -q -P 1 0 4k");
+    QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT).run("write -q -P 1 0 4k");
     assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
 }
 
 #[test]
 fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
     let rig = two_hosts(LONG_HOLD);
-    let guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     rig.kill(&["g1"]).unwrap();
     rig.start_gateway("g1");
     rig.refusal_at("g2");
@@ -138,7 +138,7 @@ fn a_guest_that_ends_without_having_reconnected_releases_its_disk() {
 #[test]
 fn after_the_hold_a_writer_on_the_guest_s_own_host_replaces_it_and_an_inspection_does_not() {
     let rig = two_hosts(SHORT_HOLD);
-    let mut idle_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    let mut idle_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
     let outlast_the_hold = || {
         rig.stop(&["g1"]).unwrap();
         rig.start_gateway("g1");
@@ -159,7 +159,7 @@ fn a_cancelled_or_taken_over_migration_keeps_nobody_from_a_disk_that_only_its_de
     for (command, next_host) in [("disk migrate vm --cancel", "g1"), ("disk take-over vm --yes", "n1")] {
         let source = rig.open_at("g1").unwrap();
         rig.run("disk migrate vm --to g2");
-        let mut destination = QemuIo::open(&rig, "g2", "vm", IMPATIENT);
+        let mut destination = QemuIo::open(&rig, "g2", "vm", SHORT_RECONNECT);
         if next_host == "g1" {
             drop(source);
             until("the source has closed", || rig.vm().attached_to.is_none());
@@ -176,7 +176,7 @@ fn a_cancelled_or_taken_over_migration_keeps_nobody_from_a_disk_that_only_its_de
 fn a_host_that_was_taken_over_or_evicted_repeats_no_write_until_an_admin_readmits_it() {
     let rig = two_hosts(LONG_HOLD);
     for command in ["disk take-over vm --yes", "gateway evict g1 --yes"] {
-        let mut old_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+        let mut old_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
         rig.pause(&["g1"]).unwrap();
         old_guest.begin("write -q -P 1 0 4k");
         rig.run(command);
@@ -218,7 +218,7 @@ fn once_the_hold_is_over_a_guest_either_carries_on_or_gets_an_error() {
         until("the hold is over", || !rig.vm().in_use);
     };
     for take in takings {
-        let mut guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+        let mut guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
         guest.run("write -q -P 1 0 4k");
         outlast_the_hold();
         rig.start_gateway("g1");
@@ -237,10 +237,10 @@ fn once_the_hold_is_over_a_guest_either_carries_on_or_gets_an_error() {
 #[test]
 fn a_guest_whose_disk_was_removed_by_force_never_reconnects_to_the_next_of_that_name() {
     let rig = two_hosts(LONG_HOLD);
-    let mut old_guest = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    let mut old_guest = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
     rig.run("disk remove vm --force --yes");
     rig.run("disk create vm 16M");
-    let mut new_guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let mut new_guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     new_guest.run("write -q -P 2 0 4k");
 
     rig.kill(&["g1"]).unwrap();
@@ -255,7 +255,7 @@ fn a_reader_of_a_snapshot_survives_a_restart_but_never_reconnects_to_the_next_of
     let mut guest = rig.open_at("g2").unwrap();
     guest.write(0, &[1]).unwrap();
     rig.run("disk snapshot vm nightly");
-    let mut backup = QemuIo::open(&rig, "g1", "vm@nightly", IMPATIENT);
+    let mut backup = QemuIo::open(&rig, "g1", "vm@nightly", SHORT_RECONNECT);
     rig.kill(&["g1"]).unwrap();
     rig.start_gateway("g1");
     backup.run("read -q -P 1 0 1");
@@ -266,19 +266,19 @@ fn a_reader_of_a_snapshot_survives_a_restart_but_never_reconnects_to_the_next_of
     rig.run("disk snapshot vm nightly");
     rig.start_gateway("g1");
     assert_fails(&mut backup, "read -q 0 1");
-    QemuIo::open(&rig, "g1", "vm@nightly", IMPATIENT).run("read -q -P 2 0 1");
+    QemuIo::open(&rig, "g1", "vm@nightly", SHORT_RECONNECT).run("read -q -P 2 0 1");
 }
 
 #[test]
 fn a_destination_that_only_reads_leaves_the_disk_with_a_source_that_restarts() {
     let rig = two_hosts(SHORT_HOLD);
-    let mut guest = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let mut guest = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     guest.run("write -q -P 1 0 4k");
     rig.run("disk migrate vm --to g2");
     rig.stop(&["g1"]).unwrap();
     until("the hold is over", || !rig.vm().in_use);
 
-    let mut destination = QemuIo::open(&rig, "g2", "vm", IMPATIENT);
+    let mut destination = QemuIo::open(&rig, "g2", "vm", SHORT_RECONNECT);
     destination.run("read -q -P 1 0 4k");
     rig.run("disk migrate vm --cancel");
     assert_fails(&mut destination, "write -q -P 9 0 4k");
@@ -290,9 +290,9 @@ fn a_destination_that_only_reads_leaves_the_disk_with_a_source_that_restarts() {
 #[test]
 fn a_migration_s_source_cannot_reconnect_and_write_but_the_guest_can_come_back() {
     let rig = two_hosts(LONG_HOLD);
-    let mut source = QemuIo::open(&rig, "g1", "vm", IMPATIENT);
+    let mut source = QemuIo::open(&rig, "g1", "vm", SHORT_RECONNECT);
     rig.run("disk migrate vm --to g2");
-    let mut destination = QemuIo::open(&rig, "g2", "vm", PATIENT);
+    let mut destination = QemuIo::open(&rig, "g2", "vm", LONG_RECONNECT);
     destination.run("write -q -P 2 0 4k");
     assert_eq!(rig.attempt("disk migrate vm --cancel").status.code(), Some(6));
 
@@ -300,7 +300,7 @@ fn a_migration_s_source_cannot_reconnect_and_write_but_the_guest_can_come_back()
     rig.kill(&["g1"]).unwrap();
     rig.start_gateway("g1");
     assert_fails(&mut source, "write -q -P 1 0 4k");
-    let mut back = QemuIo::open(&rig, "g1", "vm", PATIENT);
+    let mut back = QemuIo::open(&rig, "g1", "vm", LONG_RECONNECT);
     back.run("read -q -P 2 0 4k");
 
     // The guest has written nothing since it came back, so only an admin can say that it has moved.
@@ -341,10 +341,10 @@ fn a_tcp_connection_that_is_reset_holds_its_disk_and_one_that_is_closed_releases
     until("the disk is held", || rig.vm().held);
 
     // A client from the same address may be another, until it writes.
-    Client::open(&uri, PATIENCE).unwrap().read(0, 1).unwrap();
+    Client::open(&uri, WAIT_TIMEOUT).unwrap().read(0, 1).unwrap();
     until("the look has closed", || rig.vm().held);
     rig.assert_protected();
 
-    Client::open(&uri, PATIENCE).unwrap().write(0, &[1]).unwrap();
+    Client::open(&uri, WAIT_TIMEOUT).unwrap().write(0, &[1]).unwrap();
     assert_eq!(rig.open_at("g2").unwrap().read(0, 1).unwrap(), [1]);
 }

@@ -14,18 +14,19 @@ use paddock_dev::{Cluster, Lifetime, Options, Process};
 use paddock_load::{Area, Client, Disks, Load, Pace, Uri, Workload};
 use serde::de::DeserializeOwned;
 
-use crate::janitor;
+use crate::cleanup;
 use crate::scratch::Scratch;
 
 pub(crate) const PADDOCK: &str = env!("CARGO_BIN_EXE_paddock");
 /// How long anything that should happen may take. Only a failing test waits that long.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) const CATCH_UP_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="catch_up"}"#;
 pub(crate) const MOVED_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="move"}"#;
 pub(crate) const USED_BYTES: &str = "paddock_store_used_bytes";
 
-/// Dropping it kills the processes, then removes the files. If the test failed, it prints the logs first.
+/// A `paddock dev` cluster for one test. Dropping it kills the processes and removes the files, after printing the
+/// logs if the test failed.
 pub(crate) struct Rig {
     cluster: Cluster,
     _scratch: Scratch,
@@ -45,8 +46,8 @@ impl Rig {
         Self::inside(Scratch::new(), options)
     }
 
-    /// On the disk that holds the build, where syncs take time.
-    pub(crate) fn on_disk(options: &Options) -> Self {
+    /// A cluster on the drive that holds the build, where syncs take real time.
+    pub(crate) fn on_drive(options: &Options) -> Self {
         Self::under(env!("CARGO_TARGET_TMPDIR").as_ref(), options)
     }
 
@@ -58,7 +59,7 @@ impl Rig {
         let cluster = Cluster::launch(scratch.path(), PADDOCK, options, Lifetime::Handle).unwrap();
         let rig = Self { cluster, _scratch: scratch };
         // Where the folder's path is too long for sockets, they lie elsewhere.
-        janitor::watch(rig.process("n1").socket.parent().unwrap());
+        cleanup::watch(rig.process("n1").socket.parent().unwrap());
         rig.await_service().unwrap();
         rig
     }
@@ -112,7 +113,7 @@ impl Rig {
     /// Waits until every node is Up and every slot has three good copies in the right place.
     #[track_caller]
     pub(crate) fn settle(&self) {
-        self.run(&format!("wait --timeout {}s", PATIENCE.as_secs()));
+        self.run(&format!("wait --timeout {}s", WAIT_TIMEOUT.as_secs()));
     }
 
     pub(crate) fn nodes(&self) -> Vec<String> {
@@ -132,7 +133,7 @@ impl Rig {
         self.json::<Location>(&format!("disk locate {disk} {offset}")).replicas
     }
 
-    /// The disk, through `g1`.
+    /// The NBD address of the disk at the gateway `g1`.
     pub(crate) fn uri(&self, disk: &str) -> Uri {
         Uri::unix(self.process("g1").socket, disk)
     }
@@ -140,7 +141,7 @@ impl Rig {
     /// A client for single reads and writes, through `g1`.
     #[track_caller]
     pub(crate) fn client(&self, disk: &str) -> Client {
-        Client::open(&self.uri(disk), PATIENCE).unwrap()
+        Client::open(&self.uri(disk), WAIT_TIMEOUT).unwrap()
     }
 
     /// Creates `vm-1`, `vm-2`, ... of 64 MiB, so that each has 16 slots, and writes to every one of those.
@@ -152,7 +153,7 @@ impl Rig {
         };
         let mut disks = Disks::blank((1..=count).map(create));
         disks.options.area = Area::WHOLE.thinned_to(256 << 10);
-        disks.options.patience = PATIENCE;
+        disks.options.patience = WAIT_TIMEOUT;
         disks.fill().unwrap().assert_clean();
         disks
     }
@@ -163,7 +164,7 @@ impl Rig {
         let url = self.process(name).metrics;
         let (host, path) = url.trim_start_matches("http://").split_once('/').unwrap();
         let mut stream = TcpStream::connect(host).unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         stream.write_all(format!("GET /{path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
         let mut page = String::new();
         stream.read_to_string(&mut page).unwrap();
@@ -215,7 +216,7 @@ pub(crate) fn keeps_writing(load: &Load<'_>) {
 
 #[track_caller]
 pub(crate) fn until(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + WAIT_TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(100));
@@ -249,7 +250,7 @@ impl LoopDevice {
         Self { path, _open: open }
     }
 
-    /// As `mknod` wants them.
+    /// The major and minor device numbers, as `mknod` takes them.
     pub(crate) fn numbers(&self) -> String {
         let device = rustix::fs::stat(&self.path).unwrap().st_rdev;
         format!("{} {}", rustix::fs::major(device), rustix::fs::minor(device))

@@ -1,4 +1,7 @@
-//! Room for a test's cluster: a folder, and a turn. A machine runs one such test for every four cores.
+//! A temporary folder for a test's cluster, and a permit to run it.
+//!
+//! A machine runs one such test for every four cores. With more, the clusters would starve each other and miss
+//! their leases.
 
 use std::cell::RefCell;
 use std::path::Path;
@@ -7,19 +10,19 @@ use std::{env, thread};
 
 use tempfile::TempDir;
 
-use crate::janitor;
+use crate::cleanup;
 
 pub(crate) struct Scratch {
     folder: TempDir,
-    _turn: Arc<Turn>,
+    _permit: Arc<Permit>,
 }
 
 impl Scratch {
     pub(crate) fn new() -> Self {
-        // Memory spares the machine's disk thousands of syncs. TMPDIR says otherwise.
-        let memory_has_room =
+        // A folder in memory spares the machine's drive thousands of syncs. Set `TMPDIR` to use another.
+        let memory_has_space =
             rustix::fs::statvfs("/dev/shm").is_ok_and(|fs| fs.f_bavail * fs.f_frsize > 8 << 30);
-        let parent = if memory_has_room && env::var_os("TMPDIR").is_none() {
+        let parent = if memory_has_space && env::var_os("TMPDIR").is_none() {
             "/dev/shm".into()
         } else {
             env::temp_dir()
@@ -28,10 +31,10 @@ impl Scratch {
     }
 
     pub(crate) fn under(parent: &Path) -> Self {
-        let turn = Turn::of_this_test();
+        let permit = Permit::of_this_test();
         let folder = TempDir::with_prefix_in("paddock-test-", parent).unwrap();
-        janitor::watch(folder.path());
-        Self { folder, _turn: turn }
+        cleanup::watch(folder.path());
+        Self { folder, _permit: permit }
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -39,33 +42,33 @@ impl Scratch {
     }
 }
 
-struct Turn;
+struct Permit;
 
-static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+static PERMITS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
-impl Turn {
-    /// A test has one turn however many folders it takes, or on a small machine it would wait for itself.
+impl Permit {
+    /// A test has one permit however many folders it takes, or on a small machine it would wait for itself.
     fn of_this_test() -> Arc<Self> {
-        thread_local!(static HELD: RefCell<Weak<Turn>> = const { RefCell::new(Weak::new()) });
+        thread_local!(static HELD: RefCell<Weak<Permit>> = const { RefCell::new(Weak::new()) });
         HELD.with_borrow_mut(|held| {
-            let turn = held.upgrade().unwrap_or_else(|| Arc::new(Self::wait()));
-            *held = Arc::downgrade(&turn);
-            turn
+            let permit = held.upgrade().unwrap_or_else(|| Arc::new(Self::wait()));
+            *held = Arc::downgrade(&permit);
+            permit
         })
     }
 
     fn wait() -> Self {
         let limit = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4));
-        let taken = TURNS.0.lock().unwrap_or_else(PoisonError::into_inner);
-        *TURNS.1.wait_while(taken, |taken| *taken >= limit).unwrap() += 1;
+        let taken = PERMITS.0.lock().unwrap_or_else(PoisonError::into_inner);
+        *PERMITS.1.wait_while(taken, |taken| *taken >= limit).unwrap() += 1;
         Self
     }
 }
 
-impl Drop for Turn {
+impl Drop for Permit {
     fn drop(&mut self) {
-        *TURNS.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
-        // Not just one: a test that has confined itself to fewer cores waits for a lower count.
-        TURNS.1.notify_all();
+        *PERMITS.0.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
+        // Wake every waiter, because a test that has confined itself to fewer cores waits for a lower count.
+        PERMITS.1.notify_all();
     }
 }

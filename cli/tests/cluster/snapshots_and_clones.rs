@@ -13,7 +13,7 @@ use paddock_load::{Client, Uri};
 use rand::RngCore;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{PATIENCE, Rig, USED_BYTES, keeps_writing, options, steady, succeed, until};
+use crate::rig::{Rig, USED_BYTES, WAIT_TIMEOUT, keeps_writing, options, steady, succeed, until};
 use crate::scratch::Scratch;
 
 const MIB: u64 = 1 << 20;
@@ -298,10 +298,10 @@ fn a_migrating_disk_is_read_on_both_sides_and_moves_with_the_first_write() {
     rig.run("disk create vm 16M");
     let there = Uri::unix(rig.process("g2").socket, "vm");
     let mut source = rig.client("vm");
-    assert!(matches!(Client::open(&there, PATIENCE), Err(Error::Refused { .. })));
+    assert!(matches!(Client::open(&there, WAIT_TIMEOUT), Err(Error::Refused { .. })));
 
     rig.run("disk migrate vm --to g2");
-    let mut destination = Client::open(&there, PATIENCE).unwrap();
+    let mut destination = Client::open(&there, WAIT_TIMEOUT).unwrap();
     for word in [b"one", b"two"] {
         source.write(0, word).unwrap();
         assert_eq!(destination.read(0, 3).unwrap(), word);
@@ -321,7 +321,7 @@ fn a_guest_that_has_not_moved_yet_keeps_its_disk_while_its_gateway_restarts_or_h
     rig.run("disk create vm 16M");
     let mut source = rig.client("vm");
     rig.run("disk migrate vm --to g2");
-    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), PATIENCE).unwrap();
+    let mut destination = Client::open(&Uri::unix(rig.process("g2").socket, "vm"), WAIT_TIMEOUT).unwrap();
     let is_gone = || rig.admin().gateways().unwrap().iter().any(|it| it.name == "g1" && !it.running);
 
     for (turn, fault) in (1..).zip(["stop", "kill", "pause"]) {

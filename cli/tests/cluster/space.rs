@@ -31,7 +31,11 @@ fn a_cluster_warns_while_writes_still_fit_and_a_discard_returns_the_space() {
     let warns = || rig.run("status").contains("NEAR_FULL");
     rig.run("disk create vm 1G");
     let mut guest = rig.client("vm");
-    let mut fill = |from, to| (from..to).for_each(|at| guest.write(at * MIB, &vec![1; 1 << 20]).unwrap());
+    let mut fill = |from, to| {
+        for at in from..to {
+            guest.write(at * MIB, &vec![1; 1 << 20]).unwrap();
+        }
+    };
 
     fill(0, 48);
     rig.settle();

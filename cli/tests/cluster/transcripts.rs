@@ -65,7 +65,7 @@ fn a_disk_from_creation_to_removal() {
 
 #[test]
 fn status_through_a_maintenance_wave_and_the_loss_of_the_quorum() {
-    // A node reports no more than its file system has room for, which differs from run to run.
+    // A node reports no more than its file system has space for, which differs from run to run.
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 256 << 20, ..rig::options() });
     let mut session = Session::new(&rig);
     session.run(&["disk create web-1 1G", "wait", "status", "maintenance plan", "maintenance begin n1 n2"]);

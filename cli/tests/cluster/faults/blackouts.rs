@@ -7,7 +7,7 @@ use paddock_load::Client;
 use paddock_load::nbd;
 
 use super::{NEW, OLD};
-use crate::rig::{self, PATIENCE, Rig, succeed};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, succeed};
 
 #[test]
 fn a_drive_that_lost_its_last_write_in_a_blackout_waits_for_the_other_copy_although_the_gateway_restarted() {
@@ -83,7 +83,8 @@ fn lose_a_write(rig: &Rig, probe: &mut Client, node: &str, black_out: impl FnOnc
     fs::rename(copy, store).unwrap();
 }
 
-/// If the voters happened to log the watermark just before the blackout, the node is rebuilding instead, and waits as well.
+/// If the voters happened to log the watermark just before the blackout, the node is rebuilding instead, and waits
+/// as well.
 fn await_report(rig: &Rig, code: &str) {
     rig.until_status("status says what waits", |status| {
         let says = |code| status.exceptions.iter().any(|exception| exception.code == code);
@@ -97,7 +98,7 @@ fn waits_for(rig: &Rig, probe: &mut Client, node: &str) {
     assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
 
     rig.start(&[node]).unwrap();
-    probe.patience = PATIENCE;
+    probe.patience = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
     rig.settle();
     rig.until_status("status has nothing more to report", |status| status.exceptions.is_empty());

@@ -1,4 +1,4 @@
-//! Writers from the past: a gateway that was replaced, and a request of an epoch that is over.
+//! Stale writers: a gateway that was replaced, and a request of an epoch that is over (fencing rule).
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use paddock_types::{
 use paddock_wire::{FencingToken, Refusal, Reply, ReplyBody, Request, RequestBody, RequestId};
 
 use super::{DISKS, NEW, OLD, crowded};
-use crate::rig::{self, PATIENCE, Rig, keeps_writing};
+use crate::rig::{self, Rig, WAIT_TIMEOUT, keeps_writing};
 
 const STALE_REFUSALS: &str = "paddock_stale_epoch_refusals_total";
 
@@ -43,15 +43,15 @@ fn a_paused_gateway_that_wakes_after_a_takeover_writes_nothing() {
     for disk in (1..=DISKS).map(|number| format!("vm-{number}")).chain(["probe".to_owned()]) {
         rig.run(&format!("disk take-over {disk} --yes"));
     }
-    let mut new_guest = nbd::Client::open(&nbd::Uri::unix(&successor, "probe"), PATIENCE).unwrap();
+    let mut new_guest = nbd::Client::open(&nbd::Uri::unix(&successor, "probe"), WAIT_TIMEOUT).unwrap();
     new_guest.write(0, &NEW).unwrap();
     disks.move_to(&Address::Unix(successor));
-    disks.options.patience = PATIENCE;
+    disks.options.patience = WAIT_TIMEOUT;
     disks.read_back().unwrap().assert_clean();
     let load = disks.start(&crowded()).unwrap();
 
     rig.resume(&["g1"]).unwrap();
-    old_guest.patience = PATIENCE;
+    old_guest.patience = WAIT_TIMEOUT;
     let answer = old_guest.wait();
     assert!(!matches!(answer, Ok(_) | Err(nbd::Error::Late(_))), "{answer:?}");
     keeps_writing(&load);
@@ -154,11 +154,13 @@ impl Rig {
         let mut links =
             Links::new(Endpoint::new(&credential, None, directory), Lane::Data, poll.registry()).unwrap();
         links.send(NodeId::of(node), |head| request.encode(head));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + WAIT_TIMEOUT;
         while Instant::now() < deadline {
             links.flush();
             poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
-            events.iter().for_each(|event| assert!(links.ready(event)));
+            for event in events.iter() {
+                assert!(links.ready(event));
+            }
             match links.poll() {
                 Some(LinkEvent::Reply { frame, .. }) => return Reply::decode(frame).unwrap().body,
                 Some(event) => panic!("{event:?}"),

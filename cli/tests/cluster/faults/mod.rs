@@ -58,7 +58,7 @@ impl Rig {
         }
     }
 
-    /// A quorum hides one bad copy. So this reads everything back once for each pair of zones.
+    /// Reads everything back once from each pair of zones, because a quorum of all three would hide one bad copy.
     #[track_caller]
     fn read_back_from_every_pair(&self, disks: &mut Disks) {
         for zone in ["z1", "z2", "z3"].map(|zone| self.zone(zone)) {

@@ -1,11 +1,11 @@
-//! Packets vanish. These need root and nftables.
+//! Network partitions, made with a packet filter. These tests need root and nftables.
 
 use paddock_admin_types::Kind;
 use paddock_dev::Partition;
 use paddock_load::{Client, Uri, nbd};
 
 use super::{DISKS, NEW, OLD, crowded};
-use crate::rig::{self, MOVED_BYTES, PATIENCE, Rig, keeps_writing};
+use crate::rig::{self, MOVED_BYTES, Rig, WAIT_TIMEOUT, keeps_writing};
 
 #[test]
 fn a_zone_that_is_cut_off_is_missed_by_no_guest_and_moves_nothing() {
@@ -88,7 +88,7 @@ fn the_minority_side_of_a_partition_acknowledges_nothing() {
     let mut disks = rig.filled_disks(DISKS);
     let zone = rig.zone("z2");
     rig.run("disk create probe 4M");
-    let mut probe = Client::open(&Uri::unix(rig.process(&zone[0]).socket, "probe"), PATIENCE).unwrap();
+    let mut probe = Client::open(&Uri::unix(rig.process(&zone[0]).socket, "probe"), WAIT_TIMEOUT).unwrap();
     probe.write(0, &OLD).unwrap();
     let load = disks.start(&crowded()).unwrap();
 
@@ -99,7 +99,7 @@ fn the_minority_side_of_a_partition_acknowledges_nothing() {
     keeps_writing(&load);
     drop(partition);
 
-    probe.patience = PATIENCE;
+    probe.patience = WAIT_TIMEOUT;
     probe.wait().unwrap();
     assert_eq!(probe.read(0, 4096).unwrap(), NEW);
     load.stop().assert_clean();

@@ -1,4 +1,4 @@
-//! A busy machine is not a dead one (lease rule).
+//! The failure detector must not take a busy machine for a dead one (lease rule).
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -18,7 +18,7 @@ const SPINNERS: usize = 4 * CORES;
 #[test]
 fn with_cores_and_drive_saturated_for_ten_leases_no_node_is_reported_gone() {
     confine_to_few_cores();
-    let rig = Rig::on_disk(&rig::options());
+    let rig = Rig::on_drive(&rig::options());
     let mut disks = rig.filled_disks(2 * DISKS);
     rig.settle();
     let epoch = rig.status().epoch;
@@ -30,7 +30,7 @@ fn with_cores_and_drive_saturated_for_ten_leases_no_node_is_reported_gone() {
         for _ in 0..SPINNERS {
             scope.spawn(|| while Instant::now() < end {});
         }
-        scope.spawn(|| keep_disk_busy(&rig.dir().join("ballast"), end));
+        scope.spawn(|| keep_drive_busy(&rig.dir().join("ballast"), end));
     });
 
     load.finish().assert_clean();
@@ -39,14 +39,17 @@ fn with_cores_and_drive_saturated_for_ten_leases_no_node_is_reported_gone() {
     disks.read_back().unwrap().assert_clean();
 }
 
-/// This thread, and all that it starts. Other tests keep the rest of the machine.
+/// Confines this thread, and every process that it starts, to a few cores. Other tests keep the rest of the
+/// machine.
 fn confine_to_few_cores() {
     let (allowed, mut few) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(CORES).for_each(|core| few.set(core));
+    for core in (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(CORES) {
+        few.set(core);
+    }
     sched_setaffinity(None, &few).unwrap();
 }
 
-fn keep_disk_busy(path: &Path, end: Instant) {
+fn keep_drive_busy(path: &Path, end: Instant) {
     let (file, ballast) = (File::create(path).unwrap(), vec![0x5a; 64 << 20]);
     while Instant::now() < end {
         file.write_all_at(&ballast, 0).unwrap();

@@ -20,7 +20,9 @@ fn no_guest_waits_for_a_zone_that_limps() {
     keeps_writing(&load);
 
     let limp = Limp::start(rig.zone("z1").iter().map(|node| rig.process(node).pid.unwrap()), period).unwrap();
-    (0..8).for_each(|_| keeps_writing(&load));
+    for _ in 0..8 {
+        keeps_writing(&load);
+    }
     drop(limp);
 
     rig.settle();
@@ -50,14 +52,22 @@ fn a_guest_only_waits_while_every_node_is_killed_and_restarts() {
 
 #[test]
 fn when_two_nodes_of_three_are_killed_or_stopped_either_one_brings_the_guests_back() {
-    let rig = Rig::on_disk(&paddock_dev::Options { nodes: 3, ..rig::options() });
+    let rig = Rig::on_drive(&paddock_dev::Options { nodes: 3, ..rig::options() });
     let mut disks = rig.filled_disks(DISKS);
     let load = disks.start(&crowded()).unwrap();
     let ways: [fn(&Rig, [&str; 2]); 4] = [
         |rig, both| rig.kill(&both).unwrap(),
         |rig, both| rig.stop(&both).unwrap(),
-        |rig, both| both.into_iter().for_each(|node| rig.kill(&[node]).unwrap()),
-        |rig, both| both.into_iter().for_each(|node| rig.stop(&[node]).unwrap()),
+        |rig, both| {
+            for node in both {
+                rig.kill(&[node]).unwrap();
+            }
+        },
+        |rig, both| {
+            for node in both {
+                rig.stop(&[node]).unwrap();
+            }
+        },
     ];
 
     for (turn, go_down) in ways.into_iter().flat_map(|way| [way; 2]).enumerate() {

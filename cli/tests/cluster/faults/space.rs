@@ -73,7 +73,9 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
     let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 512 * MIB, ..options() });
     rig.run("disk create vm 1G");
     let mut guest = rig.client("vm");
-    (0..32).for_each(|nth| guest.write(nth * MIB, &piece(nth)).unwrap());
+    for nth in 0..32 {
+        guest.write(nth * MIB, &piece(nth)).unwrap();
+    }
     assert!(!warns(&rig.status()));
 
     let stranger = mount.0.path().join("stranger");
@@ -86,14 +88,24 @@ fn a_filling_file_system_gives_a_warning_then_enospc_and_stops_no_node_as_root()
         (32..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
     assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)) && end > 64, "{refusal} after {end} MiB");
     rig.until_status("the full nodes warn", warns);
-    (0..end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
-    (0..32).for_each(|nth| guest.write(nth * MIB, &piece(!nth)).unwrap());
-    (0..32).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(!nth)));
+    for nth in 0..end {
+        assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
+    }
+    for nth in 0..32 {
+        guest.write(nth * MIB, &piece(!nth)).unwrap();
+    }
+    for nth in 0..32 {
+        assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(!nth));
+    }
 
     guest.zero(0, 32 << 20).unwrap();
     until("there is room again", || guest.write(end * MIB, &piece(end)).is_ok());
-    (0..32).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == vec![0; 1 << 20]));
-    (32..=end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
+    for nth in 0..32 {
+        assert!(guest.read(nth * MIB, 1 << 20).unwrap() == vec![0; 1 << 20]);
+    }
+    for nth in 32..=end {
+        assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
+    }
     rig.settle();
 }
 
@@ -114,10 +126,14 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     rig.start(&nodes).unwrap();
     rig.run("disk create kept 1G");
     rig.run("disk create doomed 1G");
-    let (mut kept, mut doomed) = (rig.client("kept"), rig.client("doomed"));
-    (0..8).for_each(|nth| kept.write(nth * MIB, &piece(nth)).unwrap());
-    (0..64).for_each(|nth| doomed.write(nth * MIB, &piece(nth)).unwrap());
-    drop(doomed);
+    let (mut kept, mut to_remove) = (rig.client("kept"), rig.client("doomed"));
+    for nth in 0..8 {
+        kept.write(nth * MIB, &piece(nth)).unwrap();
+    }
+    for nth in 0..64 {
+        to_remove.write(nth * MIB, &piece(nth)).unwrap();
+    }
+    drop(to_remove);
     rig.settle();
 
     let stranger = fs::write(mount.0.path().join("stranger"), vec![1; 512 << 20]);
@@ -125,12 +141,18 @@ fn nodes_on_a_file_system_with_no_free_block_start_serve_reads_and_remove_a_disk
     rig.start(&nodes).unwrap();
 
     rig.until_status("the nodes warn", warns);
-    (0..8).for_each(|nth| assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
-    (0..8).for_each(|nth| kept.write(nth * MIB, &piece(!nth)).unwrap());
+    for nth in 0..8 {
+        assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
+    }
+    for nth in 0..8 {
+        kept.write(nth * MIB, &piece(!nth)).unwrap();
+    }
     assert!(matches!(kept.write(8 * MIB, &piece(8)), Err(Error::Failed(Errno::NO_SPACE))));
     rig.run("disk remove doomed --yes");
     until("there is room again", || kept.write(8 * MIB, &piece(8)).is_ok());
-    (0..8).for_each(|nth| assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth)));
+    for nth in 0..8 {
+        assert!(kept.read(nth * MIB, 1 << 20).unwrap() == piece(!nth));
+    }
 }
 
 #[test]
@@ -139,7 +161,9 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     let rig = Rig::under(mount.0.path(), &Options { nodes: 3, capacity_bytes: 128 * MIB, ..options() });
     rig.run("disk create vm 1G");
     let mut guest = rig.client("vm");
-    (0..16).for_each(|nth| guest.write(nth * MIB, &piece(nth)).unwrap());
+    for nth in 0..16 {
+        guest.write(nth * MIB, &piece(nth)).unwrap();
+    }
     rig.settle();
 
     let stranger = mount.0.path().join("stranger");
@@ -150,7 +174,9 @@ fn a_program_that_takes_every_free_block_under_a_writing_guest_stops_no_node_as_
     let (end, refusal) =
         (16..).find_map(|nth| Some((nth, guest.write(nth * MIB, &piece(nth)).err()?))).unwrap();
     assert!(matches!(refusal, Error::Failed(Errno::NO_SPACE)), "{refusal} after {end} MiB");
-    (0..end).for_each(|nth| assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth)));
+    for nth in 0..end {
+        assert!(guest.read(nth * MIB, 1 << 20).unwrap() == piece(nth));
+    }
     guest.zero(0, 8 << 20).unwrap();
 
     drop(file);
@@ -202,7 +228,7 @@ fn nodes_start_again_after_their_file_system_has_filled_at_once_under_scattered_
     let mut fio = Command::new("fio");
     fio.args(job.split(' ')).arg(uri).stdout(Stdio::null()).stderr(Stdio::null());
     let load = Started(fio.spawn().unwrap());
-    // The checkpoints have fallen behind by then, so the journals hold much that has no place yet.
+    // The checkpoints have fallen behind by then, so the write-ahead log holds much that has no place yet.
     until("the stores have grown", || folders[0].join("store").metadata().unwrap().blocks() * 512 > 48 * MIB);
 
     let file = File::create(mount.0.path().join("sudden")).unwrap();
@@ -243,15 +269,23 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
     let nodes = rig.nodes();
     rig.run("disk create kept 1G");
     rig.run("disk create doomed 1G");
-    let (mut kept, mut doomed) = (rig.client("kept"), rig.client("doomed"));
-    (0..32).for_each(|nth| doomed.write(nth * MIB, &piece(nth)).unwrap());
-    drop(doomed);
+    let (mut kept, mut to_remove) = (rig.client("kept"), rig.client("doomed"));
+    for nth in 0..32 {
+        to_remove.write(nth * MIB, &piece(nth)).unwrap();
+    }
+    drop(to_remove);
     rig.settle();
-    // These are still in the journals when the nodes die, so each start must write them to new pages.
+    // These are still in the write-ahead log when the nodes die, so each start must write them to new pages.
     let block = |nth: u64| (nth + 1).to_le_bytes().repeat(512);
-    (0..WRITES).for_each(|nth| kept.write(nth * MIB, &block(nth)).unwrap());
+    for nth in 0..WRITES {
+        kept.write(nth * MIB, &block(nth)).unwrap();
+    }
     rig.kill(&nodes).unwrap();
-    let mut check = || (0..WRITES).for_each(|nth| assert!(kept.read(nth * MIB, 4096).unwrap() == block(nth)));
+    let mut check = || {
+        for nth in 0..WRITES {
+            assert!(kept.read(nth * MIB, 4096).unwrap() == block(nth));
+        }
+    };
     let reserved_bytes = || -> u64 {
         let files = folders.iter().flat_map(|folder| fs::read_dir(folder).unwrap().flatten());
         let reserved = files.filter(|file| file.file_name() != "store");
@@ -287,7 +321,9 @@ fn fill_beside(mount: &Mount, rig: &Rig, folders: &[PathBuf]) {
     rig.settle();
     // A store is full while any page is in its overflow area, so nothing can be there now.
     rig.kill(&nodes).unwrap();
-    folders.iter().for_each(|folder| fs::remove_file(folder.join("store.overflow")).unwrap());
+    for folder in folders.iter() {
+        fs::remove_file(folder.join("store.overflow")).unwrap();
+    }
     rig.start(&nodes).unwrap();
     check();
 }

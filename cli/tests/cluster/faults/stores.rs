@@ -1,4 +1,4 @@
-//! Nodes' disks are replaced, rolled back, damaged and filled.
+//! Nodes' drives are replaced, rolled back, corrupted and filled.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -13,7 +13,7 @@ use rand::{RngCore, SeedableRng};
 use rustix::fs::{SeekFrom, seek};
 
 use super::{DISKS, NEW, OLD, crowded};
-use crate::rig::{self, MOVED_BYTES, PATIENCE, Rig, keeps_writing, succeed, until};
+use crate::rig::{self, MOVED_BYTES, Rig, WAIT_TIMEOUT, keeps_writing, succeed, until};
 
 const REPAIR_BYTES: &str = r#"paddock_resync_received_bytes_total{reason="repair"}"#;
 
@@ -88,7 +88,7 @@ fn a_replica_forgets_a_write(forget: fn(&Rig, &str)) {
     let answer = probe.read(0, 4096).map(|data| data[0]);
     assert!(matches!(answer, Err(nbd::Error::Late(_))), "{answer:?}");
     rig.resume(&[&frozen]).unwrap();
-    probe.patience = PATIENCE;
+    probe.patience = WAIT_TIMEOUT;
     assert_eq!(probe.wait().unwrap(), NEW);
 
     rig.settle();
@@ -191,7 +191,9 @@ fn a_block_with_no_good_copy_is_named_by_status_and_outlasts_a_coalesce_until_it
     let lost = Vec::from_iter(before[..4096].iter().map(|byte| !byte));
     rig.client("probe").write(8192, &lost).unwrap();
     rig.settle();
-    rig.replicas("probe", 0).iter().for_each(|replica| rig.damage(replica, &[&lost]));
+    for replica in rig.replicas("probe", 0).iter() {
+        rig.damage(replica, &[&lost]);
+    }
     let complaint = String::from_utf8(rig.attempt("scrub").stderr).unwrap();
     assert!(complaint.contains("not repaired: 3"), "{complaint}");
 
@@ -242,7 +244,7 @@ fn a_full_cluster_refuses_writes_loses_nothing_and_recovers_when_a_disk_is_remov
 #[test]
 fn writes_that_a_full_cluster_refused_do_not_use_up_the_space_that_reads_need() {
     let rig = Rig::with(&Options { nodes: 3, capacity_bytes: 32 << 20, ..rig::options() });
-    // With one roomy replica, every refused write still lands on that one.
+    // With one large replica, every refused write still lands on that one.
     let path = rig.dir().join("n1/node.toml");
     let mut config = Config::load(&path).unwrap();
     config.node.as_mut().unwrap().capacity_bytes = 1 << 30;
@@ -309,7 +311,9 @@ impl Rig {
         for block in blocks {
             let places = find(&store, block);
             assert!(!places.is_empty(), "{node} does not have the block");
-            places.iter().for_each(|place| store.write_all_at(&[!block[1000]], place + 1000).unwrap());
+            for place in places.iter() {
+                store.write_all_at(&[!block[1000]], place + 1000).unwrap();
+            }
         }
         self.start(&[node]).unwrap();
         self.settle();

@@ -3,7 +3,7 @@
 use paddock_load::{Area, Disks, Pace, Workload};
 
 use super::{DISKS, crowded};
-use crate::rig::{PATIENCE, Rig, keeps_writing, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, until};
 use crate::vhost::bridge;
 
 #[test]
@@ -72,7 +72,7 @@ fn bridged_disks(rig: &Rig) -> Disks {
     };
     let mut disks = Disks::blank((1..=DISKS).map(create));
     disks.options.area = Area::WHOLE.thinned_to(256 << 10);
-    disks.options.patience = PATIENCE;
+    disks.options.patience = WAIT_TIMEOUT;
     disks.fill().unwrap().assert_clean();
     disks
 }

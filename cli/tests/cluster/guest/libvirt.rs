@@ -64,7 +64,9 @@ struct Host {
 impl Host {
     fn start(rig: &Rig, gateway: &'static str) -> Self {
         let (home, usual) = (rig.dir().join(format!("{gateway}.lv")), rig.dir().join("run"));
-        [&home.join("libvirt"), &usual].into_iter().for_each(|folder| fs::create_dir_all(folder).unwrap());
+        for folder in [&home.join("libvirt"), &usual] {
+            fs::create_dir_all(folder).unwrap();
+        }
         let identity = fs::read_to_string("/proc/sys/kernel/random/uuid").unwrap();
         fs::write(home.join("libvirt/libvirtd.conf"), format!("host_uuid = '{}'\n", identity.trim()))
             .unwrap();
@@ -136,7 +138,9 @@ impl Drop for Host {
     fn drop(&mut self) {
         let pid = fs::read_to_string(self.home.join("libvirt/qemu/run/vm.pid")).ok();
         let pid = pid.and_then(|pid| Pid::from_raw(pid.trim().parse().ok()?));
-        pid.into_iter().for_each(|qemu| _ = kill_process(qemu, Signal::KILL));
+        if let Some(qemu) = pid {
+            _ = kill_process(qemu, Signal::KILL);
+        }
         _ = self.daemon.kill();
         _ = self.daemon.wait();
         // Shown only if the test fails.

@@ -10,9 +10,9 @@ use serde_json::{Value, json};
 
 use super::monitor::Monitor;
 use super::{DISKS, Guest, check_root, cluster_with_images, nbd_disks, vhost_disks};
-use crate::rig::{PATIENCE, Rig, options, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, options, until};
 
-const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+const MAX_PAUSE: Duration = Duration::from_millis(200);
 
 #[test]
 fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes_again() {
@@ -23,7 +23,9 @@ fn a_guest_migrates_there_and_back_while_it_writes_and_the_old_side_never_writes
 #[test]
 fn a_guest_on_vhost_user_blk_migrates_there_and_back_too() {
     let rig = cluster_with_images(&Options { gateways: 2, ..options() });
-    ["g1", "g2"].into_iter().for_each(|gateway| rig.offer_vhost(gateway, ""));
+    for gateway in ["g1", "g2"] {
+        rig.offer_vhost(gateway, "");
+    }
     there_and_back(&rig, Front::Vhost);
 }
 
@@ -41,7 +43,7 @@ fn there_and_back(rig: &Rig, front: Front) {
 
 fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     let old_side = Uri::unix(rig.process(source.gateway).socket, "root");
-    let mut straggler = Client::open(&old_side, PATIENCE).unwrap();
+    let mut straggler = Client::open(&old_side, WAIT_TIMEOUT).unwrap();
     for (disk, _) in DISKS {
         rig.run(&format!("disk migrate {disk} --to {to}"));
     }
@@ -67,11 +69,11 @@ fn migrate(rig: &Rig, mut source: Vm, to: &'static str) -> Vm {
     if is_timed {
         let pause = destination.slowest_write();
         println!("moving to {to}, no write took longer than {pause:?}");
-        assert!(pause <= LONGEST_PAUSE, "a write took up to {pause:?}");
+        assert!(pause <= MAX_PAUSE, "a write took up to {pause:?}");
     }
     // Were this to land, it would destroy the superblock.
     assert!(matches!(straggler.write(0, &[0xff; 4096]), Err(Error::Failed(Errno::IO))));
-    assert!(matches!(Client::open(&old_side, PATIENCE), Err(Error::Refused { .. })));
+    assert!(matches!(Client::open(&old_side, WAIT_TIMEOUT), Err(Error::Refused { .. })));
 
     // The guest never writes to its boot disk, which can be told to follow once the old QEMU has gone.
     drop(source);

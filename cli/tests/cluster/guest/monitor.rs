@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use serde_json::{Value, json};
 
 use super::Guest;
-use crate::rig::{PATIENCE, Rig, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, until};
 
 pub(super) struct Monitor(BufReader<UnixStream>);
 
@@ -21,7 +21,7 @@ impl Monitor {
             stream.is_some()
         });
         let stream = stream.unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
         let mut monitor = Self(BufReader::new(stream));
         monitor.ask("qmp_capabilities", &json!({}));
         (guest, monitor)

@@ -10,13 +10,13 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use super::{Site, free_address, node_arguments};
-use crate::rig::{PATIENCE, until};
+use crate::rig::{WAIT_TIMEOUT, until};
 
 #[test]
 fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
     let mut site = Site::founded();
     let systemd = UnixDatagram::bind(site.path("notify")).unwrap();
-    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    systemd.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     let await_word = |word: &str| {
         let mut message = [0; 256];
         while !systemd
@@ -27,7 +27,9 @@ fn a_node_tells_systemd_that_it_serves_that_it_lives_and_that_it_stops() {
     };
     site.start_after("n1", "export NOTIFY_SOCKET=$PWD/notify WATCHDOG_USEC=1000000 WATCHDOG_PID=$$");
 
-    ["READY=1", "WATCHDOG=1", "WATCHDOG=1"].into_iter().for_each(await_word);
+    for it in ["READY=1", "WATCHDOG=1", "WATCHDOG=1"] {
+        await_word(it);
+    }
     assert!(site.stop("n1").success());
     await_word("STOPPING=1");
 }
@@ -50,7 +52,7 @@ fn a_gateway_worker_that_hangs_starves_the_watchdog() {
         let mut message = [0; 256];
         systemd.recv(&mut message).ok().map(|length| message[..length].to_vec())
     };
-    while !hears_within(PATIENCE).unwrap().starts_with(b"READY=1") {}
+    while !hears_within(WAIT_TIMEOUT).unwrap().starts_with(b"READY=1") {}
     site.run("wait --timeout 120s");
     let mut client = UnixStream::connect(site.path("n1/nbd.sock")).unwrap();
     client.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x02vm").unwrap();
@@ -106,7 +108,7 @@ fn a_node_whose_writes_fail_stops_and_says_why_and_the_guest_notices_nothing() {
     let mut site = Site::with_nodes(3);
     site.run("disk create web-1 1G");
     site.stop("n3");
-    // With that signal ignored, a write beyond the limit on file sizes fails as on a broken disk.
+    // With that signal ignored, a write beyond the limit on file sizes fails as on a broken drive.
     site.start_after("n3", "trap '' XFSZ");
     until("n3 is back", || site.status().nodes.up == 3);
     let mut guest = site.client("n1", "web-1");

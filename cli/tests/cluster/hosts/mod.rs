@@ -20,10 +20,10 @@ use paddock_load::{Client, Uri};
 use paddock_membership::{Format, Settings};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::rig::{PADDOCK, PATIENCE, succeed, until};
+use crate::rig::{PADDOCK, WAIT_TIMEOUT, succeed, until};
 use crate::scratch::Scratch;
 
-/// Each host is a folder, named after its process. `n1` has founded the cluster.
+/// Hosts that are set up by hand. Each is a folder, named after its process, and `n1` has founded the cluster.
 struct Site {
     running: Vec<(String, Child)>,
     founder: SocketAddr,
@@ -161,7 +161,7 @@ impl Site {
     }
 
     fn client(&self, gateway: &str, disk: &str) -> Client {
-        Client::open(&self.uri(gateway, disk), PATIENCE).unwrap()
+        Client::open(&self.uri(gateway, disk), WAIT_TIMEOUT).unwrap()
     }
 }
 

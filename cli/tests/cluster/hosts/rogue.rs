@@ -1,6 +1,7 @@
-//! A stolen credential, in the hands of a program that keeps none of the rules.
+//! A stolen credential, used by a program that keeps none of the rules.
 //!
-//! Where a gateway's is refused, the same attempt is shown to work with a node's.
+//! Wherever a gateway's credential is refused, the same attempt is shown to work with a node's. That proves that
+//! the refusal is for the credential's role, and not for a malformed attempt.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -23,7 +24,7 @@ use paddock_wire::{
 };
 
 use super::Site;
-use crate::rig::PATIENCE;
+use crate::rig::WAIT_TIMEOUT;
 
 #[test]
 fn a_gateway_cannot_have_an_operator_s_command_ordered() {
@@ -165,7 +166,9 @@ fn a_flood_of_large_reads_on_one_link_takes_bounded_memory() {
     let mebibyte = request(Query::Blocks { object, range: BlockRange::new(0, 256), with_data: true });
 
     let mut rogue = Rogue::new(&site, Role::Node, Lane::Data);
-    (0..2000).for_each(|_| rogue.links.contact(site.founder, |head| mebibyte.encode(head)));
+    for _ in 0..2000 {
+        rogue.links.contact(site.founder, |head| mebibyte.encode(head));
+    }
     while rogue.turn().is_empty() {}
     site.run("wait --timeout 120s");
 
@@ -218,9 +221,9 @@ struct Rogue {
     began: Instant,
 }
 
-struct Ignorant;
+struct EmptyDirectory;
 
-impl Directory for Ignorant {
+impl Directory for EmptyDirectory {
     fn address(&self, _: NodeId) -> Option<SocketAddr> {
         None
     }
@@ -239,16 +242,19 @@ impl Rogue {
         let credential = Authority::load(&site.path("n1/authority.pem")).unwrap().issue(role, name).unwrap();
         let poll = Poll::new().unwrap();
         let links =
-            Links::new(Endpoint::new(&credential, None, Arc::new(Ignorant)), lane, poll.registry()).unwrap();
+            Links::new(Endpoint::new(&credential, None, Arc::new(EmptyDirectory)), lane, poll.registry())
+                .unwrap();
         Self { links, poll, contact: site.founder, began: Instant::now() }
     }
 
     fn turn(&mut self) -> Vec<LinkEvent> {
-        assert!(self.began.elapsed() < PATIENCE, "the cluster never answered");
+        assert!(self.began.elapsed() < WAIT_TIMEOUT, "the cluster never answered");
         self.links.flush();
         let mut events = Events::with_capacity(16);
         self.poll.poll(&mut events, Some(Duration::from_millis(5))).unwrap();
-        events.iter().for_each(|event| _ = self.links.ready(event));
+        for event in events.iter() {
+            _ = self.links.ready(event);
+        }
         std::iter::from_fn(|| self.links.poll()).collect()
     }
 
@@ -275,7 +281,9 @@ impl Rogue {
         self.order_barrier(&mut control);
         let event = word(control.view().unwrap());
         control.propose(self.now(), event);
-        (0..3).for_each(|_| self.order_barrier(&mut control));
+        for _ in 0..3 {
+            self.order_barrier(&mut control);
+        }
         control.view().unwrap().clone()
     }
 

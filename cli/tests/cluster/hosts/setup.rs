@@ -22,7 +22,7 @@ fn a_second_init_never_replaces_the_authority_of_the_first() {
     let authority = || fs::read(site.path("n1/authority.pem")).unwrap();
     let first = authority();
 
-    // As after the loss of the founder's disk, when the rest of its cluster lives on.
+    // As after the loss of the founder's drive, when the rest of its cluster lives on.
     fs::remove_dir_all(site.path("n1/data")).unwrap();
     fs::remove_file(site.path("n1/node.toml")).unwrap();
     let refusal = site.refusal("", &format!("init {}", node_arguments("n1", free_address())));

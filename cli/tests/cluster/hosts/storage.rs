@@ -1,4 +1,4 @@
-//! Nodes on whole block devices, and nodes that are added or given a new disk. Loop devices need root.
+//! Nodes on whole block devices, and nodes that are added or given a new drive. Loop devices need root.
 
 use std::fs;
 use std::process::{Command, Stdio};

@@ -26,14 +26,18 @@ fn a_founder_whose_folder_is_put_back_to_its_first_day_begins_no_second_history(
     let mut site = Site::grow(site, 3);
     site.run("disk create vm 4M");
     site.client("n2", "vm").write(0, b"monday").unwrap();
-    ["n3", "n2", "n1"].into_iter().for_each(|node| _ = site.stop(node));
+    for node in ["n3", "n2", "n1"] {
+        _ = site.stop(node);
+    }
 
     fs::remove_file(site.path("n1/data/store")).unwrap();
     fs::write(site.path("n1/data/events"), first_day).unwrap();
     site.start("node", "n1");
     site.until_voters_wait(1);
 
-    ["n2", "n3"].into_iter().for_each(|node| site.start("node", node));
+    for node in ["n2", "n3"] {
+        site.start("node", node);
+    }
     site.run("wait --timeout 120s");
     assert_eq!(site.client("n1", "vm").read(0, 6).unwrap(), b"monday");
 }

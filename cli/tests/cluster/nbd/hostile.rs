@@ -10,7 +10,7 @@ use paddock_admin_types::NewDisk;
 
 use super::raw::{self, FLUSH, READ, WRITE, request};
 use super::{reconfigure, small_cluster};
-use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until};
 
 const HELD_BYTES: &str = r#"paddock_gateway_held_bytes{worker="0"}"#;
 const MIB: u32 = 1 << 20;
@@ -68,8 +68,12 @@ fn a_flood_on_many_connections_gets_one_disk_s_share_of_each_turn() {
     let turns = || rig.metric("g1", r#"paddock_gateway_turns_total{worker="0"}"#);
     let before = turns();
 
-    flooders.iter_mut().for_each(|it| it.write_all(&request(FLUSH, 0, 0).repeat(FLUSHES)).unwrap());
-    flooders.iter_mut().for_each(|it| raw::await_replies(it, FLUSHES));
+    for it in &mut flooders {
+        it.write_all(&request(FLUSH, 0, 0).repeat(FLUSHES)).unwrap();
+    }
+    for it in &mut flooders {
+        raw::await_replies(it, FLUSHES);
+    }
 
     // A neighbour on this worker is served once in each turn.
     let per_turn = (flooders.len() * FLUSHES) as u64 / (turns() - before);
@@ -102,7 +106,7 @@ fn a_write_left_over_in_tcp_never_lands_on_newer_data_though_the_close_is_stuck_
     reconfigure(&rig, &format!("listen = '{address}'"));
     rig.run("disk create vm 64M");
     let mut old = TcpStream::connect(address).unwrap();
-    old.set_read_timeout(Some(PATIENCE)).unwrap();
+    old.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     old.write_all(&raw::export_name("vm")).unwrap();
     raw::await_export(&mut old);
     old.write_all(
@@ -133,7 +137,9 @@ fn two_thousand_disks_are_attached_at_once() {
 
     let started = Instant::now();
     let mut clients: Vec<UnixStream> = names.iter().map(|name| raw::ask_for(&rig, name)).collect();
-    clients.iter_mut().for_each(raw::await_export);
+    for it in &mut clients {
+        raw::await_export(it);
+    }
     println!(
         "attached in {:?}, with a peak memory of {} MiB",
         started.elapsed(),

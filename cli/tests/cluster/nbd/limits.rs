@@ -82,7 +82,9 @@ fn a_disk_at_its_limit_holds_up_no_neighbour_and_goes_on_when_the_limit_is_lifte
     });
 
     let mut free = rig.client("free");
-    (0..100).for_each(|block| free.write(block * 4096, &[2; 4096]).unwrap());
+    for block in 0..100 {
+        free.write(block * 4096, &[2; 4096]).unwrap();
+    }
 
     rig.run("disk limit slow");
     until("the write goes through", || slow.wait().is_ok());

@@ -1,4 +1,4 @@
-//! The gateway as its clients see it: the usual tools, a restart, and clients that mean harm.
+//! The gateway as its NBD clients see it: the usual tools, a restart, and hostile clients.
 
 mod hostile;
 mod limits;

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
-use crate::rig::{PATIENCE, Rig};
+use crate::rig::{Rig, WAIT_TIMEOUT};
 
 pub(super) const READ: u16 = 0;
 pub(super) const WRITE: u16 = 1;
@@ -12,7 +12,7 @@ pub(super) const TRIM: u16 = 4;
 
 pub(super) fn connect(rig: &Rig) -> UnixStream {
     let stream = UnixStream::connect(rig.process("g1").socket).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     stream
 }
 

@@ -29,7 +29,9 @@ fn a_write_left_over_from_another_host_never_lands_on_newer_data_though_the_clos
 
     let mut new = rig.client("vm");
     new.write(0, &[2; 4096]).unwrap();
-    (0..10).for_each(|_| assert!(new.read(0, 4096).unwrap() == [2; 4096], "an old write has landed"));
+    for _ in 0..10 {
+        assert!(new.read(0, 4096).unwrap() == [2; 4096], "an old write has landed");
+    }
 
     succeed(&mut host.tool("ip link set cable up"));
     until("the old connection is dropped", || rig.metric("g1", CLIENTS) == 1);
@@ -53,9 +55,9 @@ fn clients_on_another_host_go_on_writing_however_often_their_disk_is_opened() {
     });
 }
 
-/// A network namespace, with a cable to ours.
+/// A network namespace, connected to ours by a veth pair.
 struct OtherHost {
-    keeper: Reaped,
+    guard: Reaped,
     /// Our end's address.
     gateway: String,
 }
@@ -64,13 +66,13 @@ struct Reaped(Child);
 
 impl OtherHost {
     fn new() -> Self {
-        let keeper = Reaped(tool("unshare --net sleep 600").spawn().unwrap());
-        let pid = keeper.0.id();
+        let guard = Reaped(tool("unshare --net sleep 600").spawn().unwrap());
+        let pid = guard.0.id();
         let network = |process: &str| fs::read_link(format!("/proc/{process}/ns/net")).unwrap();
         until("it has a network of its own", || network(&pid.to_string()) != network("self"));
         // These addresses are set aside for tests.
         let address = |end| format!("198.18.{}.{}", pid / 64 % 256, pid % 64 * 4 + end);
-        let host = Self { keeper, gateway: address(1) };
+        let host = Self { guard, gateway: address(1) };
         succeed(&mut tool(&format!("ip link add name to{pid} up type veth peer name cable netns {pid}")));
         succeed(&mut tool(&format!("ip address add {}/30 dev to{pid}", host.gateway)));
         succeed(&mut host.tool(&format!("ip address add {}/30 dev cable", address(2))));
@@ -79,7 +81,7 @@ impl OtherHost {
     }
 
     fn tool(&self, line: &str) -> Command {
-        tool(&format!("nsenter --net --target {} {line}", self.keeper.0.id()))
+        tool(&format!("nsenter --net --target {} {line}", self.guard.0.id()))
     }
 
     /// Has the gateway serve this host, and says how QEMU's tools find the disk `vm` there.
@@ -97,7 +99,7 @@ impl OtherHost {
 
 impl Drop for OtherHost {
     fn drop(&mut self) {
-        _ = tool(&format!("ip link delete to{}", self.keeper.0.id())).output();
+        _ = tool(&format!("ip link delete to{}", self.guard.0.id())).output();
     }
 }
 

@@ -40,7 +40,7 @@ fn a_gateway_that_lags_lists_a_disk_that_was_created_before_it_was_asked() {
     for count in 1..=5 {
         rig.pause(&["g1"]).unwrap();
         rig.run(&format!("disk create vm-{count} 64M"));
-        // The question is waiting when the gateway wakes, and so races with the news.
+        // The question is waiting when the gateway wakes, and so races with the log entry that creates the disk.
         let mut asker = raw::connect(&rig);
         asker.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x03\0\0\0\0IHAVEOPT\0\0\0\x02\0\0\0\0").unwrap();
         rig.resume(&["g1"]).unwrap();

@@ -13,7 +13,7 @@ const BRIDGE: &str = "hosts";
 /// `host1` is at 10.0.0.1, and so on.
 pub(super) struct Hosts {
     pub(super) all: Vec<Host>,
-    _network: Keeper,
+    _network: Guard,
     _scratch: Scratch,
 }
 
@@ -21,17 +21,17 @@ pub(super) struct Host {
     pub(super) name: String,
     /// Its first process, as seen from outside.
     init: String,
-    _keeper: Keeper,
+    _keeper: Guard,
 }
 
 /// A process that cleans up and ends when its input closes, as it does even if the test is killed.
-struct Keeper(Child);
+struct Guard(Child);
 
 impl Hosts {
     pub(super) fn boot(count: usize) -> Self {
         let scratch = Scratch::new();
         let script = format!("ip link add {BRIDGE} up type bridge && echo $$ && cat");
-        let (network, pid) = Keeper::start(Command::new("unshare").args(["--net", "sh", "-c", &script]));
+        let (network, pid) = Guard::start(Command::new("unshare").args(["--net", "sh", "-c", &script]));
         let all = (1..=count).map(|number| Host::boot(number, &pid, scratch.path())).collect();
         Self { all, _network: network, _scratch: scratch }
     }
@@ -43,9 +43,9 @@ impl Host {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/package/host.sh");
         let mut command = Command::new("nsenter");
         command.args(["--net", "--target", network, "unshare", "--mount", script, &name]);
-        let (keeper, container) = Keeper::start(command.arg(scratch.join(&name)).arg(BRIDGE));
+        let (guard, container) = Guard::start(command.arg(scratch.join(&name)).arg(BRIDGE));
         let log = scratch.join(&name).join("log");
-        let mut host = Self { name, init: String::new(), _keeper: keeper };
+        let mut host = Self { name, init: String::new(), _keeper: guard };
         until("the host has booted", || {
             let children = fs::read_to_string(format!("/proc/{container}/task/{container}/children"));
             host.init =
@@ -104,7 +104,7 @@ impl Host {
     }
 }
 
-impl Keeper {
+impl Guard {
     /// Also returns the first line that it prints.
     fn start(command: &mut Command) -> (Self, String) {
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -113,7 +113,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for Guard {
     fn drop(&mut self) {
         _ = self.0.wait();
     }

@@ -10,8 +10,8 @@ use std::process::Command;
 use hosts::{Host, Hosts};
 use serde_json::Value;
 
+use crate::cleanup;
 use crate::documents::blocks;
-use crate::janitor;
 use crate::rig::{LoopDevice, PADDOCK, succeed};
 
 const QUICK_START: &str = include_str!("../../../../docs/quick-start.md");
@@ -21,7 +21,7 @@ const DISK: &str = "'nbd+unix:///vm-1?socket=/run/paddock/nbd.sock'";
 #[test]
 fn as_root_three_fresh_hosts_follow_the_quick_start_and_outlive_a_crash_new_drives_and_a_purge() {
     let folder = tempfile::tempdir().unwrap();
-    janitor::watch(folder.path());
+    cleanup::watch(folder.path());
     let package = build(folder.path());
     let device = LoopDevice::new(folder.path());
     let hosts = Hosts::boot(3);

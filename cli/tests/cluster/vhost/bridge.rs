@@ -17,7 +17,7 @@ use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryMmap};
 use super::hypervisor::*;
 use crate::rig::until;
 
-/// How many requests the driver has room for. The load sends no more at once.
+/// How many requests the driver has space for. The load sends no more at once.
 const PLACES: u16 = 16;
 const PLACE_BYTES: u64 = 1 << 20;
 /// What a guest finds where the gateway has written nothing.
@@ -46,7 +46,9 @@ pub(crate) fn bridge(socket: PathBuf, size: u64) -> Uri {
     let listener = UnixListener::bind(&path).unwrap();
     // A client that fails the bridge has hung up, and one that the bridge fails reports it.
     thread::spawn(move || {
-        listener.incoming().for_each(|it| _ = Bridge::new(it.unwrap(), &socket).serve(size))
+        for it in listener.incoming() {
+            _ = Bridge::new(it.unwrap(), &socket).serve(size);
+        }
     });
     Uri::unix(path, "bridged")
 }

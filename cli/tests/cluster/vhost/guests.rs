@@ -31,7 +31,9 @@ fn a_chain_that_is_too_long_or_loops_stops_its_own_queue_and_nothing_else() {
             guest.offer(0, 1);
             // The gateway looks at both queues in each of these turns.
             guest.put(PAGE, &[HEADER, 16 | NEXT | 1 << 48, DATA, 1 | WRITABLE]);
-            (1..=3).for_each(|count| guest.serve(1, count));
+            for count in 1..=3 {
+                guest.serve(1, count);
+            }
             assert_eq!(guest.answered(0), 0, "a chain of {count} descriptors was served");
         }
         let guest = Hypervisor::connect(socket);
@@ -93,7 +95,9 @@ fn a_migration_logs_the_pages_of_an_answer_and_not_all_the_space_that_the_guest_
 
     guest.memory.write_all_at(&descriptors(0, HEADER, DATA, 8 << 20, false), 0).unwrap();
     guest.put(HEADER, &[FLUSH, 0]);
-    (1..=2).for_each(|count| guest.serve(0, count));
+    for count in 1..=2 {
+        guest.serve(0, count);
+    }
 
     let mut bits = [0; 8];
     log.read_exact_at(&mut bits, 0).unwrap();

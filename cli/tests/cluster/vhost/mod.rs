@@ -1,4 +1,4 @@
-//! The parts of vhost-user-blk that a guest does not show: the log of pages, and hypervisors that mean harm.
+//! The parts of vhost-user-blk that a guest does not exercise: the dirty page log, and hostile hypervisors.
 
 mod bridge;
 mod guests;
@@ -14,7 +14,7 @@ pub(crate) use self::bridge::bridge;
 use self::hypervisor::Hypervisor;
 use crate::nbd::raw::await_hang_up;
 use crate::nbd::{reconfigure_gateway, small_cluster};
-use crate::rig::{PATIENCE, Rig, keeps_writing, steady, until};
+use crate::rig::{Rig, WAIT_TIMEOUT, keeps_writing, steady, until};
 
 #[test]
 fn a_migrating_hypervisor_is_told_of_every_page_that_a_read_has_changed() {
@@ -39,13 +39,13 @@ fn a_hypervisor_that_abuses_vhost_user_holds_up_no_other_disk() {
         let message = |request: u32, length: u32| [request, 1, length].map(u32::to_ne_bytes).concat();
         let send = |bytes: &[u8]| {
             let mut stream = UnixStream::connect(socket).unwrap();
-            stream.set_read_timeout(Some(PATIENCE)).unwrap();
+            stream.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
             // It may be cut off before it has finished.
             let _ = stream.write_all(bytes);
             stream
         };
         let unfinished = vec![send(&message(1, 0)[..5]), send(&message(2, 8))];
-        // Far more questions than a socket has room for answers.
+        // Far more questions than a socket has space for answers.
         await_hang_up(&mut send(&message(1, 0).repeat(1 << 20)));
         await_hang_up(&mut send(&[0xff; 8192]));
         unfinished
