@@ -12,7 +12,7 @@ impl<'a> Input<'a> {
         self.0.split_off_first().copied().unwrap_or(0)
     }
 
-    /// Fewer if the input ends first.
+    /// The next bytes; fewer than were asked for if the input ends first.
     pub(crate) fn bytes(&mut self, count: usize) -> &'a [u8] {
         self.0.split_off(..count.min(self.0.len())).unwrap_or_default()
     }
@@ -21,7 +21,7 @@ impl<'a> Input<'a> {
         self.byte() % count == count - 1
     }
 
-    /// `count` is at least 1, and at most 65,536.
+    /// A number below `count`, which must be from 1 to 65,536.
     pub(crate) fn below(&mut self, count: usize) -> usize {
         let high = if count > 256 { self.byte() } else { 0 };
         usize::from(u16::from_be_bytes([high, self.byte()])) % count
@@ -31,7 +31,8 @@ impl<'a> Input<'a> {
         options[self.below(options.len())].clone()
     }
 
-    /// A number of so many bits: mostly a small one, and otherwise one at which arithmetic tends to break.
+    /// A number of so many bits: mostly a small one, and otherwise a boundary value at which arithmetic tends to
+    /// overflow.
     pub(crate) fn number(&mut self, bits: u32) -> u128 {
         let (kind, max) = (self.byte(), u128::MAX >> (u128::BITS - bits));
         let number = match kind {
@@ -49,7 +50,7 @@ impl<'a> Input<'a> {
         T::try_from(self.number(bits)).ok().expect("it is unsigned")
     }
 
-    /// Nearly always `usual`.
+    /// Nearly always `usual`, and otherwise a number of the fuzzer's choice.
     pub(crate) fn mostly<T: TryFrom<u128>>(&mut self, usual: T) -> T {
         if self.one_in(16) { self.integer() } else { usual }
     }

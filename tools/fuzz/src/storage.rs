@@ -1,5 +1,8 @@
-//! Three replicas and two gateways with disks, snapshots and a clone. Messages take no time, and events are
-//! applied as soon as they are proposed, so a run spends its time in the code that it is aimed at.
+//! The fixture of the targets that attack storage: three replicas and two gateways, with disks, snapshots and a
+//! clone.
+//!
+//! Messages take no time, and events are applied as soon as they are proposed, with no consensus. A run therefore
+//! spends its time in the code that it is aimed at.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,7 +22,7 @@ use paddock_types::{
 use paddock_wire::{Reply, ReplyBody, Request};
 
 pub(crate) const NODES: [&str; 3] = ["n1", "n2", "n3"];
-/// The host that is broken into. It has the disks `own` and `copy`.
+/// The compromised host. It owns the disks `own` and `copy`.
 pub(crate) const ATTACKER: &str = "g1";
 /// The only host that may use the disk `victim`.
 pub(crate) const BYSTANDER: &str = "g2";
@@ -27,35 +30,39 @@ pub(crate) const BYSTANDER: &str = "g2";
 pub(crate) const SECRET: u8 = 0x5e;
 pub(crate) const DISK_BYTES: u64 = OBJECT_BYTES + 8 * BLOCK_BYTES as u64;
 
-/// Each node has one of its own too, which coalesces and flattens layers.
+/// The two hosts' gateways, and then each node's own, which coalesces and flattens layers.
 const GATEWAYS: [&str; 5] = [ATTACKER, BYSTANDER, NODES[0], NODES[1], NODES[2]];
 const FIRST_NODE_GATEWAY: usize = 2;
-/// Links below this are the nodes' own.
+/// The link number of the first gateway. Lower numbers are the nodes' links to each other.
 const FIRST_GATEWAY_LINK: u64 = 10;
+/// The link on which a target's own requests arrive.
 const INJECTED_LINK: u64 = 100;
+/// The tag of guest requests whose answers are ignored.
 const UNWATCHED: u64 = 1;
-/// Far more than any input can need. A cluster that is still busy then is in a loop.
+/// Far more rounds than any input can need. A cluster that is still busy after so many is in a livelock.
 const MAX_ROUNDS: usize = 20_000;
-pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Cluster {
     pub(crate) view: Arc<View>,
-    /// To injected requests.
+    /// The replies to injected requests.
     pub(crate) replies: Vec<Reply>,
-    /// Replaces the next answer that one node gives to another.
+    /// If set, this replaces the next reply that one node gives to another.
     pub(crate) forged_answer: Option<ReplyBody>,
     /// Gateways' requests to this node are lost.
     pub(crate) unreachable: Option<usize>,
-    /// The nodes' own gateways do nothing. A coalesce would otherwise be over before anybody could meddle with it.
+    /// Whether the nodes' own gateways stand still. A coalesce would otherwise be over before the attacker could
+    /// interfere with it.
     pub(crate) are_transfers_paused: bool,
     now: Time,
     nodes: Vec<Node>,
-    /// In the order of [`GATEWAYS`]. The attacker's honest core is gone once the disks are set up.
+    /// The gateways, in the order of [`GATEWAYS`]. The attacker's honest gateway is dropped once the disks are set
+    /// up.
     gateways: [Option<Gateway>; GATEWAYS.len()],
     events: VecDeque<Event>,
     opened: BTreeMap<ClientId, bool>,
     done: Option<Result<Outcome, IoError>>,
-    /// Makes sessions, clients and proposals unique.
+    /// A counter that makes sessions, clients and proposals unique.
     count: u64,
 }
 
@@ -74,7 +81,7 @@ pub(crate) struct Client {
 }
 
 impl Cluster {
-    /// Also returns the bystander's client of `victim`.
+    /// Sets the fixture up. Also returns the bystander's client of `victim`.
     pub(crate) fn new() -> (Self, Client) {
         let view = Arc::new(View::new(State::genesis(membership::Settings::default())));
         let (replies, forged_answer, now, nodes, gateways, events, opened, done, count) = Default::default();
@@ -131,18 +138,25 @@ impl Cluster {
         self.view.disk_named(name).expect("no target removes it").id
     }
 
+    /// Commits one event as an entry of its own, and installs the new state everywhere.
     pub(crate) fn order(&mut self, event: Event) -> membership::Outcome {
         let proposals = vec![Proposal { id: ProposalId(self.next_number().into()), event }];
         let entry = Entry { position: self.view.position().next(), term: 1, proposals };
         let mut applied = Arc::make_mut(&mut self.view).apply(Arc::new(entry));
-        self.nodes.iter_mut().for_each(|node| node.replica.install(self.now, self.view.clone()));
-        self.gateways.iter_mut().flatten().for_each(|gateway| gateway.install(self.now, self.view.clone()));
+        for node in &mut self.nodes {
+            node.replica.install(self.now, self.view.clone());
+        }
+        for gateway in self.gateways.iter_mut().flatten() {
+            gateway.install(self.now, self.view.clone());
+        }
         for (node, gateway) in self.nodes.iter().zip(self.gateways[FIRST_NODE_GATEWAY..].iter_mut().flatten())
         {
-            self.view
-                .disks_to_attach_at(node.id)
-                .for_each(|disk| gateway.attach_in_background(self.now, &disk.name));
-            self.view.transfers_of(node.id).for_each(|disk| gateway.transfer(self.now, disk.id));
+            for disk in self.view.disks_to_attach_at(node.id) {
+                gateway.attach_in_background(self.now, &disk.name);
+            }
+            for disk in self.view.transfers_of(node.id) {
+                gateway.transfer(self.now, disk.id);
+            }
         }
         applied.outcomes.remove(0).1
     }
@@ -155,29 +169,35 @@ impl Cluster {
     pub(crate) fn restart(&mut self, index: usize) {
         let Node { id, mut device, .. } = self.nodes.remove(index);
         device.lose_power();
-        self.nodes.iter_mut().for_each(|node| node.replica.disconnected(self.now, id));
-        self.gateways.iter_mut().flatten().for_each(|gateway| gateway.disconnected(self.now, id));
+        for node in &mut self.nodes {
+            node.replica.disconnected(self.now, id);
+        }
+        for gateway in self.gateways.iter_mut().flatten() {
+            gateway.disconnected(self.now, id);
+        }
         self.start_node(index, device);
     }
 
-    /// Through the bystander's gateway.
+    /// Opens a snapshot through the bystander's gateway.
     pub(crate) fn open_snapshot(&mut self, name: &str) -> Client {
         self.open(1, name)
     }
 
-    /// Through the bystander's gateway.
+    /// Creates a disk, and opens it through the bystander's gateway.
     pub(crate) fn open_new_disk(&mut self, name: &str) -> Client {
         self.create_disk(name);
         self.open(1, name)
     }
 
-    /// Nobody waits for its answer, which may be an error.
+    /// Submits a request, and ignores its answer, which may be an error.
     pub(crate) fn submit_unwatched(&mut self, client: Client, io: Io) {
         self.gateways[client.gateway].as_mut().expect("it runs").submit(self.now, client.id, UNWATCHED, io);
     }
 
     pub(crate) fn scrub(&mut self) {
-        self.nodes.iter_mut().for_each(|node| node.replica.start_scrub(self.now));
+        for node in &mut self.nodes {
+            node.replica.start_scrub(self.now);
+        }
     }
 
     pub(crate) fn write(&mut self, client: Client, block: u64, byte: u8) {
@@ -199,7 +219,7 @@ impl Cluster {
 
     fn perform(&mut self, client: Client, io: Io) -> Result<Outcome, IoError> {
         self.gateways[client.gateway].as_mut().expect("it runs").submit(self.now, client.id, 0, io);
-        self.run_until(PATIENCE, |it| it.done.is_some());
+        self.run_until(WAIT_TIMEOUT, |it| it.done.is_some());
         self.done.take().expect("an honest guest is answered")
     }
 
@@ -211,7 +231,7 @@ impl Cluster {
             name,
             ClientIdentity::Process { boot: 1, pid: 1 },
         );
-        self.run_until(PATIENCE, |it| it.opened.contains_key(&id));
+        self.run_until(WAIT_TIMEOUT, |it| it.opened.contains_key(&id));
         assert_eq!(self.opened.get(&id), Some(&true), "{name} does not open");
         Client { gateway, id }
     }
@@ -223,7 +243,9 @@ impl Cluster {
 
     fn take_snapshot(&mut self, disk: DiskId, name: &str) {
         self.must_order(Event::Command(Command::Snapshot { disk, name: name.into() }));
-        self.run_until(PATIENCE, |it| it.view.disk(disk).is_some_and(|disk| disk.history.pending.is_none()));
+        self.run_until(WAIT_TIMEOUT, |it| {
+            it.view.disk(disk).is_some_and(|disk| disk.history.pending.is_none())
+        });
     }
 
     fn must_order(&mut self, event: Event) {
@@ -273,12 +295,12 @@ impl Cluster {
         if self.are_transfers_paused { FIRST_NODE_GATEWAY } else { GATEWAYS.len() }
     }
 
-    /// Lets every core say what it has to. Returns whether any had something.
+    /// Polls every core and carries out its outputs. Returns whether there were any.
     fn round(&mut self) -> bool {
         let mut is_busy = false;
         for index in 0..self.nodes.len() {
             while let Some(output) = self.nodes[index].replica.poll(self.now) {
-                self.hear_node(index, output);
+                self.handle_replica_output(index, output);
                 is_busy = true;
             }
             let Node { device, replica, .. } = &mut self.nodes[index];
@@ -293,7 +315,7 @@ impl Cluster {
                     FIRST_NODE_GATEWAY.. => Peer::Node(NodeId::of(name)),
                     _ => Peer::Gateway(GatewayId::of(name)),
                 };
-                self.hear_gateway(Caller { link: FIRST_GATEWAY_LINK + index as u64, peer }, output);
+                self.handle_gateway_output(Caller { link: FIRST_GATEWAY_LINK + index as u64, peer }, output);
                 is_busy = true;
             }
         }
@@ -303,7 +325,7 @@ impl Cluster {
         is_busy
     }
 
-    fn hear_node(&mut self, index: usize, output: replica::Output) {
+    fn handle_replica_output(&mut self, index: usize, output: replica::Output) {
         let (now, from) = (self.now, self.nodes[index].id);
         match output {
             replica::Output::Reply { link: INJECTED_LINK, reply } => self.replies.push(reply),
@@ -330,7 +352,7 @@ impl Cluster {
         }
     }
 
-    fn hear_gateway(&mut self, caller: Caller, output: gateway::Output) {
+    fn handle_gateway_output(&mut self, caller: Caller, output: gateway::Output) {
         match output {
             gateway::Output::Request { to, .. }
                 if self.unreachable.is_some_and(|it| self.nodes[it].id == to) => {}
@@ -339,7 +361,8 @@ impl Cluster {
             gateway::Output::Opened { client, result } => _ = self.opened.insert(client, result.is_ok()),
             gateway::Output::Done { tag: UNWATCHED, .. } => {}
             gateway::Output::Done { result, .. } => self.done = Some(result),
-            // Every core has each entry at once.
+            // The other outputs need nothing here. No core is ever behind, for example, since all install each
+            // entry at once.
             _ => {}
         }
     }
@@ -350,7 +373,7 @@ impl Cluster {
     }
 }
 
-/// A node's join or return, in a zone of its own.
+/// The event by which a node joins or rejoins, in a zone of its own.
 pub(crate) fn arrival(state: &State, name: &str, session: Session, found: Watermark, lost: Losses) -> Event {
     let follows = state.member_named(name).map(|(_, member)| member.rejoin_epoch);
     let (name, zone, address) = (name.to_owned(), String::new(), name.to_owned());

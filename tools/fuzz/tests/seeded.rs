@@ -1,4 +1,5 @@
-//! Every target on the same seeded bytes each time, so that none can rot between runs of the fuzzer.
+//! Runs every target on the same seeded bytes each time, so that a target which has stopped working is noticed
+//! without a fuzzer.
 
 use std::panic;
 
@@ -8,7 +9,7 @@ macro_rules! targets {
     ($($target:ident: $runs:expr,)*) => {$(
         #[test]
         fn $target() {
-            holds_and_gets_deep(paddock_fuzz::$target::run, paddock_fuzz::$target::MILESTONES, $runs);
+            passes_and_reaches_every_milestone(paddock_fuzz::$target::run, paddock_fuzz::$target::MILESTONES, $runs);
         }
     )*};
 }
@@ -23,7 +24,7 @@ targets! {
     virtqueue: 1000,
 }
 
-fn holds_and_gets_deep(run: fn(&[u8]) -> Reached, milestones: &[&'static str], runs: u64) {
+fn passes_and_reaches_every_milestone(run: fn(&[u8]) -> Reached, milestones: &[&'static str], runs: u64) {
     let mut reached = Reached::new();
     // A change of any message changes what every seed means, so a rare milestone may need further ones.
     for seed in 0..20 * runs {

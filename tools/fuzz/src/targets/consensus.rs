@@ -1,4 +1,4 @@
-//! Messages and heartbeats from a gateway that is broken into, any command of an admin, and damage to a
+//! Messages and heartbeats from a compromised gateway, any command of an admin, and damage to a
 //! node's log file, in a cluster of three real voters.
 //!
 //! No process may panic or stop, all must install the same entries, and afterwards the cluster must still
@@ -29,14 +29,14 @@ pub const MILESTONES: &[&str] = &[
 ];
 
 const MAX_ROUNDS: usize = 50_000;
-const PATIENCE: Duration = Duration::from_secs(60);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Cluster {
     now: Time,
     nodes: Vec<Node>,
-    /// The newest that any node has installed.
+    /// The newest state that any node has installed.
     state: State,
-    /// What each position's state was found to be, by whoever installed it first.
+    /// The digest of the state at each position, from the node that installed it first. The others must agree.
     digests: BTreeMap<Position, u64>,
     ordered: BTreeSet<ProposalId>,
     starts: u64,
@@ -48,7 +48,7 @@ struct Node {
     control: Control,
     liveness: Liveness,
     file: Vec<u8>,
-    is_returning: bool,
+    is_rejoining: bool,
     has_rejoined: bool,
 }
 
@@ -56,7 +56,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut cluster) = (&mut Input(bytes), Cluster::new());
     let attacker = Peer::Gateway(GatewayId::of(ATTACKER));
     let (mut dictionary, mut position) = (cluster.dictionary(), cluster.state.position());
-    // The voters allow for one damaged drive at a time.
+    // Voter recovery tolerates one damaged drive at a time, so a run damages only one.
     let mut may_damage = true;
     let (first_epoch, mut is_only_attacked) = (cluster.state.epoch(), true);
     while !input.is_empty() {
@@ -67,22 +67,22 @@ pub fn run(bytes: &[u8]) -> Reached {
         match step {
             0..144 => {
                 let mut frame = Vec::new();
-                dictionary.generate::<Message>(input).inspect(|message| message.encode(&mut frame));
+                if let Some(message) = dictionary.generate::<Message>(input) {
+                    message.encode(&mut frame);
+                }
                 if let Ok(message) = Message::decode(&frame)
                     && frame.len() <= MAX_MESSAGE_BYTES
                 {
-                    cluster
-                        .nodes
-                        .iter_mut()
-                        .for_each(|node| node.control.receive(now, attacker, message.clone()));
+                    for node in cluster.nodes.iter_mut() {
+                        node.control.receive(now, attacker, message.clone());
+                    }
                 }
             }
             144..208 => {
-                if let Some(beat) = dictionary.generate::<LivenessMessage>(input) {
-                    cluster
-                        .nodes
-                        .iter_mut()
-                        .for_each(|node| node.liveness.receive(now, attacker, beat.clone()));
+                if let Some(heartbeat) = dictionary.generate::<LivenessMessage>(input) {
+                    for node in cluster.nodes.iter_mut() {
+                        node.liveness.receive(now, attacker, heartbeat.clone());
+                    }
                 }
             }
             208..224 => {
@@ -114,7 +114,8 @@ pub fn run(bytes: &[u8]) -> Reached {
     cluster.reached
 }
 
-/// An admin may remove the voters, and may keep the cluster busy with huge disks. Neither is a defect.
+/// Whether the run can go on after this command. An admin may remove the voters, or keep the cluster busy with huge
+/// disks, and neither is a defect.
 fn is_harmless(command: &Command) -> bool {
     match command {
         Command::SetIntent { .. } => false,
@@ -133,7 +134,10 @@ impl Cluster {
             let node = cluster.start(name, file).expect("the file is sound");
             cluster.nodes.push(node);
         }
-        assert!(cluster.run_until(PATIENCE, |it| it.state.voters().len() == NODES.len()), "no cluster forms");
+        assert!(
+            cluster.run_until(WAIT_TIMEOUT, |it| it.state.voters().len() == NODES.len()),
+            "no cluster forms"
+        );
         cluster.order(Command::CreateDisk { name: "own".into(), size: 4 << 20 });
         cluster
     }
@@ -142,14 +146,15 @@ impl Cluster {
         let mut dictionary = Dictionary::default();
         dictionary.add(&(GatewayId::of(ATTACKER), ATTACKER, Session(1), self.now));
         // The attacker sees every ordered proposal, and so can guess the ids of the next.
-        self.ordered
-            .iter()
-            .for_each(|id| dictionary.add(&[1, 2].map(|step| ProposalId(id.0.wrapping_add(step)))));
+        for id in self.ordered.iter() {
+            dictionary.add(&[1, 2].map(|step| ProposalId(id.0.wrapping_add(step))));
+        }
         dictionary.add_state(&self.state);
         dictionary
     }
 
-    /// `None` if the node refuses to start with this file, and says why.
+    /// Starts a node on this log file. `None` if it refuses the file with an error, which is a correct response to
+    /// damage.
     fn start(&mut self, name: &str, file: Vec<u8>) -> Option<Node> {
         self.starts += 1;
         // A short log, so that a run reaches snapshots and compaction.
@@ -159,7 +164,7 @@ impl Cluster {
         let config = Config { name: name.into(), role, session: Session(self.starts), contacts, tuning };
         let liveness = Liveness::new(&config, self.now);
         let control = Control::new(config, &file, self.now).ok()?;
-        Some(Node { id: NodeId::of(name), control, liveness, file, is_returning: false, has_rejoined: false })
+        Some(Node { id: NodeId::of(name), control, liveness, file, is_rejoining: false, has_rejoined: false })
     }
 
     fn damage_and_restart(&mut self, index: usize, input: &mut Input<'_>) {
@@ -168,7 +173,9 @@ impl Cluster {
         if input.one_in(4) {
             file.truncate(at);
         } else {
-            file.iter_mut().skip(at).zip(input.bytes(4)).for_each(|(byte, mask)| *byte ^= mask);
+            for (byte, mask) in file.iter_mut().skip(at).zip(input.bytes(4)) {
+                *byte ^= mask;
+            }
         }
         if let Some(node) = self.start(NODES[index], file) {
             for other in &mut self.nodes {
@@ -182,7 +189,7 @@ impl Cluster {
 
     fn order(&mut self, command: Command) {
         let id = self.nodes[1].control.propose(self.now, Event::Command(command));
-        assert!(self.run_until(PATIENCE, |it| it.ordered.contains(&id)), "the cluster orders nothing");
+        assert!(self.run_until(WAIT_TIMEOUT, |it| it.ordered.contains(&id)), "the cluster orders nothing");
     }
 
     /// Returns whether the condition came to hold.
@@ -202,11 +209,11 @@ impl Cluster {
         panic!("the cluster does not come to rest");
     }
 
-    /// Returns whether the node had anything to say.
+    /// Polls the node's machines and carries out their outputs. Returns whether there were any.
     fn drive(&mut self, index: usize) -> bool {
         let (now, from, mut is_busy) = (self.now, Peer::Node(self.nodes[index].id), false);
         while let Some(output) = self.nodes[index].control.poll(now) {
-            self.hear(index, output);
+            self.handle_output(index, output);
             is_busy = true;
         }
         while let Some(output) = self.nodes[index].liveness.poll(now) {
@@ -223,7 +230,7 @@ impl Cluster {
         is_busy
     }
 
-    fn hear(&mut self, index: usize, output: Output) {
+    fn handle_output(&mut self, index: usize, output: Output) {
         let (now, node) = (self.now, &mut self.nodes[index]);
         let from = Peer::Node(node.id);
         match output {
@@ -240,10 +247,10 @@ impl Cluster {
             }
             Output::Encode(snapshot) => node.control.encoded(now, snapshot.encode()),
             Output::Install(view) => {
-                // As its replica would.
+                // The node has no replica here, so ask for a rejoin as its replica would.
                 let is_admitted = node.has_rejoined && view.is_present(node.id);
-                if !is_admitted && !node.is_returning {
-                    node.is_returning = true;
+                if !is_admitted && !node.is_rejoining {
+                    node.is_rejoining = true;
                     node.control.request_rejoin(now, Watermark::default(), Losses::None);
                 }
                 let digest = view.epoch_record().digest;
@@ -252,7 +259,7 @@ impl Cluster {
                     self.state = view.state().clone();
                 }
             }
-            Output::Rejoined { .. } => (node.is_returning, node.has_rejoined) = (false, true),
+            Output::Rejoined { .. } => (node.is_rejoining, node.has_rejoined) = (false, true),
             Output::Ordered { id, .. } => _ = self.ordered.insert(id),
             Output::QuorumStatus(quorum_status) => {
                 let heard = |it: &paddock_consensus::Heard| {

@@ -1,4 +1,4 @@
-//! Events from a gateway that is broken into, any command of an admin, and any event or report of a node,
+//! Events from a compromised gateway, any command of an admin, and any event or report of a node,
 //! applied to the replicated state.
 //!
 //! Applying must not panic, since every process would, at every start. A gateway's event must change no disk
@@ -30,10 +30,11 @@ pub const MILESTONES: &[&str] = &[
 /// More slots than this make a run slow, and show nothing new.
 const MAX_SLOTS: usize = 2000;
 
-/// States that take many right steps to reach: calm, with moves, with a coalesce, and with lost slots.
+/// The states from which a run starts, which random events would hardly reach: steady, with moves, with a coalesce,
+/// and with lost slots.
 static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     let mut cluster = Cluster::new().0;
-    // Any host may open this one, but the bystander has it.
+    // Any host may open this disk, but the bystander owns it.
     cluster.open_new_disk("guest");
     let mut state = cluster.view.state().clone();
     let join = |state: &mut State, name, store| {
@@ -41,7 +42,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
         let event = arrival(state, name, Session(state.position().0), found, Losses::None);
         assert!(apply(state, [event]), "{name} is refused");
     };
-    let (calm, mut lost) = (state.clone(), state.clone());
+    let (steady, mut lost) = (state.clone(), state.clone());
     for name in ["n4", "n5"] {
         join(&mut state, name, 0);
     }
@@ -55,7 +56,7 @@ static STARTS: LazyLock<[State; 4]> = LazyLock::new(|| {
     for wiped in ["n1", "n2"] {
         join(&mut lost, wiped, 1);
     }
-    [calm, moving, state, lost]
+    [steady, moving, state, lost]
 });
 
 fn honest_reports(state: &State) -> Reports {
@@ -87,15 +88,17 @@ pub fn run(bytes: &[u8]) -> Reached {
                     _ = Preview::of(&state, &reports, command);
                 }
                 let is_accepted = apply(&mut state, command.map(Event::Command));
-                reached.extend(
-                    (state.disks().count() > before.disks().count()).then_some("a command makes a disk"),
-                );
+                if state.disks().count() > before.disks().count() {
+                    reached.insert("a command makes a disk");
+                }
                 is_accepted
             }
             144..224 => {
                 let events: Vec<Event> = dictionary.generate(input).unwrap_or_default();
                 let is_accepted = apply(&mut state, events.into_iter().take(4));
-                reached.extend((state.epoch() > before.epoch()).then_some("a node's event makes an epoch"));
+                if state.epoch() > before.epoch() {
+                    reached.insert("a node's event makes an epoch");
+                }
                 is_accepted
             }
             224..240 => {
@@ -113,8 +116,12 @@ pub fn run(bytes: &[u8]) -> Reached {
         if is_accepted {
             dictionary = Dictionary::of(&state);
             let cause = &state.epoch_record().cause;
-            reached.extend(cause.contains("handed over").then_some("a slot is handed over"));
-            reached.extend(cause.contains("coalesced").then_some("a layer is coalesced"));
+            if cause.contains("handed over") {
+                reached.insert("a slot is handed over");
+            }
+            if cause.contains("coalesced") {
+                reached.insert("a layer is coalesced");
+            }
         }
     }
     let health = Health::of(&state, &reports);
@@ -126,7 +133,7 @@ pub fn run(bytes: &[u8]) -> Reached {
     reached
 }
 
-/// As one entry. Returns whether any event was accepted.
+/// Applies the events as one entry. Returns whether any was accepted.
 fn apply(state: &mut State, events: impl IntoIterator<Item = Event>) -> bool {
     let position = state.position().next();
     let ids = (u128::from(position.0) << 64..).map(ProposalId);
@@ -135,7 +142,7 @@ fn apply(state: &mut State, events: impl IntoIterator<Item = Event>) -> bool {
         return false;
     }
     let applied = state.apply(&Entry { position, term: 1, proposals });
-    // An admin is shown each refusal.
+    // Each refusal is formatted, because an admin would be shown it, and formatting must not panic either.
     let refusals = applied.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().err());
     refusals.map(ToString::to_string).count() < applied.outcomes.len()
 }
@@ -155,7 +162,7 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
         if is_attached || may_use(before, old, attacker) {
             reached.insert("a gateway changes its disk");
         } else {
-            // Any gateway may ask whether a disk is still in use, which is counted.
+            // Any gateway may probe a disk's owner, which changes only the count of probes.
             assert_eq!(*old, Disk { probes: old.probes, ..new.clone() }, "a gateway changed another's disk");
         }
         for snapshot in &old.history.snapshots {
@@ -165,7 +172,8 @@ fn check_attacker_kept_to_its_disks(before: &State, after: &State, reached: &mut
     }
 }
 
-/// Stated anew here, so that a mistake in the state machine's own rule does not excuse itself.
+/// Whether the host is entitled to change the disk. The rule is restated here, so that a mistake in the state
+/// machine's own version cannot excuse itself.
 fn may_use(state: &State, disk: &Disk, host: GatewayId) -> bool {
     let ownership = &disk.ownership;
     let is_free = ownership.claims().all(|claim| !claim.protects());

@@ -1,3 +1,5 @@
+//! The fuzz targets, one in each module. Each has a `run` function and a list of `MILESTONES`.
+
 pub mod consensus;
 pub mod diff;
 pub mod membership;

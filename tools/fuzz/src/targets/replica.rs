@@ -1,4 +1,4 @@
-//! Requests from a gateway that is broken into, and requests and answers from other nodes, sent to real
+//! Requests from a compromised gateway, and requests and answers from other nodes, sent to real
 //! replicas on real stores. Beside them, a guest of the victim's own gateway asks for any range of its disk.
 //!
 //! The attacker must read nothing of the victim's disk. Afterwards the victim's disk and every snapshot,
@@ -16,7 +16,7 @@ use paddock_wire::{FencingToken, MAX_FRAME_BYTES, Reply, ReplyBody, Request, Req
 
 use crate::Reached;
 use crate::input::Input;
-use crate::storage::{ATTACKER, Cluster, NODES, PATIENCE, SECRET, attacker_may_propose};
+use crate::storage::{ATTACKER, Cluster, NODES, SECRET, WAIT_TIMEOUT, attacker_may_propose};
 use crate::values::Dictionary;
 
 pub const MILESTONES: &[&str] = &[
@@ -29,7 +29,7 @@ pub const MILESTONES: &[&str] = &[
     "a snapshot has the attacker's data",
 ];
 
-/// What the honest guest writes. Any host may open its disk, but the victim's host has it.
+/// The byte that the honest guest writes. Any host may open that guest's disk, but the victim's host owns it.
 const GUEST_BYTE: u8 = 0x77;
 
 pub fn run(bytes: &[u8]) -> Reached {
@@ -68,10 +68,12 @@ pub fn run(bytes: &[u8]) -> Reached {
             }
             216..228 => {
                 let event = dictionary.generate(input).filter(|it| attacker_may_propose(&cluster.view, it));
-                event.into_iter().for_each(|event| _ = cluster.order(event));
+                if let Some(event) = event {
+                    _ = cluster.order(event);
+                }
             }
             228..232 => {
-                // The attacker says that its writes are all on a quorum, wherever it has left them.
+                // The attacker claims that all its writes are on a quorum, wherever it has really left them.
                 let (disk, name) =
                     (cluster.disk_id(input.choose(&["copy", "own"])), format!("day-{}", input.below(2)));
                 _ = cluster.order(Event::Command(Command::Snapshot { disk, name }));
@@ -97,10 +99,14 @@ pub fn run(bytes: &[u8]) -> Reached {
     check_replies(&mut cluster, &mut reached);
     // Nodes are trusted, so a lie may cost data. It is only required not to crash the node that hears it.
     if has_node_lied {
-        reached.extend(cluster.forged_answer.is_none().then_some("an answer is forged"));
+        if cluster.forged_answer.is_none() {
+            reached.insert("an answer is forged");
+        }
         return reached;
     }
-    reached.extend(cluster.view.epoch_record().cause.contains("coalesced").then_some("a layer is coalesced"));
+    if cluster.view.epoch_record().cause.contains("coalesced") {
+        reached.insert("a layer is coalesced");
+    }
     cluster.write(victim, 2, SECRET);
     let (disk, limits) = (cluster.disk_id("guest"), Limits::default());
     _ = cluster.order(Event::Command(Command::LimitDisk { disk, limits }));
@@ -120,11 +126,12 @@ fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
         let snapshot = cluster.open_snapshot(name);
         assert_eq!(cluster.contents(snapshot).as_deref(), Ok(contents), "{name} changed");
     }
-    // These may hold whatever the attacker wrote, but must read the same whichever replicas are asked (reconciliation rule).
+    // These may hold whatever the attacker wrote, but must read the same whichever replicas are asked
+    // (reconciliation rule).
     for name in ["copy@day-0", "copy@day-1", "own@day-0", "own@day-1"] {
         let is_reconciled =
             |it: &Cluster| it.view.snapshot_named(name).map(|(_, found)| it.view.is_reconciled(found.layer));
-        cluster.run_until(PATIENCE, |it| is_reconciled(it) != Some(false));
+        cluster.run_until(WAIT_TIMEOUT, |it| is_reconciled(it) != Some(false));
         let Some(is_reconciled) = is_reconciled(cluster) else { continue };
         assert!(is_reconciled, "{name} is never reconciled");
         let snapshot = cluster.open_snapshot(name);
@@ -140,11 +147,14 @@ fn check_snapshots(cluster: &mut Cluster, reached: &mut Reached) {
         }
         cluster.unreachable = None;
         let has_attacker_s_data = contents.iter().any(|&(_, byte)| byte >= 0xee);
-        reached.extend(has_attacker_s_data.then_some("a snapshot has the attacker's data"));
+        if has_attacker_s_data {
+            reached.insert("a snapshot has the attacker's data");
+        }
     }
 }
 
-/// Besides the state, it has for each disk a write that its own gateway could send, and the layers worth attacking.
+/// The values to draw from: the state, and for each disk a write that its own gateway could send and the layers
+/// worth attacking.
 fn dictionary_of(state: &State) -> Dictionary {
     let mut dictionary = Dictionary::default();
     for disk in state.disks() {
@@ -158,7 +168,7 @@ fn dictionary_of(state: &State) -> Dictionary {
     dictionary
 }
 
-/// A gateway's request goes to one node or to all. One from a node is answered before anything else happens.
+/// Sends the request to one node or to all three, and mostly lets them answer before the next step.
 fn send(
     cluster: &mut Cluster,
     input: &mut Input<'_>,
@@ -181,7 +191,7 @@ fn send(
     }
 }
 
-/// An id says only what kind of request a reply belongs to.
+/// A request's id here says only what kind of request it is, so that its reply can be judged.
 const WRITE: RequestId = RequestId(1);
 const NODE_REQUEST: RequestId = RequestId(2);
 
@@ -204,8 +214,8 @@ fn check_replies(cluster: &mut Cluster, reached: &mut Reached) {
     }
 }
 
-/// Commands that give the attacker's gateway more to do, and so more that it could abuse, and numbers
-/// that the replicas and the gateways compute with.
+/// An admin's command. Some give the attacker's gateway more to do, and so more to abuse. Others set numbers that
+/// the replicas and the gateways compute with.
 fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
     let (own, copy) = (cluster.disk_id("own"), cluster.disk_id("copy"));
     let limits: Limits = Dictionary::default().generate(input).unwrap_or_default();
@@ -220,7 +230,7 @@ fn admin_command(cluster: &Cluster, input: &mut Input<'_>) -> Command {
     ])
 }
 
-/// Only what a node's decoder lets through reaches its replica.
+/// Encodes and decodes the request, because only what a node's decoder accepts reaches its replica.
 fn through_the_wire(mut request: Request, has_other_data: bool) -> Option<Request> {
     if let RequestBody::Write { blocks, .. } = &mut request.body {
         attach_data(blocks, 0xee + u8::from(has_other_data));

@@ -27,7 +27,7 @@ const BLOCKS: u16 = 48;
 const SLOTS: u32 = 2;
 const TICK: Duration = Duration::from_millis(100);
 
-struct Bench {
+struct Harness {
     device: MemoryDevice,
     store: Store,
     now: Time,
@@ -36,62 +36,65 @@ struct Bench {
     writes: Vec<(ObjectId, BlockRange, Stamp)>,
 }
 
-/// A file and a block device. Only a full object gets a shadow, but it makes a run several times slower.
+/// A file and a block device that each hold one full object. Only a full object gets a shadow extent, but it makes
+/// a run several times slower, so few runs begin with one.
 static DRIVES_WITH_A_FULL_OBJECT: LazyLock<[MemoryDevice; 2]> = LazyLock::new(|| {
     [MemoryDevice::new(1), MemoryDevice::fixed(2, 1 << 30)].map(|device| {
-        let mut bench = Bench::on(device);
-        bench.submit(object(&mut Input(&[])), BlockRange::OBJECT, Content::Data, 0);
-        bench.run(usize::MAX);
-        bench.device
+        let mut harness = Harness::on(device);
+        harness.submit(object(&mut Input(&[])), BlockRange::OBJECT, Content::Data, 0);
+        harness.run(usize::MAX);
+        harness.device
     })
 });
 
 pub fn run(bytes: &[u8]) -> Reached {
     let (input, mut reached) = (&mut Input(bytes), Reached::new());
-    let mut bench = Bench::on(match input.byte() {
+    let mut harness = Harness::on(match input.byte() {
         seed @ 0..112 => MemoryDevice::new(seed.into()),
         seed @ 112..224 => MemoryDevice::fixed(seed.into(), 1 << 30),
         224.. => input.choose(&*DRIVES_WITH_A_FULL_OBJECT),
     });
-    let mut earlier = bench.device.clone();
+    let mut earlier = harness.device.clone();
     while !input.is_empty() {
         match input.byte() {
-            0..144 => bench.write(input),
-            144..192 => bench.run(usize::MAX),
-            192..196 if bench.device.fixed_bytes().is_none() => {
+            0..144 => harness.write(input),
+            144..192 => harness.run(usize::MAX),
+            192..196 if harness.device.fixed_bytes().is_none() => {
                 let left = FileSystemSpace {
                     free_bytes: u64::from(input.byte()) << 12,
-                    overflow_bytes: bench.store.wanted_overflow_bytes(),
+                    overflow_bytes: harness.store.wanted_overflow_bytes(),
                 };
-                bench.device.fill_file_system(bench.now, left, TICK * 4);
+                harness.device.fill_file_system(harness.now, left, TICK * 4);
             }
-            192..216 => bench.run(input.below(8)),
-            216..224 => earlier = bench.device.clone(),
-            224..232 => bench.check(&mut reached),
+            192..216 => harness.run(input.below(8)),
+            216..224 => earlier = harness.device.clone(),
+            224..232 => harness.check(&mut reached),
             step @ 232.. => {
-                bench.device.lose_power();
+                harness.device.lose_power();
                 if step >= 244 {
-                    bench.acknowledged = None;
-                    (0..=input.below(4)).for_each(|_| damage(&mut bench.device, &earlier, input));
+                    harness.acknowledged = None;
+                    for _ in 0..=input.below(4) {
+                        damage(&mut harness.device, &earlier, input);
+                    }
                 }
-                // `paddock inspect` reads a stopped store by a way of its own.
-                if let Ok(mut inspection) = Inspection::open(bench.device.clone()) {
+                // `paddock inspect` reads a stopped store through other code, which must not panic either.
+                if let Ok(mut inspection) = Inspection::open(harness.device.clone()) {
                     _ = inspection.blocks(object(input), BlockRange::new(0, BLOCKS));
                 }
-                let Some(store) = open(&mut bench.device, bench.now.as_micros()) else {
-                    assert!(bench.acknowledged.is_none(), "a sound store does not open");
+                let Some(store) = open(&mut harness.device, harness.now.as_micros()) else {
+                    assert!(harness.acknowledged.is_none(), "a sound store does not open");
                     return reached;
                 };
-                bench.store = store;
-                bench.check(&mut reached);
-                bench.begin_assignments();
+                harness.store = store;
+                harness.check(&mut reached);
+                harness.begin_assignments();
             }
         }
     }
     reached
 }
 
-/// `start` differs each time, as the id that a node draws does.
+/// Opens the store. `start` must differ each time, as the store id that a real node draws does.
 fn open(device: &mut MemoryDevice, start: u64) -> Option<Store> {
     let settings = Settings::new(Identity { cluster: 1, node: NodeId(1) }, StoreId(start), 256 << 20).tiny();
     Store::open(device, settings).ok()
@@ -127,16 +130,17 @@ fn damage(device: &mut MemoryDevice, earlier: &MemoryDevice, input: &mut Input<'
     device.damage(offset, &Vec::from_iter(old.iter().zip(&new).map(|(old, new)| old ^ new)));
 }
 
-impl Bench {
+impl Harness {
     fn on(mut device: MemoryDevice) -> Self {
         let store = open(&mut device, 1).expect("the drive is sound");
-        let mut bench =
+        let mut harness =
             Self { device, store, now: Time::ZERO, acknowledged: Some(BTreeMap::new()), writes: Vec::new() };
-        bench.begin_assignments();
-        bench
+        harness.begin_assignments();
+        harness
     }
 
-    /// As a replica does when it returns: it forgets the losses, and takes up its slots.
+    /// Does what a replica does when it rejoins: clears the store's record of losses, and begins an assignment for
+    /// each slot.
     fn begin_assignments(&mut self) {
         let epoch = self.store.watermark().boot.next();
         self.store.submit(u64::MAX, Op::Boot { epoch });
@@ -179,8 +183,11 @@ impl Bench {
     fn run(&mut self, operations: usize) {
         self.now += TICK;
         self.store.expire(self.now);
-        let mut step = || self.device.step(self.now, &mut self.store).expect("no sync fails");
-        _ = (0..operations).all(|_| step());
+        for _ in 0..operations {
+            if !self.device.step(self.now, &mut self.store).expect("no sync fails") {
+                break;
+            }
+        }
         while let Some((token, result)) = self.store.poll_done() {
             let write = usize::try_from(token).ok().and_then(|index| self.writes.get(index));
             if let (Some(&(object, range, stamp)), Some(acknowledged)) = (write, &mut self.acknowledged) {
@@ -214,7 +221,9 @@ impl Bench {
             };
             for (block, Version { stamp, content }, data) in blocks.iter() {
                 assert!(data.is_none_or(|data| data == data_of(stamp, block)), "wrong data in {object:?}");
-                reached.extend((content == Content::Damaged).then_some("a damaged block is reported"));
+                if content == Content::Damaged {
+                    reached.insert("a damaged block is reported");
+                }
                 if let Some(&latest) = self.acknowledged.as_ref().and_then(|it| it.get(&(object, block))) {
                     assert!(stamp >= latest && content != Content::Damaged, "an acknowledged write is lost");
                     reached.insert("a write survives");

@@ -42,8 +42,12 @@ impl Dictionary {
         for disk in state.disks() {
             self.add(&(disk, disk.slot_of(ObjectIndex(0)), ObjectIndex(0), ObjectIndex(1)));
         }
-        state.members().for_each(|member| self.add(&member));
-        state.gateways().for_each(|gateway| self.add(&gateway));
+        for member in state.members() {
+            self.add(&member);
+        }
+        for gateway in state.gateways() {
+            self.add(&gateway);
+        }
         for (slot, moving) in state.moves().take(16) {
             let rejoin_epoch = state.member(moving.incoming_replica).map(|member| member.rejoin_epoch);
             self.add(&(moving.incoming_replica, rejoin_epoch, slot, moving.epoch));
@@ -51,7 +55,9 @@ impl Dictionary {
         for slot in state.slots().map(|(slot, _)| slot).filter(|&slot| state.is_lost(slot)).take(4) {
             self.add(&slot);
         }
-        state.slots().take(16).for_each(|slot| self.add(&slot));
+        for slot in state.slots().take(16) {
+            self.add(&slot);
+        }
     }
 
     pub(crate) fn add(&mut self, value: &impl Serialize) {
