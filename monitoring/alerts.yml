@@ -16,7 +16,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "No node tells Prometheus how the cluster is."
+          summary: "No node reports the cluster's state to Prometheus."
           runbook: operating.md#no_quorum
 
       - alert: PaddockDataLost
@@ -57,7 +57,7 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations:
-          summary: "Missing copies are not being made, for lack of room."
+          summary: "Missing copies are not being made, for lack of space."
           runbook: operating.md#recovery_held
 
       - alert: PaddockStoreFull
@@ -141,7 +141,7 @@ groups:
         expr: increase(paddock_damaged_blocks_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The disk of {{ $labels.instance }} has returned damaged blocks."
+          summary: "The drive of {{ $labels.instance }} has returned damaged blocks."
           runbook: operating.md#damaged-blocks
 
       - alert: PaddockProcessDown
